@@ -11,3 +11,15 @@ method, the arguments and the deploy.
 **Why it is not fixed:** the row has no sender. An object's own timer and one that another object of the same vat set through the old reference
 are the same bytes, and the first must arrive while the second must not. Delivering both would let a revoked holder act after the revocation,
 which cannot be undone, whereas a dead letter can be retried.
+
+**No other stored data tells them apart.** Take a method of `A` that, depending on `Math.random()`, either sets the timer itself or passes its
+reference to `B` in the same vat, which sets it. Both executions write the same timer row and no field. The key of that row leads to the turn, but
+a turn of 0.1.0 names only the root object and its method, which are equal too, and has no seed. So any rule gives both the same answer, and one
+of the answers breaks the promise. Rules that were considered:
+
+| Rule | Counterexample |
+|---|---|
+| Deliver if the timer is in its target's vat | `B` above |
+| Deliver if the target was the root of the sending turn | `B` above |
+| Deliver if the code sends that method only to `getRef(this)` | 0.1.0 kept only its last bundle, and an earlier one may have set the timer |
+| Refuse `replaceRef` while such a timer is pending | Blocks the revocation of a leaked token for as long as the longest timer |

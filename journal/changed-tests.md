@@ -20,3 +20,7 @@ The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. I
 damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
 The test of bit damage no longer excuses the last frame. `limit_on_uncheckpointed_bytes_includes_the_running_checkpoint` still allows an excess
 of two minimal frames, which are now 16 KiB instead of 8. No tester has compared these changes.
+
+`the_parameters_of_a_message_keep_their_order` expected a refusal although no message was pending. The refusal now
+[depends on the messages](bug-pending-message-misread.md), and `pending_messages.rs` has its cases with one. `format_2_is_stable` became
+`format_2_decodes`, and format 3 has the test of the encoding. The programs of `accepted_deploys_give_the_values_of_the_model` have further members.

@@ -57,9 +57,19 @@ pub enum Guard {
         class_name: String,
         classes: Vec<ClassId>,
     },
+    /// In decimal digits.
+    BigIntLiteral(String),
+    /// A stored type that the compiler cannot evaluate, such as one that a library infers, by the hash of its source. It
+    /// accepts every value, and a deploy finds it compatible only with itself.
+    Opaque(u64),
 }
 
 impl Guard {
+    pub fn new_opaque(sources: &[String]) -> Self {
+        let hash = blake3::hash(sources.join("\0").as_bytes());
+        Self::Opaque(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+    }
+
     /// Returns the guards that this one refers to.
     pub fn list_children(&self) -> Vec<GuardId> {
         self.clone().list_children_mut().into_iter().map(|child| *child).collect()
@@ -109,6 +119,8 @@ fn describe_nested_guard(guards: &[Guard], id: GuardId, depth: usize) -> String 
         Guard::BooleanLiteral(value) => value.to_string(),
         Guard::NumberLiteral(value) => value.to_string(),
         Guard::StringLiteral(value) => format!("{value:?}"),
+        Guard::BigIntLiteral(digits) => format!("{digits}n"),
+        Guard::Opaque(hash) => format!("(a type whose source has hash {hash:016x})"),
         Guard::Union(members) if members.is_empty() => "never".into(),
         Guard::Union(members) => members.iter().map(describe).collect::<Vec<_>>().join(" | "),
         Guard::Array(element) => format!("Array<{}>", describe(element)),

@@ -1,7 +1,8 @@
 //! A compiled application: what the compiler produces, the directory stores and the engine loads.
 //!
 //! The encoding is `VATB`, a 32-bit little-endian format version, the [`Bundle`] in postcard, and from format 2 on its
-//! [`Schema`]. The order of enum variants and of fields is part of the format.
+//! [`Schema`]. Format 3 appends that schema's skipped fields. The order of enum variants and of fields is
+//! part of the format.
 //!
 //! # Invariants
 //! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
@@ -24,7 +25,7 @@ pub use schema::*;
 pub use source_map::*;
 
 const MAGIC: &[u8; 4] = b"VATB";
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
 /// The values that [`RUNTIME_MODULE`] exports.
@@ -145,9 +146,13 @@ fn split_header(encoded: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
 impl Bundle {
     pub fn encode(&self) -> Bytes {
         let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        postcard::to_extend(&(self, &self.schema, self.has_library_state), header)
-            .expect("writing to a vector cannot fail")
-            .into()
+        let Schema { members, messages, has_earlier_format, .. } = &self.schema;
+        postcard::to_extend(
+            &(self, &self.schema, self.has_library_state, members, messages, has_earlier_format),
+            header,
+        )
+        .expect("writing to a vector cannot fail")
+        .into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -159,8 +164,15 @@ impl Bundle {
         bundle.check_indexes()?;
         match format_version {
             1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
-            _ => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
+            2 => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
+            _ => {
+                let (members, messages, has_earlier_format);
+                (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format) =
+                    postcard::from_bytes(schema)?;
+                bundle.schema = Schema { members, messages, has_earlier_format, ..bundle.schema };
+            }
         }
+        bundle.schema.has_earlier_format |= format_version < 3;
         let declarations = &bundle.schema.declarations;
         if declarations.len() != bundle.classes.len() || !declarations.iter().all(Declaration::has_valid_indexes) {
             return Err(DecodeError::DanglingIndex { kind: "declaration" });

@@ -1,12 +1,13 @@
 //! Deployed bundles are stored, so every release must read the bytes of every format.
 
 use vatline_bundle::*;
-use vatline_model::ClassId;
+use vatline_model::{ClassId, DeployNumber};
 
 const FORMAT_1: &[u8] = include_bytes!("format-1.bin");
 const FORMAT_2: &[u8] = include_bytes!("format-2.bin");
+const FORMAT_3: &[u8] = include_bytes!("format-3.bin");
 
-/// Returns a bundle with every variant of [`Guard`].
+/// Returns a bundle with every variant of [`Guard`] in format 2.
 fn create_bundle() -> Bundle {
     let (id, any) = (compute_class_id("Root"), GuardId(0));
     let parameter = Parameter { name: "amount".into(), guard: GuardId(4) };
@@ -88,13 +89,19 @@ fn create_schema() -> Schema {
             current: Some(GenerationId(7)),
             generations,
         }],
+        has_earlier_format: true,
+        ..Schema::default()
     }
 }
 
 #[test]
 fn format_1_decodes_with_derived_declarations() {
     let fields = create_schema().declarations[0].fields[..1].into();
-    let schema = Schema { declarations: vec![Declaration { fields, ..Declaration::default() }], histories: Vec::new() };
+    let schema = Schema {
+        declarations: vec![Declaration { fields, ..Declaration::default() }],
+        histories: Vec::new(),
+        ..create_schema()
+    };
     assert_eq!(Bundle::decode(FORMAT_1).unwrap(), Bundle { schema, ..create_bundle() });
 }
 
@@ -108,18 +115,39 @@ fn a_template_literal_does_not_end_a_class_of_format_1() {
 }
 
 #[test]
-fn format_2_is_stable() {
-    assert_eq!(create_bundle().encode(), FORMAT_2);
+fn format_2_decodes() {
     assert_eq!(Bundle::decode(FORMAT_2).unwrap(), create_bundle());
 }
 
 #[test]
+fn format_3_is_stable() {
+    let mut bundle = create_bundle();
+    bundle.guards.extend([Guard::BigIntLiteral("-1".into()), Guard::new_opaque(&["typeof Price".into()])]);
+    let enum_members = describe_tuple_labels(&["price", "fee"]).into_iter().collect();
+    let details = MemberDetails { is_refined: true, is_asserted: false, enum_members };
+    bundle.schema.members.insert(("Root".into(), "pay".into()), details);
+    let signature = EarlierSignature {
+        messages: MessageFilter {
+            class: bundle.root_class,
+            method: "pay".into(),
+            deploys: DeployNumber(2)..=DeployNumber(5),
+        },
+        signature: Signature { parameter_names: vec!["fee".into()], arguments: ValueType::new_unknown() },
+        is_drained: true,
+        misreading: Some("moves".into()),
+    };
+    bundle.schema.messages = MessageHistory { has_senders: true, signatures: vec![signature] };
+    assert_eq!(bundle.encode(), FORMAT_3);
+    assert_eq!(Bundle::decode(FORMAT_3).unwrap(), bundle);
+}
+
+#[test]
 fn malformed_bundles_are_refused() {
-    for encoded in [FORMAT_1, FORMAT_2] {
+    for encoded in [FORMAT_1, FORMAT_2, FORMAT_3] {
         assert!((0..encoded.len()).all(|length| Bundle::decode(&encoded[..length]).is_err()));
     }
-    let newer = [b"VATB\x03\0\0\0", &FORMAT_1[8..]].concat();
-    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 3 })));
+    let newer = [b"VATB\x04\0\0\0", &FORMAT_1[8..]].concat();
+    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 4 })));
     for (kind, bundle) in [
         ("guard", Bundle { guards: vec![Guard::Any], ..create_bundle() }),
         ("module", Bundle { modules: Vec::new(), ..create_bundle() }),

@@ -58,10 +58,10 @@ impl<'a> PersistentClass<'a> {
         fields
     }
 
-    /// Returns the callable methods by name, each with the module index and the class that implement it.
-    fn find_callable_methods(&self) -> BTreeMap<String, (usize, &'a Class<'a>, &'a Function<'a>)> {
+    /// Returns the callable methods by name, each with the class that implements it.
+    pub fn find_callable_methods(&self) -> BTreeMap<String, (&'a Class<'a>, &'a Function<'a>)> {
         let mut methods = BTreeMap::new();
-        for &(module_index, class) in self.lineage.iter().rev() {
+        for &(_, class) in self.lineage.iter().rev() {
             for method in list_methods(class).filter(|method| !method.r#static && method.value.body.is_some()) {
                 let Some(name) = method.key.static_name() else { continue };
                 let is_callable = method.kind == MethodDefinitionKind::Method
@@ -69,7 +69,7 @@ impl<'a> PersistentClass<'a> {
                     && !name.starts_with(['_', '#'])
                     && !matches!(&*name, "migrate" | "constructor");
                 if is_callable {
-                    methods.insert(name.into_owned(), (module_index, class, &*method.value));
+                    methods.insert(name.into_owned(), (class, &*method.value));
                 } else {
                     methods.remove(&*name);
                 }
@@ -140,9 +140,9 @@ impl<'a> ClassTable<'a> {
         let mut guards = GuardBuilder::new(graph, self, report);
         let mut classes = Vec::new();
         for class in &self.classes {
-            let methods = class.find_callable_methods().into_iter().map(|(name, (module_index, owner, function))| {
-                guards.describe_method(name, module_index, owner, function)
-            });
+            guards.enter_class(class);
+            let methods = class.find_callable_methods().into_iter();
+            let methods = methods.map(|(name, (owner, function))| guards.describe_method(name, owner, function));
             classes.push(vatline_bundle::Class {
                 name: class.name.to_owned(),
                 id: class.id,

@@ -31,7 +31,7 @@ use std::path::{Path, PathBuf};
 
 use oxc::allocator::Allocator;
 pub use vatline_bundle::Bundle;
-use vatline_bundle::{Module, RUNTIME_MODULE, Schema};
+use vatline_bundle::{Module, RUNTIME_MODULE};
 
 pub use crate::diagnostics::{CompileError, Diagnostic};
 use crate::{
@@ -94,8 +94,9 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
     report.into_result()?;
     *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
-    let declarations = class_table.classes.iter().map(|class| shapes::describe_class(&graph, &class_table, class));
-    let schema = Schema { declarations: declarations.collect(), histories: Vec::new() };
+    let mut report = Report::default();
+    let schema = shapes::describe_schema(&graph, &class_table, &mut report);
+    report.into_result()?;
     let modules = emit::emit_modules(&graph, Some(&class_table), has_library_state)?;
     Ok(Bundle {
         modules,

@@ -1,30 +1,60 @@
 //! Describes what the objects of a class store, so that a deploy can compare it with what earlier code stored.
 
+use std::collections::BTreeMap;
+
 use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{Bound, Content, Declaration, FieldOrigin, FieldShape, ValueType};
+use vatline_bundle::{Bound, Content, Declaration, FieldOrigin, FieldShape, Guard, MemberDetails, Schema, ValueType};
 
 use crate::{
     classes::{
         ClassTable, PersistentClass, get_class_name, get_literal_default, get_member_name, get_property_name,
         is_stored_field,
     },
-    graph::{Definition, Graph, MAX_CHAIN_LENGTH, Meaning},
-    guards::{TypeSource, describe_stored_type},
+    diagnostics::Report,
+    graph::{Definition, Graph},
+    guards::{GuardBuilder, Variable},
     migrations::{declares_version, describe_migration},
-    syntax::{get_annotation, list_fields, list_methods, list_parameter_properties},
+    syntax::{list_fields, list_methods, list_parameter_properties},
 };
 
 /// The nesting of arithmetic below which a bound counts as computed.
 const MAX_BOUND_DEPTH: usize = 12;
 
-pub(crate) fn describe_class<'a>(
+pub(crate) fn describe_schema<'a>(graph: &Graph<'a>, table: &ClassTable<'a>, report: &mut Report) -> Schema {
+    let mut schema = Schema::default();
+    for class in &table.classes {
+        let mut details = BTreeMap::new();
+        for (name, (owner, function)) in class.find_callable_methods() {
+            let mut builder = GuardBuilder::new(graph, table, report);
+            builder.enter_class(class);
+            builder.describe_method(name.clone(), owner, function);
+            builder.finish();
+            details.insert(
+                name,
+                MemberDetails {
+                    is_refined: builder.is_refined,
+                    is_asserted: false,
+                    enum_members: builder.enum_members,
+                },
+            );
+        }
+        schema.declarations.push(describe_class(graph, table, class, &mut details, report));
+        details.retain(|_, details| *details != MemberDetails::default());
+        schema.members.extend(details.into_iter().map(|(name, details)| ((class.name.to_owned(), name), details)));
+    }
+    schema
+}
+
+fn describe_class<'a>(
     graph: &Graph<'a>,
     table: &ClassTable<'a>,
     class: &PersistentClass<'a>,
+    details: &mut BTreeMap<String, MemberDetails>,
+    report: &mut Report,
 ) -> Declaration {
     let mut fields: Vec<FieldShape> = Vec::new();
     let has_setter = |name: &str| {
@@ -34,15 +64,29 @@ pub(crate) fn describe_class<'a>(
         })
     };
     for &(module_index, owner) in class.lineage.iter().rev() {
-        let describer =
-            FieldDescriber { graph, table, module_index, owner, assignments: list_constructor_assignments(owner) };
+        let assignments = list_constructor_assignments(owner);
+        let mut describer =
+            FieldDescriber { graph, table, class, module_index, owner, assignments: &assignments, details, report };
+        for redeclared in list_fields(owner).filter(|field| field.declare && !field.r#static) {
+            let name = get_member_name(get_class_name(owner), &redeclared.key);
+            if let Some(field) = fields.iter_mut().find(|field| Some(&field.name) == name.as_ref()) {
+                describer.narrow_field(field, Variable::from_field(redeclared));
+            }
+        }
         for field in describer.describe_declared_fields() {
             fields.retain(|inherited| inherited.name != field.name);
             fields.push(field);
         }
-        for (name, _) in &describer.assignments {
+        for (name, _) in &assignments {
             if !has_setter(name) && fields.iter().all(|field| field.name != *name) {
-                fields.push(describer.describe_field(name.clone(), FieldSyntax::default()));
+                let mut ambient_fields = list_fields(owner).filter(|field| !field.r#static);
+                let ambient = ambient_fields.find(|field| field.key.is_specific_static_name(name));
+                let syntax = FieldSyntax {
+                    variable: ambient.map(Variable::from_field).unwrap_or_default(),
+                    ..FieldSyntax::default()
+                };
+                fields.push(describer.describe_field(name.clone(), syntax));
+                describer.details.entry(name.clone()).or_default().is_refined |= ambient.is_some();
             }
         }
     }
@@ -86,12 +130,11 @@ impl<'a> Visit<'a> for AssignmentCollector<'a> {
 
 #[derive(Clone, Copy, Default)]
 struct FieldSyntax<'a> {
-    annotation: Option<&'a TSType<'a>>,
-    /// The initializer, or the default of a parameter.
-    value: Option<&'a Expression<'a>>,
-    /// Whether an upgrade gives `value` to an object that lacks the field.
+    /// Its value is the initializer, or the default of a parameter.
+    variable: Variable<'a>,
+    /// Whether an upgrade gives that value to an object that lacks the field.
     has_initializer: bool,
-    is_optional: bool,
+    is_parameter: bool,
     /// Whether it has a `!`, which says that a method sets it before its use.
     is_definite: bool,
 }
@@ -100,60 +143,61 @@ struct FieldSyntax<'a> {
 struct FieldDescriber<'a, 'b> {
     graph: &'b Graph<'a>,
     table: &'b ClassTable<'a>,
+    class: &'b PersistentClass<'a>,
     module_index: usize,
     owner: &'a Class<'a>,
-    assignments: Vec<(String, &'a Expression<'a>)>,
+    assignments: &'b [(String, &'a Expression<'a>)],
+    /// Of the members of `class`, by name.
+    details: &'b mut BTreeMap<String, MemberDetails>,
+    report: &'b mut Report,
 }
 
-/// The name of a class of the runtime, with its type arguments and the index of their module.
-type RuntimeType<'a> = (&'a str, usize, Option<&'a TSTypeParameterInstantiation<'a>>);
-
 impl<'a> FieldDescriber<'a, '_> {
-    fn describe_declared_fields(&self) -> Vec<FieldShape> {
-        let parameters = list_parameter_properties(self.owner).filter_map(|parameter| {
+    fn describe_declared_fields(&mut self) -> Vec<FieldShape> {
+        let owner = self.owner;
+        let parameters = list_parameter_properties(owner).filter_map(|parameter| {
             let syntax = FieldSyntax {
-                annotation: get_annotation(&parameter.type_annotation),
-                value: parameter.initializer.as_deref(),
+                variable: Variable::from_parameter(parameter),
                 has_initializer: get_literal_default(parameter).is_some(),
-                is_optional: parameter.optional,
+                is_parameter: true,
                 is_definite: false,
             };
-            Some(self.describe_field(parameter.pattern.get_identifier_name()?.to_string(), syntax))
+            Some((parameter.pattern.get_identifier_name()?.to_string(), syntax))
         });
-        let properties = list_fields(self.owner).filter(|field| is_stored_field(field)).filter_map(|field| {
+        let properties = list_fields(owner).filter(|field| is_stored_field(field)).filter_map(|field| {
             let syntax = FieldSyntax {
-                annotation: get_annotation(&field.type_annotation),
-                value: field.value.as_ref(),
+                variable: Variable::from_field(field),
                 has_initializer: field.value.is_some(),
-                is_optional: field.optional,
+                is_parameter: false,
                 is_definite: field.definite,
             };
-            Some(self.describe_field(get_member_name(get_class_name(self.owner), &field.key)?, syntax))
+            Some((get_member_name(get_class_name(owner), &field.key)?, syntax))
         });
-        parameters.chain(properties).collect()
+        parameters.chain(properties).map(|(name, syntax)| self.describe_field(name, syntax)).collect()
     }
 
-    fn describe_field(&self, name: String, syntax: FieldSyntax<'a>) -> FieldShape {
+    /// Gives the inherited `field` the type with which a `declare` repeats it.
+    fn narrow_field(&mut self, field: &mut FieldShape, variable: Variable<'a>) {
+        if variable.annotation.is_some() && !matches!(field.content, Content::Counter { .. }) {
+            (field.content, _) = self.describe_content(variable, None);
+            self.details.entry(field.name.clone()).or_default().is_refined = true;
+        }
+    }
+
+    fn describe_field(&mut self, name: String, syntax: FieldSyntax<'a>) -> FieldShape {
         let assigned_value =
             self.assignments.iter().rfind(|assignment| assignment.0 == name).map(|assignment| assignment.1);
-        let content =
-            self.describe_attachment(syntax.annotation, [assigned_value, syntax.value]).unwrap_or_else(|| {
-                let source = TypeSource {
-                    module_index: self.module_index,
-                    annotation: syntax.annotation,
-                    value: syntax.value.or(assigned_value),
-                    is_optional: syntax.is_optional,
-                };
-                Content::Value(describe_stored_type(self.graph, self.table, self.owner, source))
-            });
-        let expects_undefined = syntax.is_optional
+        let (content, is_refined) = self.describe_content(syntax.variable, assigned_value);
+        let is_asserted = match [syntax.variable.value, assigned_value] {
+            [None, None] => !syntax.is_parameter && !syntax.is_definite && !syntax.variable.is_optional,
+            values => values.into_iter().flatten().any(asserts_missing_value),
+        };
+        self.details.insert(name.clone(), MemberDetails { is_refined, is_asserted, ..MemberDetails::default() });
+        let expects_undefined = syntax.variable.is_optional
             || (syntax.is_definite && assigned_value.is_none())
             || match &content {
-                Content::Value(value) if *value == ValueType::new_unknown() => {
-                    assigned_value.is_none()
-                        && list_parameter_properties(self.owner).all(|parameter| {
-                            parameter.pattern.get_identifier_name().is_none_or(|other| other.as_str() != name)
-                        })
+                Content::Value(value) if value.is_unchecked() || matches!(value.guards[0], Guard::Opaque(_)) => {
+                    assigned_value.is_none() && !syntax.is_parameter
                 }
                 Content::Value(value) => value.accepts_undefined(ValueType::ROOT),
                 _ => assigned_value.is_none(),
@@ -166,33 +210,38 @@ impl<'a> FieldDescriber<'a, '_> {
         FieldShape { name, origin, content }
     }
 
-    /// Describes a field if its annotation or the first `new` among its `values` is a `Counter` or a collection.
-    fn describe_attachment(
-        &self,
-        annotation: Option<&'a TSType<'a>>,
-        values: [Option<&'a Expression<'a>>; 2],
-    ) -> Option<Content> {
-        let creation = values.into_iter().flatten().find_map(|value| self.find_creation(value));
-        let created_type =
-            creation.and_then(|(index, new)| match self.graph.resolve_expression(index, &new.callee)? {
-                Definition::Runtime(name) => Some((name, index, new.type_arguments.as_deref())),
-                _ => None,
-            });
-        let annotated_type = annotation.and_then(|annotation| self.find_runtime_type(annotation));
-        let (class_name, module_index, arguments) = annotated_type.or(created_type)?;
-        let describe_argument = |index: usize| {
-            let annotation = arguments.and_then(|arguments| arguments.params.get(index));
-            let source = TypeSource { module_index, annotation, value: None, is_optional: false };
-            describe_stored_type(self.graph, self.table, self.owner, source)
+    /// Also returns [`MemberDetails::is_refined`].
+    fn describe_content(
+        &mut self,
+        variable: Variable<'a>,
+        assigned_value: Option<&'a Expression<'a>>,
+    ) -> (Content, bool) {
+        let values = [assigned_value, variable.value].into_iter().flatten();
+        let creation = values.clone().find_map(|value| self.find_creation(value));
+        let [min, max] = ["min", "max"]
+            .map(|name| creation.map_or(Bound::Unknown, |(index, new)| self.describe_bound(index, new, name)));
+        let mut builder = GuardBuilder::new(self.graph, self.table, self.report);
+        builder.enter_class(self.class);
+        let annotated_type =
+            variable.annotation.and_then(|annotation| builder.find_annotated_class(self.owner, annotation));
+        let is_evident = annotated_type.is_some() || creation.is_some();
+        let runtime_type =
+            annotated_type.or_else(|| values.clone().find_map(|value| builder.find_created_class(self.owner, value)));
+        let content = match runtime_type {
+            Some(counter) if counter.class_name == "Counter" => Content::Counter { min, max },
+            Some(map) if map.class_name == "PersistentMap" => Content::Map {
+                key: builder.describe_type_argument(&map, 0),
+                value: builder.describe_type_argument(&map, 1),
+            },
+            Some(list) if list.class_name == "PersistentList" => {
+                Content::List(builder.describe_type_argument(&list, 0))
+            }
+            _ => {
+                let variable = Variable { value: variable.value.or(assigned_value), ..variable };
+                return (Content::Value(builder.describe_stored_value(self.owner, variable)), builder.is_refined);
+            }
         };
-        let describe_bound =
-            |name| creation.map_or(Bound::Unknown, |(index, new)| self.describe_bound(index, new, name));
-        match class_name {
-            "Counter" => Some(Content::Counter { min: describe_bound("min"), max: describe_bound("max") }),
-            "PersistentMap" => Some(Content::Map { key: describe_argument(0), value: describe_argument(1) }),
-            "PersistentList" => Some(Content::List(describe_argument(0))),
-            _ => None,
-        }
+        (content, builder.is_refined || !is_evident)
     }
 
     /// Returns the `new` that `value` is, or that the module-level function that it calls consists of, with its module.
@@ -211,26 +260,6 @@ impl<'a> FieldDescriber<'a, '_> {
             Expression::NewExpression(new) => Some((index, new)),
             _ => None,
         }
-    }
-
-    /// Follows aliases, and unions with `undefined` or `null`, to a type of the runtime.
-    fn find_runtime_type(&self, mut annotation: &'a TSType<'a>) -> Option<RuntimeType<'a>> {
-        let mut index = self.module_index;
-        let is_nullish = |member: &TSType| matches!(member, TSType::TSUndefinedKeyword(_) | TSType::TSNullKeyword(_));
-        for _ in 0..MAX_CHAIN_LENGTH {
-            (index, annotation) = match annotation {
-                TSType::TSUnionType(union) => (index, union.types.iter().find(|member| !is_nullish(member))?),
-                TSType::TSTypeReference(reference) => {
-                    match self.graph.resolve_type_name(index, &reference.type_name, Meaning::Type)? {
-                        Definition::Runtime(name) => return Some((name, index, reference.type_arguments.as_deref())),
-                        Definition::Alias(index, alias) => (index, &alias.type_annotation),
-                        _ => return None,
-                    }
-                }
-                _ => return None,
-            };
-        }
-        None
     }
 
     fn describe_bound(&self, index: usize, creation: &'a NewExpression<'a>, name: &str) -> Bound {
@@ -288,4 +317,24 @@ fn get_only_result<'a>(body: &'a FunctionBody<'a>) -> Option<&'a Expression<'a>>
         [Statement::ReturnStatement(statement)] => statement.argument.as_ref(),
         _ => None,
     }
+}
+
+/// Returns whether `value` asserts the type of an object literal, of `null` or of `undefined`.
+fn asserts_missing_value(value: &Expression) -> bool {
+    struct Finder(bool);
+    impl<'a> Visit<'a> for Finder {
+        fn visit_expression(&mut self, expression: &Expression<'a>) {
+            let is_assertion = match expression {
+                Expression::TSAsExpression(cast) => !cast.type_annotation.is_const_type_reference(),
+                _ => matches!(expression, Expression::TSTypeAssertion(_) | Expression::TSNonNullExpression(_)),
+            };
+            let operand = expression.get_inner_expression();
+            self.0 |=
+                is_assertion && (operand.is_null_or_undefined() || matches!(operand, Expression::ObjectExpression(_)));
+            walk::walk_expression(self, expression);
+        }
+    }
+    let mut finder = Finder(false);
+    finder.visit_expression(value);
+    finder.0
 }

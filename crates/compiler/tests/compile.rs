@@ -5,7 +5,7 @@ use std::fs;
 use vatline_bundle::{Guard, Position, compute_class_id};
 use vatline_compiler::{Bundle, compile_file, compile_sources};
 
-const HEADER: &str = "import { Persistent, Counter, PersistentMap, create, type Ref } from \"vatline\";\n";
+const HEADER: &str = "import { Persistent, Counter, PersistentMap, create, getRef, type Ref } from \"vatline\";\n";
 
 /// Compiles `declarations` on line 2 and a root class with `members` on line 3.
 fn compile_root(declarations: &str, members: &str) -> Result<Bundle, vatline_compiler::CompileError> {
@@ -94,6 +94,68 @@ fn guards_evaluate_type_operators() {
         "a: Extract<U, { k: 'b' }>, b: Exclude<U['k'], 'b'>",
         "{ k: \"b\" }, \"a\"",
     );
+}
+
+#[test]
+fn guards_follow_inferred_types() {
+    for (declarations, parameters, expected) in [
+        ("const A = ['a'] as const, B = [...A, 'b'] as const;", "a: (typeof B)[number]", r#""a" | "b""#),
+        ("const Use = { Stream: 1 << 0 } as const;", "a: (typeof Use)[keyof typeof Use]", "number"),
+        ("const ORDER = { prices: [] as number[] };", "a: typeof ORDER", "{ prices: Array<number> }"),
+        ("const TABLE = { a: Object.entries({}), b() {} };", "a: keyof typeof TABLE", r#""a" | "b""#),
+        ("const DEFAULTS: { cap?: number } = {};", "a = DEFAULTS", "{ cap: number | undefined } | undefined"),
+        ("function make(n = 1) { const m = n * 2; return { m }; }", "a: ReturnType<typeof make>", "{ m: number }"),
+        ("interface Payer { pay(): void }", "a: Ref<Root & Payer>", "Ref<Root>"),
+        ("", "{ cents = 1 } = {}", "{ cents: number | undefined } | undefined"),
+        ("", "a: 1n | -0x10n, b: Exclude<boolean, true>, c = Date.now()", "1n | -16n, false, number | undefined"),
+    ] {
+        check_guard(declarations, parameters, expected);
+    }
+}
+
+#[test]
+fn a_type_that_is_not_evident_needs_an_annotation() {
+    let table = "const TABLE = { rates: Object.fromEntries([['a', 1]]) };";
+    check_refusal(table, "run(a: typeof TABLE) {}", 2, "cannot check arguments");
+    check_refusal("", "run(a = Object.entries({})) {}", 3, "cannot work out the type of a parameter");
+    check_refusal("", "state = { rates: Object.entries({}) };", 3, "cannot work out the type of a field");
+    check_refusal("type Classes = { root: Root };", "run(a: Ref<Classes['root']>) {}", 3, "target of a Ref");
+    compile_root(table, "state: { rates: Record<string, number> } = TABLE; other: unknown = TABLE;").unwrap();
+}
+
+#[test]
+fn fields_have_the_types_of_their_initializers() {
+    let declarations = "const LIMITS = { count: 1, names: ['a'] } as const; enum State { Open, Sold } \
+        const makeMap = <T,>() => new PersistentMap<string, T>(); function find(a: boolean) { if (a) return null; return 1; }";
+    for (members, expected) in [
+        ("a = -LIMITS.count + LIMITS.names.length * Infinity;", "number"),
+        ("a = 'id' + Math.random().toString(36).slice(2);", "string"),
+        ("a = structuredClone([...LIMITS.names]);", "Array<string>"),
+        ("a = Array.from({ length: 2 }, (_, index) => [index]);", "Array<Array<number>>"),
+        ("a = LIMITS.names.map((name) => name.length);", "Array<number>"),
+        ("a = new Map([['a', new Set([State.Open])]]);", "Map<string, Set<0 | 1>>"),
+        ("a = makeMap<Date>();", "PersistentMap<string, Date>"),
+        ("a = find(true);", "null | number"),
+        ("a = this.#make(); b = 1n; #make() { return this.b; }", "bigint"),
+        // Deployed bundles have this hash, so a new release of the code generator must not change it.
+        ("a!: Parameters<typeof find>;", "(a type whose source has hash 1d16b4a16acbeaa9)"),
+        ("a = getRef(this);", "Ref<Root>"),
+        ("a; constructor(terms: { fee?: number }) { super(); this.a = terms.fee ?? 0; }", "number"),
+    ] {
+        let bundle = compile_root(declarations, members).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(bundle.schema.declarations[0].fields[0].content.to_string(), expected, "{members}");
+    }
+}
+
+#[test]
+fn guards_have_the_type_arguments_of_a_class() {
+    let source = format!(
+        "{HEADER}class Registry<Entry, Payer, Note = string> extends Persistent {{ put(a: Entry, b: Ref<Payer>, c: Note) {{}} }}
+         class Lists<Element> extends Registry<Element[], Root> {{}}
+         export default class Root<Price = number> extends Lists<Price> {{}}"
+    );
+    let bundle = compile_sources(&[("app.ts", &source)]).unwrap();
+    assert_eq!(describe_parameters(&bundle, "put"), "Array<number>, Ref<Root>, string");
 }
 
 #[test]

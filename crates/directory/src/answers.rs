@@ -15,6 +15,7 @@ use crate::{
     hosting::Hosting,
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
+    message_search::{MessageDecoder, MessageSearches},
     retirement::Retirement,
 };
 
@@ -29,6 +30,7 @@ pub struct Answerer {
     /// The node is still loading the latest deploy, so no installation is confirmed.
     pub is_installing: bool,
     pub retirement: Retirement,
+    message_searches: MessageSearches,
     pub record: RecordReport,
 }
 
@@ -49,6 +51,7 @@ impl Answerer {
         replicator: &mut Replicator,
         hosting: &Hosting,
         get_transaction_report: impl FnOnce() -> TransactionReport,
+        decode_message: MessageDecoder,
     ) {
         self.retirement.remove_expired_classes(context, replicator);
         // An installation is confirmed only after the node has taken the event.
@@ -85,6 +88,9 @@ impl Answerer {
                     vats.retain(|&vat| self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)
                 }
+                Question::StoredMessages { search_id, filters } => {
+                    self.message_searches.poll_search(context, search_id, filters, list_led_vats(context))
+                }
                 Question::Installation(deploy) => Answer::Installation(match &self.install_failure {
                     Some((failed_deploy, failure)) if *failed_deploy == deploy => Err(failure.clone()),
                     _ => Ok(()),
@@ -94,6 +100,7 @@ impl Answerer {
             context
                 .send(sender, Body::Answer { id, version, suspects: replicator.suspected_peers().collect(), answer });
         }
+        self.message_searches.advance_searches(context, replicator, decode_message);
     }
 }
 

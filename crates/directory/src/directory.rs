@@ -310,6 +310,7 @@ impl Directory {
         now: Now,
         replicator: &mut Replicator,
         get_transaction_report: impl FnOnce() -> TransactionReport,
+        decode_message: crate::MessageDecoder,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.context.now = now.monotonic;
@@ -320,7 +321,7 @@ impl Directory {
         self.run_leader(replicator);
         self.run_deploy_check();
         let Self { context, exchanges, .. } = self;
-        self.answerer.tick(context, replicator, &self.hosting, get_transaction_report);
+        self.answerer.tick(context, replicator, &self.hosting, get_transaction_report, decode_message);
         self.operations.tick(context, exchanges, replicator);
         self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
         self.unknown_vats.tick(context, exchanges);
@@ -508,6 +509,10 @@ impl Placement for Directory {
 
     fn request_refresh(&mut self) {
         self.gossip.request_fetch(&mut self.context);
+    }
+
+    fn is_message_retired(&self, message: &vatline_model::Message) -> bool {
+        self.answerer.retirement.contains_message(message)
     }
 
     fn is_class_retired(&self, class_name: &[u8]) -> bool {

@@ -170,6 +170,12 @@ pub enum Question {
         nonce: u64,
         classes: Vec<String>,
     },
+    /// Which of `filters` match a pending message of the timelines that the receiver leads? Each repetition gets the
+    /// progress of the same search.
+    StoredMessages {
+        search_id: u64,
+        filters: Vec<vatline_bundle::MessageFilter>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +192,12 @@ pub enum Answer {
     Installation(Result<(), Failure>),
     /// That of the timelines that the sender leads.
     Load(Load),
+    StoredMessages {
+        searched_timelines: Vec<TimelineId>,
+        /// Into the question's `filters`.
+        matched_indexes: Vec<usize>,
+        is_searching: bool,
+    },
 }
 
 /// Row writes per second.

@@ -1,5 +1,6 @@
 //! Keeps the old code from creating objects that the code of a deploy cannot read. A class here is one generation of a
-//! class, named by its column in the `ClassCount` row.
+//! class, named by its column in the `ClassCount` row. The messages that the new code cannot handle are retired in the
+//! same way, as a class with the name that [`format_message_name`] gives.
 //!
 //! A search for such objects is out of date as soon as it ends. So the deploy repeats it while every leader refuses to
 //! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
@@ -10,10 +11,10 @@ use std::{
     time::Duration,
 };
 
-use vatline_bundle::list_current_count_columns;
+use vatline_bundle::{MessageFilter, list_current_count_columns};
 use vatline_model::{
-    DeployNumber, Key, KeyRange, KeySpace, LogEntryNumber, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
-    decode_counter, encode_counter,
+    ClassId, DeployNumber, Key, KeyRange, KeySpace, LogEntryNumber, Message, Row, Scan, TimelineId, Timelines,
+    Timestamp, Urgency, decode_counter, encode_counter,
 };
 
 use crate::context::Context;
@@ -73,6 +74,18 @@ impl Retirement {
                 later_deploy.into_iter().flat_map(|deploy| list_current_count_columns(&deploy.application));
             !later_classes.any(|class| class.as_bytes() == class_name)
         })
+    }
+
+    pub fn contains_message(&self, Message { target, method, deploy, .. }: &Message) -> bool {
+        if self.classes.is_empty() {
+            return false;
+        }
+        let prefix = format_method_prefix(target.class, method);
+        let parse_deploys = |name: &Vec<u8>| {
+            let (first, last) = str::from_utf8(name).ok()?.strip_prefix(&prefix)?.split_once('-')?;
+            Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
+        };
+        self.classes.keys().filter_map(parse_deploys).any(|deploys| deploys.contains(&deploy.0))
     }
 
     /// Starts the search of the led `timeline`. Returns true once it can create no further object of a retired class.
@@ -137,6 +150,14 @@ impl Retirement {
         let cells: Vec<_> = self.classes.iter().map(|(name, deploy)| (name, encode_counter(deploy.0.into()))).collect();
         Row::default().with_changes(cells.iter().map(|(name, cell)| (&name[..], Some(&cell[..]))))
     }
+}
+
+pub fn format_message_name(MessageFilter { class, method, deploys }: &MessageFilter) -> String {
+    format!("{}{}-{}", format_method_prefix(*class, method), deploys.start(), deploys.end())
+}
+
+fn format_method_prefix(class: ClassId, method: &str) -> String {
+    format!("{}.{method}@", class.0)
 }
 
 fn get_key() -> Key {

@@ -103,6 +103,11 @@ pub trait Engine {
     /// Returns the number of the installed deploy, or 0.
     fn get_deploy(&self) -> DeployNumber;
 
+    /// Fails if the installed code would misread `invocation`, a message that the code of `deploy` has sent.
+    fn check_message(&self, _invocation: &Invocation, _deploy: DeployNumber) -> Result<(), Failure> {
+        Ok(())
+    }
+
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution;
 
     /// Returns the total elapsed time in `execute`, so that the caller can yield to replication between executions.

@@ -26,6 +26,9 @@ pub trait Placement {
     /// Returns true if a deploy is dropping the class with this name, so that no object of it may be created.
     fn is_class_retired(&self, class_name: &[u8]) -> bool;
 
+    /// Returns true if a deploy is removing or changing the method of `message`, so that it must not be sent.
+    fn is_message_retired(&self, message: &crate::Message) -> bool;
+
     /// Takes a running timeline that is probably unclaimed, with `replica_count` replicas (`None` is the cluster's
     /// default). Returns `None`, and asks the directory for more, if this node has no spare; the caller polls.
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId>;

@@ -347,7 +347,13 @@ impl Node {
         self.deliver_timeline_events(now);
         self.poll_pending_deploy(now, &mut perform);
         let is_busy = |timeline| self.transactions.is_timeline_busy(timeline);
-        self.directory.flush(now, &mut self.replicator, || self.transactions.get_report(now), is_busy);
+        self.directory.flush(
+            now,
+            &mut self.replicator,
+            || self.transactions.get_report(now),
+            vatline_transaction::decode_stored_message,
+            is_busy,
+        );
         self.drain_directory(now, &mut perform);
         self.call_transactions(now, Transactions::run)
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use vatline_model::{
-    DeployNumber, Engine, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
+    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
 };
 
 use crate::{
@@ -115,6 +115,16 @@ impl Engine for ScriptEngine {
 
     fn get_deploy(&self) -> DeployNumber {
         self.application.as_ref().map_or(DeployNumber(0), |application| application.deploy)
+    }
+
+    fn check_message(&self, invocation: &Invocation, deploy: DeployNumber) -> Result<(), Failure> {
+        let messages = self.application.as_ref().map(|application| &application.bundle.schema.messages);
+        let misreading =
+            messages.and_then(|messages| messages.find_misreading(invocation.target.class, &invocation.method, deploy));
+        misreading.map_or(Ok(()), |misreading| {
+            let message = format!("deploy={deploy} sent this message, and a later one {misreading}; restore the method, and retry the message");
+            Err(Failure::new(ErrorCode::InvalidArgument, message))
+        })
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {

@@ -21,6 +21,10 @@ pub struct Generations {
     retained_hashes: BTreeSet<[u8; 4]>,
     /// The collections that may have entries of an earlier type.
     pub retyped_collections: Vec<FieldShape>,
+    /// See [`ClassHistory::list_unverified_fields`].
+    pub unverified_fields: Vec<FieldShape>,
+    /// The names of the fields with [`vatline_bundle::MemberDetails::is_asserted`].
+    pub asserted_fields: BTreeSet<String>,
 }
 
 /// What turns an outdated object into one that the deployed code can use.
@@ -56,9 +60,13 @@ impl Generations {
             }
         });
         let classes: Vec<_> = bundle.classes.iter().map(|class| class.id).collect();
+        let asserted_members =
+            bundle.schema.members.iter().filter(|((owner, _), member)| owner == class_name && member.is_asserted);
         let retained_absences = list_retained_absences(&history);
         Self {
             retyped_collections: history.list_retyped_collections(&classes),
+            unverified_fields: history.list_unverified_fields(&classes),
+            asserted_fields: asserted_members.map(|((_, name), _)| name.clone()).collect(),
             retained_hashes: list_retained_hashes(&history),
             history,
             keeps_base_calls,

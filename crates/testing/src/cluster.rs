@@ -9,14 +9,16 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{
-    ConnectionId, Engine, Lane, NodeId, Now,
+    ConnectionId, Lane, NodeId, Now,
     admin::directory::Member,
     client::{Request, Response},
 };
 use vatline_node::{Config, Effect, JobResult, Node, NodeReport, Settings, Storage};
-use vatline_script::{ConsoleLine, ScriptEngine};
+use vatline_script::{ConsoleLine, ConsoleSink, ScriptEngine};
 use vatline_storage::{DiskCondition, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
 use vatline_value::ClusterKey;
+
+use crate::jobs::{JobCommand, JobProgress, Jobs};
 
 /// The virtual duration of a step in which a node has input.
 const STEP_DURATION: Duration = Duration::from_millis(1);
@@ -37,7 +39,7 @@ enum Input {
 struct Process {
     node: Node,
     log: LogWriter,
-    background_engine: ScriptEngine,
+    jobs: Jobs,
     inputs: Vec<Input>,
 }
 
@@ -111,7 +113,8 @@ impl Cluster {
             settings,
         };
         let (now, log_options) = (self.now, LogOptions::for_simulation(self.rng.random()));
-        let [inline_engine, background_engine] = [Lane::Inline, Lane::Background].map(|lane| self.create_engine(lane));
+        let (mut inline_engine, jobs) = (ScriptEngine::new(Lane::Inline), Jobs::new(self.create_console_sink()));
+        inline_engine.set_console_sink(self.create_console_sink());
         let machine = self.get_machine(id)?;
         ensure!(machine.process.is_none(), "node {id} is already running");
         let log = open_log(machine.disk.share(), log_options, machine.store.get_log_start()?)?;
@@ -120,7 +123,7 @@ impl Cluster {
         let storage =
             Storage { condition, has_founding_permit: true, log: log.get_handle(), store: machine.store.clone() };
         let node = Node::recover(now, config, storage, Box::new(inline_engine))?;
-        machine.process = Some(Process { node, log, background_engine, inputs: Vec::new() });
+        machine.process = Some(Process { node, log, jobs, inputs: Vec::new() });
         Ok(())
     }
 
@@ -158,12 +161,9 @@ impl Cluster {
         Ok(responses)
     }
 
-    fn create_engine(&self, lane: Lane) -> ScriptEngine {
-        let (mut engine, output) = (ScriptEngine::new(lane), self.output.clone());
-        engine.set_console_sink(Box::new(move |ConsoleLine { class_name, text, .. }| {
-            output.borrow_mut().push(format!("{class_name}: {text}"));
-        }));
-        engine
+    fn create_console_sink(&self) -> ConsoleSink {
+        let output = self.output.clone();
+        Box::new(move |ConsoleLine { class_name, text, .. }| output.borrow_mut().push(format!("{class_name}: {text}")))
     }
 
     fn get_machine(&mut self, id: NodeId) -> anyhow::Result<&mut Machine> {
@@ -191,7 +191,7 @@ impl Process {
         mut send_frame: impl FnMut(NodeId, Bytes),
         responses: &mut Vec<Response>,
     ) -> anyhow::Result<()> {
-        let Self { node, log, background_engine, inputs } = self;
+        let Self { node, log, jobs, inputs } = self;
         for input in inputs.drain(..) {
             match input {
                 Input::Frame { sender, frame } => node.handle_frame(now, sender, &frame)?,
@@ -204,21 +204,30 @@ impl Process {
             }
         }
         let (mut batches, mut checkpoint) = (Vec::new(), None);
-        node.flush(now, |effect| match effect {
-            Effect::SendFrame { peer, frame } => send_frame(peer, Bytes::copy_from_slice(frame)),
-            Effect::Respond { response, .. } => responses.push(response),
-            Effect::AppendLog(batch) => batches.push(batch),
-            Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
-            // A job that needs rows ends, and the node starts it again when they are there.
-            Effect::StartJob(job) => inputs.push(Input::JobResult(Box::new(job.run(background_engine, &mut |_| None)))),
-            Effect::InstallDeploy { deploy, bundle } => {
-                background_engine.install_deploy(deploy, &bundle).expect("the inline engine has loaded this bundle");
+        let mut has_fetch = true;
+        // A job gets the rows of its own node without a virtual delay.
+        while mem::take(&mut has_fetch) {
+            let mut job_commands = Vec::new();
+            node.flush(now, |effect| match effect {
+                Effect::SendFrame { peer, frame } => send_frame(peer, Bytes::copy_from_slice(frame)),
+                Effect::Respond { response, .. } => responses.push(response),
+                Effect::AppendLog(batch) => batches.push(batch),
+                Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
+                Effect::StartJob(job) => job_commands.push(JobCommand::Start(job)),
+                Effect::ResumeJob { job, fetched } => job_commands.push(JobCommand::Resume(job, Box::new(fetched))),
+                Effect::InstallDeploy { deploy, bundle } => jobs.deploy = Some((deploy, bundle)),
+                Effect::ExportRows { .. } | Effect::UpdateMembers { .. } | Effect::ClearCopyFlag => {}
+            });
+            for command in job_commands {
+                match jobs.run_job(command)? {
+                    JobProgress::Fetching(job, needs) => {
+                        node.handle_job_fetch(now, job, *needs);
+                        has_fetch = true;
+                    }
+                    JobProgress::Finished(result) => inputs.push(Input::JobResult(result)),
+                }
             }
-            Effect::ResumeJob { .. }
-            | Effect::ExportRows { .. }
-            | Effect::UpdateMembers { .. }
-            | Effect::ClearCopyFlag => {}
-        });
+        }
         if !batches.is_empty() {
             log.write_batches(&batches)?;
             inputs.push(Input::LogSync);

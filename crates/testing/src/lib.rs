@@ -3,12 +3,13 @@
 //! A test runs in a JavaScript context of its own, outside any transaction, as a client does. It gets a new cluster of
 //! production `Node`s with the production engine, connected in memory and driven in virtual time.
 //!
-//! - `cluster` performs the nodes' effects.
+//! - `cluster` performs the nodes' effects, and `jobs` runs their long turns.
 //! - `requests` sends requests to their leaders, through failovers.
 //! - `session` implements the commands of the test API.
 //! - `runner` and `api.js` run the test's code.
 
 mod cluster;
+mod jobs;
 mod requests;
 mod runner;
 mod session;

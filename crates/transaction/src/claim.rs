@@ -181,7 +181,12 @@ pub(crate) fn execute_turn(
     if engine.get_deploy() < required_deploy {
         return (Execution::DeployMissing(required_deploy), workspace);
     }
-    let mut execution = engine.execute(invocation, &mut turn);
+    let checked = if matches!(claim, Some(Claim::Inbox { .. })) {
+        engine.check_message(invocation, required_deploy)
+    } else {
+        Ok(())
+    };
+    let mut execution = checked.map_or_else(Execution::MethodMissing, |()| engine.execute(invocation, &mut turn));
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }

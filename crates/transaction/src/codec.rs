@@ -2,7 +2,9 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 use vatline_commit::AttemptId;
-use vatline_model::{Key, KeySpace, Row, append_encoded};
+use vatline_model::{Key, KeySpace, Message, Row, append_encoded};
+
+use crate::wire::Position;
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -32,6 +34,15 @@ pub(crate) fn encode_row(value: &impl Serialize) -> Row {
 /// Returns `None` for an absent row.
 pub(crate) fn decode_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
     row.get_value().map(decode_cell)
+}
+
+/// Returns the message in a row of [`KeySpace::Timer`] or [`KeySpace::Outbox`].
+pub fn decode_stored_message(key: &Key, row: &Row) -> Option<Message> {
+    if key.is_in(KeySpace::Timer) {
+        decode_row::<(u64, Message)>(row).map(|(_, message)| message)
+    } else {
+        decode_row::<(Position, Message)>(row).map(|(_, message)| message)
+    }
 }
 
 pub(crate) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {

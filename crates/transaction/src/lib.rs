@@ -42,6 +42,7 @@ use std::time::Duration;
 
 pub use api::*;
 pub use cells::{Fetched, Needs};
+pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
 
 use vatline_commit::Process;

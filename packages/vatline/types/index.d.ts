@@ -10,7 +10,7 @@ export abstract class Persistent {
   /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
   readonly [objectType]: "object";
 
-  /** Runs in the first transaction that loads the object after a deploy raised `version`. */
+  /** Runs in the first transaction that calls the object after a deploy raised `version`. */
   protected migrate?(fromVersion: number): void | Promise<void>;
 }
 

@@ -1,7 +1,4 @@
 //! Whether code that expects one type can read the values that were stored as another.
-//!
-//! A stored type that says nothing about its values, such as `any` or a `Ref` without a class, is no evidence of a
-//! conflict. So adding an annotation to a field is not a change.
 
 use std::collections::BTreeSet;
 
@@ -13,16 +10,30 @@ use crate::{Guard, GuardId};
 /// No value is nested more deeply, with one union at each level.
 const MAX_DEPTH: usize = 200;
 
+/// How a stored type compares that says nothing about its values, such as `any` or a `Ref` without a class.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unchecked {
+    /// It is no evidence of a conflict, so that a deploy can add an annotation.
+    Matches,
+    /// It conflicts with each narrower type, so that the values that need a check are found.
+    Conflicts,
+}
+
 /// Returns whether `expected` describes every value of `stored`. Only `classes` can have objects.
-pub(super) fn can_read_field(stored: &FieldShape, expected: &FieldShape, classes: &[ClassId]) -> bool {
+pub(super) fn can_read_field(
+    stored: &FieldShape,
+    expected: &FieldShape,
+    classes: &[ClassId],
+    unchecked: Unchecked,
+) -> bool {
     let is_assignable =
-        |stored, expected| is_assignable((stored, ValueType::ROOT), (expected, ValueType::ROOT), classes);
+        |stored, expected| is_assignable((stored, ValueType::ROOT), (expected, ValueType::ROOT), classes, unchecked);
     match (&stored.content, &expected.content) {
         (Content::Value(stored_type), Content::Value(expected_type)) => {
             // Without an initializer `undefined` is not stored, so a new initializer replaces it.
             let is_initialized =
                 stored.origin != FieldOrigin::Initializer && expected.origin == FieldOrigin::Initializer;
-            let mut comparison = Comparison::new(stored_type, expected_type, classes);
+            let mut comparison = Comparison::new(stored_type, expected_type, classes, unchecked);
             stored_type.iter_members(ValueType::ROOT).all(|(id, guard)| {
                 (is_initialized && *guard == Guard::Undefined) || comparison.is_assignable(id, ValueType::ROOT)
             })
@@ -36,9 +47,7 @@ pub(super) fn can_read_field(stored: &FieldShape, expected: &FieldShape, classes
             is_assignable(key, expected_key) && is_assignable(value, expected_value)
         }
         (Content::List(element), Content::List(expected_element)) => is_assignable(element, expected_element),
-        (Content::Value(stored_type), _) => {
-            stored_type.iter_members(ValueType::ROOT).all(|(_, guard)| *guard == Guard::Any)
-        }
+        (Content::Value(stored_type), _) => unchecked == Unchecked::Matches && stored_type.is_unchecked(),
         (_, Content::Value(expected_type)) => expected_type.has_member(ValueType::ROOT, &Guard::Any),
         _ => false,
     }
@@ -48,19 +57,56 @@ pub(super) fn is_assignable(
     stored: (&ValueType, GuardId),
     expected: (&ValueType, GuardId),
     classes: &[ClassId],
+    unchecked: Unchecked,
 ) -> bool {
-    Comparison::new(stored.0, expected.0, classes).is_assignable(stored.1, expected.1)
+    Comparison::new(stored.0, expected.0, classes, unchecked).is_assignable(stored.1, expected.1)
 }
 
-/// Returns the name of an enum member that has different values in the two types.
+/// Returns the name of a stored enum member that has another value in `expected`, or whose number has another name.
 pub(super) fn find_changed_enum_member<'a>(stored: &'a Content, expected: &Content) -> Option<&'a str> {
     stored.list_types().into_iter().zip(expected.list_types()).find_map(|(stored, expected)| {
-        let mut members = stored.enum_members.iter();
-        members.find_map(|(name, value)| (expected.enum_members.get(name)? != value).then_some(name.as_str()))
+        let is_changed = |(name, value): &(&String, &Guard)| {
+            let (enum_name, member_name) = split_member_name(name);
+            // An enum that is missing may have been renamed to any new one.
+            let is_kept = expected.has_enum(enum_name);
+            let is_successor = |other: &str| match is_kept {
+                true => other == enum_name,
+                false => !stored.has_enum(other) && is_tuple_name(other) == is_tuple_name(enum_name),
+            };
+            let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
+            let mut members = members.filter(|((other, _), _)| is_successor(other));
+            let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
+            match namesakes.peek() {
+                // Format 2 has this for a computed member.
+                _ if **value == Guard::Number => false,
+                Some(_) => namesakes.all(|(_, other)| other != *value),
+                None => {
+                    matches!(value, Guard::NumberLiteral(_))
+                        && !is_tuple_name(enum_name)
+                        && members.any(|(_, other)| other == *value)
+                }
+            }
+        };
+        let mut members =
+            stored.enum_members.iter().filter(|(name, value)| expected.enum_members.get(*name) != Some(value));
+        members.find(is_changed).map(|(name, _)| name.as_str())
     })
 }
 
+fn split_member_name(name: &str) -> (&str, &str) {
+    name.rsplit_once('.').unwrap_or_default()
+}
+
+/// See [`super::describe_tuple_labels`].
+fn is_tuple_name(name: &str) -> bool {
+    name.starts_with('[')
+}
+
 impl ValueType {
+    fn has_enum(&self, enum_name: &str) -> bool {
+        self.enum_members.keys().any(|name| split_member_name(name).0 == enum_name)
+    }
+
     fn get_guard(&self, id: GuardId) -> &Guard {
         &self.guards[id.0 as usize]
     }
@@ -87,6 +133,7 @@ struct Comparison<'a> {
     stored: &'a ValueType,
     expected: &'a ValueType,
     classes: &'a [ClassId],
+    unchecked: Unchecked,
     /// The pairs that are assignable if the pairs in progress are, which ends the comparison of recursive types.
     assumed_pairs: Vec<(GuardId, GuardId)>,
     refuted_pairs: BTreeSet<(GuardId, GuardId)>,
@@ -96,8 +143,16 @@ struct Comparison<'a> {
 type Properties = [(String, GuardId)];
 
 impl<'a> Comparison<'a> {
-    fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId]) -> Self {
-        Self { stored, expected, classes, assumed_pairs: Vec::new(), refuted_pairs: BTreeSet::new(), depth: 0 }
+    fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId], unchecked: Unchecked) -> Self {
+        Self {
+            stored,
+            expected,
+            classes,
+            unchecked,
+            assumed_pairs: Vec::new(),
+            refuted_pairs: BTreeSet::new(),
+            depth: 0,
+        }
     }
 
     fn is_assignable(&mut self, stored: GuardId, expected: GuardId) -> bool {
@@ -125,14 +180,17 @@ impl<'a> Comparison<'a> {
         let expected_type = self.expected;
         let expects = |guard: &Guard| expected_type.has_member(expected, guard);
         match (self.stored.get_guard(stored), expected_type.get_guard(expected)) {
-            (Any, _) => true,
             _ if expects(&Any) => true,
+            (Any, _) => self.unchecked == Unchecked::Matches,
             (Union(members), _) => members.iter().all(|member| self.is_assignable(*member, expected)),
             (Boolean, _) => expects(&Boolean) || (expects(&BooleanLiteral(true)) && expects(&BooleanLiteral(false))),
             (literal @ BooleanLiteral(_), _) => expects(literal) || expects(&Boolean),
             (literal @ NumberLiteral(_), _) => expects(literal) || expects(&Number),
             (literal @ StringLiteral(_), _) => expects(literal) || expects(&String),
-            (primitive @ (Undefined | Null | Number | BigInt | String | Bytes | Date), _) => expects(primitive),
+            (literal @ BigIntLiteral(_), _) => expects(literal) || expects(&BigInt),
+            (primitive @ (Undefined | Null | Number | BigInt | String | Bytes | Date | Opaque(_)), _) => {
+                expects(primitive)
+            }
             (_, Union(members)) => members.iter().any(|member| self.is_assignable(stored, *member)),
             (Array(element), Array(other)) | (Set(element), Set(other)) => self.is_assignable(*element, *other),
             (Tuple { elements, rest }, Array(other)) => self.compare_tuples((elements, *rest), (&[], Some(*other))),
@@ -149,7 +207,8 @@ impl<'a> Comparison<'a> {
             (Reference { classes, .. }, Reference { classes: others, .. }) => {
                 classes.iter().all(|class| others.contains(class) || !self.classes.contains(class))
             }
-            (AnyReference | Reference { .. }, AnyReference | Reference { .. }) => true,
+            (AnyReference | Reference { .. }, AnyReference) => true,
+            (AnyReference, Reference { .. }) => self.unchecked == Unchecked::Matches,
             _ => false,
         }
     }
@@ -186,6 +245,8 @@ impl<'a> Comparison<'a> {
         let find = |properties: &Properties, name: &str| {
             properties.iter().find(|property| property.0 == name).map(|property| property.1)
         };
+        // An object type allows further properties, but the code that has it does not store them.
+        let stored_rest = stored_rest.filter(|rest| stored.is_empty() || *self.stored.get_guard(*rest) != Guard::Any);
         let removed: Vec<_> = stored.iter().filter(|(name, _)| find(expected, name).is_none()).collect();
         let may_be_renamed = !removed.is_empty() && expected.iter().any(|(name, _)| find(stored, name).is_none());
         let mut other_properties = removed.iter().map(|property| property.1).chain(stored_rest);

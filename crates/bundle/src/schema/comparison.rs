@@ -7,12 +7,12 @@ use vatline_model::ClassId;
 use super::{
     Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationState, Migration, PendingMigration,
     Shape, ValueType,
-    assignability::{can_read_field, find_changed_enum_member},
+    assignability::{Unchecked, can_read_field, find_changed_enum_member},
     format_field_name,
     ownership::AmbiguousMove,
     paths::list_extra_properties,
 };
-use crate::describe_guard;
+use crate::{Guard, describe_guard};
 
 /// A class as the new code declares it.
 pub(super) struct Reader<'a> {
@@ -49,7 +49,8 @@ impl Reader<'_> {
             {
                 let fields = later.stored.shapes.iter().flat_map(|shape| &shape.fields);
                 for field in fields.filter(|field| comparison.is_migrated(field) && !later.is_migrated(field)) {
-                    if self.shape.get_field(&field.name).is_some() {
+                    if self.shape.get_field(&field.name).is_some_and(|field| !comparison.has_unverifiable_change(field))
+                    {
                         differences
                             .converted_fields
                             .extend(later.differences.converted_fields.get(&field.name).cloned());
@@ -91,6 +92,23 @@ struct Comparison<'a> {
 impl Comparison<'_> {
     fn is_migrated(&self, field: &FieldShape) -> bool {
         self.migrations.iter().any(|(migration, from_version)| migration.reaches_name(&field.name, *from_version))
+    }
+
+    /// Returns whether this deploy changes `field` so that the result of an older step would pass as converted.
+    fn has_unverifiable_change(&self, field: &FieldShape) -> bool {
+        let deployed = self.reader.history.get_deployed_shape().and_then(|shape| shape.get_field(&field.name));
+        let Some(FieldShape { content: deployed, .. }) = deployed else { return false };
+        let is_used =
+            |name: &str| self.migrations.iter().any(|(migration, version)| migration.reaches_name(name, *version));
+        let list_opaque_guards = |content: &Content| {
+            let guards = content.list_types().into_iter().flat_map(|value_type| &value_type.guards);
+            Vec::from_iter(guards.filter(|guard| matches!(guard, Guard::Opaque(_))).cloned())
+        };
+        let (deployed_guards, guards) = (list_opaque_guards(deployed), list_opaque_guards(&field.content));
+        find_changed_enum_member(deployed, &field.content).is_some()
+            || deployed_guards.iter().any(|guard| !guards.contains(guard))
+            || !(list_extra_properties(deployed, &field.content).is_empty()
+                || list_extra_properties(&field.content, deployed).into_iter().all(is_used))
     }
 
     /// Records that the code can read `field` only after a migration has performed `action`.
@@ -248,12 +266,16 @@ impl Comparison<'_> {
         for stored in declared_fields.chain(&self.stored.undeclared_fields) {
             let Some(field) = shape.get_field(&stored.name) else { continue };
             if let Some(member) = find_changed_enum_member(&stored.content, &field.content) {
-                self.require_conversion(field, format!("stores {member}, whose value changes"), "convert it");
+                self.require_conversion(
+                    field,
+                    format!("stores {member}, whose value changes or gets another name"),
+                    "convert it",
+                );
                 continue;
             }
             // After a rollback these objects do not migrate again, so the newer code must read what the older one writes.
-            if can_read_field(stored, field, classes)
-                && (!self.stored.is_ahead_of(target) || can_read_field(field, stored, classes))
+            if can_read_field(stored, field, classes, Unchecked::Matches)
+                && (!self.stored.is_ahead_of(target) || can_read_field(field, stored, classes, Unchecked::Matches))
             {
                 continue;
             }

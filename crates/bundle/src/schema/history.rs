@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use vatline_model::ClassId;
 
-use super::{Content, FieldShape, Migration, assignability::can_read_field};
+use super::{
+    Content, FieldShape, Migration,
+    assignability::{Unchecked, can_read_field},
+};
 
 /// The number of the deploy that started a generation, or 0 for the first generation of a class.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,13 +105,31 @@ impl ClassHistory {
         let is_retyped = |field: &&FieldShape| {
             iter_shapes().flat_map(|shape| &shape.fields).any(|earlier| {
                 (earlier.name == field.name || may_have_moved(&earlier.name, &field.name))
-                    && std::mem::discriminant(&earlier.content) == std::mem::discriminant(&field.content)
-                    && !can_read_field(earlier, field, classes)
+                    && (std::mem::discriminant(&earlier.content) == std::mem::discriminant(&field.content)
+                        || matches!(&earlier.content, Content::Value(value) if value.is_unchecked()))
+                    && !can_read_field(earlier, field, classes, Unchecked::Conflicts)
             })
         };
         let collections =
             deployed.fields.iter().filter(|field| matches!(field.content, Content::Map { .. } | Content::List(_)));
         collections.filter(is_retyped).cloned().collect()
+    }
+
+    /// Returns the deployed fields that may hold values of another type, because an earlier type left them unchecked.
+    pub fn list_unverified_fields(&self, classes: &[ClassId]) -> Vec<FieldShape> {
+        let is_unverified = |field: &&FieldShape| {
+            let mut earlier_fields = self
+                .generations
+                .iter()
+                .flat_map(|generation| &generation.shapes)
+                .filter_map(|shape| shape.get_field(&field.name));
+            earlier_fields.any(|earlier| {
+                matches!(earlier.content, Content::Value(_))
+                    && can_read_field(earlier, field, classes, Unchecked::Matches)
+                    && !can_read_field(earlier, field, classes, Unchecked::Conflicts)
+            })
+        };
+        self.get_deployed_shape().into_iter().flat_map(|shape| &shape.fields).filter(is_unverified).cloned().collect()
     }
 
     /// If the deployed code is a rollback, records the fields of later generations that it does not maintain.

@@ -13,6 +13,7 @@ mod ownership;
 mod paths;
 mod pending_migrations;
 mod plan;
+mod refinement;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +22,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{history::*, pending_migrations::*, plan::*};
+pub use self::{history::*, messages::*, pending_migrations::*, plan::*};
 use crate::{Guard, GuardId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +31,31 @@ pub struct Schema {
     pub declarations: Vec<Declaration>,
     /// Of every class that was ever deployed. Empty in the compiler's output and in format 1.
     pub histories: Vec<ClassHistory>,
+    /// By the names of the class and of the field or method. A member with the default details is absent.
+    #[serde(skip)]
+    pub members: BTreeMap<(String, String), MemberDetails>,
+    /// Empty in the compiler's output.
+    #[serde(skip)]
+    pub messages: MessageHistory,
+    /// Whether it was compiled to format 1 or 2, which have no `members`.
+    #[serde(skip)]
+    pub has_earlier_format: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MemberDetails {
+    /// Its type has a part that the compiler of format 2 missed, such as a nested cast or an argument of a base class.
+    pub is_refined: bool,
+    /// The field starts without a part of its type, as in `{} as Totals`, so the code must expect that.
+    pub is_asserted: bool,
+    /// The [`ValueType::enum_members`] of a method's parameters.
+    pub enum_members: BTreeMap<String, Guard>,
+}
+
+impl Schema {
+    pub fn get_member(&self, class_name: &str, member_name: &str) -> Option<&MemberDetails> {
+        self.members.get(&(class_name.to_owned(), member_name.to_owned()))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,7 +108,8 @@ pub enum Bound {
 pub struct ValueType {
     /// They refer only to each other. The first one is the type.
     pub guards: Vec<Guard>,
-    /// The literal of each member of the enums in the type, by a name such as `Status.Sold`.
+    /// The literal of each member of the enums in the type, by a name such as `Status.Sold`. A constant object
+    /// whose values are a type counts as an enum, and so do the labels of a tuple.
     pub enum_members: BTreeMap<String, Guard>,
 }
 
@@ -156,6 +183,11 @@ impl ValueType {
         Self::new(vec![Guard::Any])
     }
 
+    /// Returns whether it says nothing about its values.
+    pub fn is_unchecked(&self) -> bool {
+        self.guards == [Guard::Any]
+    }
+
     fn has_valid_indexes(&self) -> bool {
         self.guards
             .iter()
@@ -179,6 +211,13 @@ impl Declaration {
     pub(crate) fn has_valid_indexes(&self) -> bool {
         self.fields.iter().flat_map(|field| field.content.list_types()).all(ValueType::has_valid_indexes)
     }
+}
+
+/// Returns the [`ValueType::enum_members`] that show an exchange of the `labels` of a tuple.
+pub fn describe_tuple_labels(labels: &[&str]) -> Vec<(String, Guard)> {
+    let tuple_name = Vec::from_iter(BTreeSet::from_iter(labels.iter().copied())).join(", ");
+    let describe_label = |(index, label)| (format!("[{tuple_name}].{label}"), Guard::NumberLiteral(index as f64));
+    labels.iter().enumerate().map(describe_label).collect()
 }
 
 /// Returns the name of a field as the source writes it: `#x` for `#C.x`.

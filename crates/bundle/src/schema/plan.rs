@@ -3,7 +3,7 @@
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 
 use super::{
-    ClassHistory, Declaration, Generation, GenerationId, GenerationState, Shape,
+    ClassHistory, Declaration, Generation, GenerationId, GenerationState, MessageHistory, Shape, UnreadableMessages,
     comparison::{Differences, Reader},
     ownership::{VersionOrigin, transfer_versions},
 };
@@ -14,6 +14,8 @@ pub struct DeployPlan {
     pub application: Application,
     /// The deploy is safe only if these have no objects, and get none.
     pub unreadable_generations: Vec<UnreadableGeneration>,
+    /// It is also safe only if none of these is pending.
+    pub unreadable_messages: Vec<UnreadableMessages>,
     /// The classes whose code is that of an earlier version, with that version.
     pub rollbacks: Vec<(String, u32)>,
 }
@@ -38,10 +40,10 @@ pub enum PlanError {
     #[error("the bundle of format 1 calls `super.migrate`, which would run twice; deploy with the cluster's release")]
     RepeatedMigration,
     #[error(
-        "the deploy moves the parameter {parameter} of {method}, so a pending message or timer would pass its value to \
-         another one; keep the order, or add a method with the new order"
+        "the deploy adds the property {property} to {field}, whose type an earlier release did not record, so it may lose \
+         a renamed value; deploy the unchanged source first"
     )]
-    MovedParameter { method: String, parameter: String },
+    UnrecordedType { field: String, property: String },
 }
 
 /// A class of an application.
@@ -72,12 +74,21 @@ impl DeployPlan {
         if bundle.as_ref().is_some_and(|bundle| super::format_1::repeats_migration(&application.bundle, bundle)) {
             return Err(PlanError::RepeatedMigration);
         }
+        let (mut messages, mut unreadable_messages) = (MessageHistory::default(), Vec::new());
         if let (Some(deployed), Some(bundle)) = (&deployed_bundle, &bundle) {
-            super::messages::check_parameter_order(deployed, bundle)?;
+            messages = MessageHistory::extend(deployed, DeployNumber(number.0 - 1), bundle);
+            unreadable_messages = messages.close_signatures(bundle);
         }
-        let mut histories = deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle));
+        let mut histories =
+            deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle.clone()));
         let classes = list_classes(application, bundle.as_ref());
         let class_ids: Vec<_> = application.classes.iter().map(|class| class.id).collect();
+        if let (Some(deployed), Some(bundle)) = (&deployed_bundle, &bundle)
+            && deployed.schema.has_earlier_format
+            && !bundle.schema.has_earlier_format
+        {
+            super::refinement::refine_histories(&mut histories, deployed, bundle, &class_ids)?;
+        }
         let keeps_base_calls = bundle.as_ref().is_none_or(Bundle::keeps_base_migration_calls);
         let unreadable_generations =
             extend_histories(&mut histories, (&classes, &class_ids), deployed, number, keeps_base_calls)?;
@@ -89,9 +100,10 @@ impl DeployPlan {
         let mut application = application.clone();
         if let Some(mut bundle) = bundle {
             bundle.schema.histories = histories;
+            bundle.schema.messages = messages;
             application.bundle = bundle.encode();
         }
-        Ok(Self { application, unreadable_generations, rollbacks })
+        Ok(Self { application, unreadable_generations, unreadable_messages, rollbacks })
     }
 }
 

@@ -1,11 +1,11 @@
-//! Evaluates type syntax, and the types of constants, to guards.
+//! Evaluates type syntax to guards.
 
 use oxc::ast::ast::*;
 use vatline_bundle::{Guard, GuardId};
 
-use super::{GuardBuilder, Scope, Unsupported};
+use super::{GuardBuilder, Literals, Scope, Unsupported, Variable, inference::evaluate_template};
 use crate::{
-    graph::{Definition, MAX_CHAIN_LENGTH, Meaning},
+    graph::{Definition, Meaning},
     syntax::get_annotation,
 };
 
@@ -36,8 +36,12 @@ impl<'a> GuardBuilder<'a, '_> {
                 TSLiteral::NumericLiteral(literal) => Guard::NumberLiteral(literal.value),
                 TSLiteral::StringLiteral(literal) => Guard::StringLiteral(literal.value.to_string()),
                 TSLiteral::TemplateLiteral(template) => evaluate_template(template),
-                TSLiteral::BigIntLiteral(_) => Guard::BigInt,
-                TSLiteral::UnaryExpression(unary) => evaluate_unary(unary).unwrap_or(Guard::BigInt),
+                TSLiteral::BigIntLiteral(literal) => self.make_bigint_guard(literal.value.to_string()),
+                TSLiteral::UnaryExpression(unary) => match &unary.argument {
+                    Expression::NumericLiteral(literal) => Guard::NumberLiteral(-literal.value),
+                    Expression::BigIntLiteral(literal) => self.make_bigint_guard(format!("-{}", literal.value)),
+                    _ => return Err("this form of literal is not supported".into()),
+                },
             },
             TSType::TSArrayType(array) => Guard::Array(self.defer_type(&array.element_type, scope)),
             TSType::TSTupleType(tuple) => self.evaluate_tuple(tuple, scope)?,
@@ -57,6 +61,19 @@ impl<'a> GuardBuilder<'a, '_> {
             TSType::TSIndexedAccessType(access) => {
                 let (object, key) =
                     (self.defer_type(&access.object_type, scope), self.defer_type(&access.index_type, scope));
+                if let TSType::TSTypeQuery(query) = &access.object_type
+                    && let Ok(Guard::Object { properties, .. }) = self.get_single_member(object)
+                {
+                    // The values of a constant object can serve as an enum.
+                    let object_name = query.expr_name.as_ts_type_name().map(ToString::to_string).unwrap_or_default();
+                    for (name, value) in properties {
+                        if let Ok(literal @ (Guard::NumberLiteral(_) | Guard::StringLiteral(_))) =
+                            self.get_single_member(value)
+                        {
+                            self.enum_members.insert(format!("{object_name}.{name}"), literal);
+                        }
+                    }
+                }
                 self.evaluate_indexed_access(object, key)?
             }
             TSType::TSMappedType(mapped) => self.evaluate_mapped_type(mapped, scope)?,
@@ -82,6 +99,11 @@ impl<'a> GuardBuilder<'a, '_> {
         Guard::Object { properties, rest: Some(rest.unwrap_or_else(|| self.add_guard(Guard::Any))) }
     }
 
+    fn make_bigint_guard(&mut self, digits: String) -> Guard {
+        self.is_refined = true;
+        Guard::BigIntLiteral(digits)
+    }
+
     fn make_non_primitive_guard(&mut self) -> Guard {
         let any = self.add_guard(Guard::Any);
         let members = [
@@ -97,6 +119,12 @@ impl<'a> GuardBuilder<'a, '_> {
     }
 
     fn evaluate_tuple(&mut self, tuple: &'a TSTupleType<'a>, scope: &Scope<'a>) -> Result<Guard, Unsupported> {
+        let get_label = |element: &'a TSTupleElement<'a>| match element {
+            TSTupleElement::TSNamedTupleMember(member) => Some(member.label.name.as_str()),
+            _ => None,
+        };
+        let labels: Vec<_> = tuple.element_types.iter().map_while(get_label).collect();
+        self.enum_members.extend(vatline_bundle::describe_tuple_labels(&labels));
         let (mut elements, mut rest) = (Vec::new(), None);
         for element in &tuple.element_types {
             if rest.is_some() {
@@ -157,16 +185,8 @@ impl<'a> GuardBuilder<'a, '_> {
                 }
                 _ => return Ok(NEVER),
             };
-            let name = match (key.static_name(), key.as_expression()) {
-                (Some(name), _) => name.into_owned(),
-                (None, Some(computed)) => match self.infer_guard(scope.module_index, computed, 0) {
-                    Guard::StringLiteral(name) => name,
-                    Guard::NumberLiteral(number) => number.to_string(),
-                    // A symbol brands the type, and no value has such a property.
-                    _ => continue,
-                },
-                (None, None) => continue,
-            };
+            // A symbol brands the type, and no value has such a property.
+            let Some(name) = self.evaluate_property_key(key, scope) else { continue };
             properties.push((name, if is_optional { self.make_optional(guard) } else { guard }));
         }
         Ok(self.make_object_guard(properties, rest))
@@ -201,10 +221,14 @@ impl<'a> GuardBuilder<'a, '_> {
     /// Evaluates `typeof name`.
     fn evaluate_type_query(&mut self, name: &'a TSTypeName<'a>, scope: &Scope<'a>) -> Result<GuardId, Unsupported> {
         let guard = match (self.graph.resolve_type_name(scope.module_index, name, Meaning::Value), name) {
-            (Some(Definition::Constant(index, Some(annotation), _)), _) => {
-                return Ok(self.defer_type(annotation, &Scope::for_module(index)));
+            (Some(Definition::Constant(index, annotation, value)), _) if annotation.is_some() || value.is_some() => {
+                let scope = Scope { is_queried: true, ..Scope::for_module(index) };
+                return Ok(self.defer_variable(
+                    Variable { annotation, value, is_optional: false },
+                    Literals::Outermost,
+                    &scope,
+                ));
             }
-            (Some(Definition::Constant(index, None, Some(value))), _) => self.infer_guard(index, value, 0),
             (Some(Definition::Enum(index, declaration)), _) => {
                 let properties = self.evaluate_enum_members(index, declaration);
                 self.make_object_guard(properties, None)
@@ -214,18 +238,15 @@ impl<'a> GuardBuilder<'a, '_> {
                 let key = self.add_guard(Guard::StringLiteral(qualified.right.name.to_string()));
                 self.evaluate_indexed_access(object, key)?
             }
-            _ => Guard::Any,
+            _ => return Err(format!("{name} is not a constant with an annotation or a value")),
         };
-        if guard == Guard::Any {
-            return Err(format!("{name} is not a constant with an annotation or a literal value"));
-        }
         Ok(self.add_guard(guard))
     }
 
     pub(super) fn evaluate_enum_members(
         &mut self,
         index: usize,
-        declaration: &TSEnumDeclaration<'a>,
+        declaration: &'a TSEnumDeclaration<'a>,
     ) -> Vec<(String, GuardId)> {
         let scoping = &self.graph.modules[index].scoping;
         let members = declaration.body.members.iter().map(|member| {
@@ -239,112 +260,17 @@ impl<'a> GuardBuilder<'a, '_> {
                 }
                 None => Guard::Number,
             };
-            self.enum_members.insert(format!("{}.{name}", declaration.id.name), guard.clone());
+            // A computed member is a `number`, as in TypeScript, and its source stands for its value.
+            let value = match &member.initializer {
+                Some(value) if guard == Guard::Number => {
+                    let value = self.defer_value(value, Literals::Outermost, &Scope::for_module(index));
+                    self.make_opaque_guard(value)
+                }
+                _ => guard.clone(),
+            };
+            self.enum_members.insert(format!("{}.{name}", declaration.id.name), value);
             (name.to_string(), self.add_guard(guard))
         });
         members.collect()
-    }
-
-    /// Returns the type that TypeScript infers for a parameter with the default value `default`.
-    pub(super) fn infer_widened_guard(&mut self, index: usize, default: &'a Expression<'a>) -> GuardId {
-        if let Expression::TSAsExpression(cast) = default
-            && !cast.type_annotation.is_const_type_reference()
-        {
-            return self.defer_type(&cast.type_annotation, &Scope::for_module(index));
-        }
-        let guard = self.infer_widened_value(index, default, 0);
-        self.add_guard(guard)
-    }
-
-    /// Returns the type of a constant. It has literal types if it is a primitive or is marked `as const`.
-    fn infer_guard(&mut self, index: usize, value: &'a Expression<'a>, depth: usize) -> Guard {
-        let is_frozen = matches!(value, Expression::CallExpression(_));
-        let mut cast = value;
-        while let Expression::TSSatisfiesExpression(satisfies) = cast {
-            cast = &satisfies.expression;
-        }
-        let is_const =
-            matches!(cast, Expression::TSAsExpression(cast) if cast.type_annotation.is_const_type_reference());
-        match self.graph.find_initializer(index, value).1 {
-            Expression::ArrayExpression(_) | Expression::ObjectExpression(_) if !is_const && !is_frozen => {
-                self.infer_widened_value(index, value, depth)
-            }
-            _ => self.infer_value(index, value, depth, false),
-        }
-    }
-
-    fn infer_widened_value(&mut self, index: usize, value: &'a Expression<'a>, depth: usize) -> Guard {
-        self.infer_value(index, value, depth, true)
-    }
-
-    fn infer_value(&mut self, index: usize, value: &'a Expression<'a>, depth: usize, is_widened: bool) -> Guard {
-        let (index, value) = self.graph.find_initializer(index, value);
-        let infer_child = |builder: &mut Self, child: &'a Expression<'a>| {
-            let guard = builder.infer_value(index, child, depth + 1, is_widened);
-            builder.add_guard(guard)
-        };
-        let guard = match value {
-            _ if depth > MAX_CHAIN_LENGTH || self.slots.len() > super::MAX_SLOT_COUNT => Guard::Any,
-            Expression::BooleanLiteral(literal) => Guard::BooleanLiteral(literal.value),
-            Expression::NumericLiteral(literal) => Guard::NumberLiteral(literal.value),
-            Expression::StringLiteral(literal) => Guard::StringLiteral(literal.value.to_string()),
-            Expression::BigIntLiteral(_) => Guard::BigInt,
-            Expression::NullLiteral(_) if !is_widened => Guard::Null,
-            Expression::TemplateLiteral(template) => evaluate_template(template),
-            Expression::UnaryExpression(unary) => evaluate_unary(unary).unwrap_or(Guard::Any),
-            Expression::BinaryExpression(binary) if binary.operator.is_arithmetic() => {
-                match [&binary.left, &binary.right].map(|operand| self.infer_value(index, operand, depth + 1, true)) {
-                    [left, right] if left == right && matches!(left, Guard::Number | Guard::BigInt) => left,
-                    _ => Guard::Any,
-                }
-            }
-            Expression::StaticMemberExpression(member) => match self.graph.resolve_expression(index, &member.object) {
-                Some(Definition::Enum(index, declaration)) => {
-                    let members = self.evaluate_enum_members(index, declaration).into_iter();
-                    let selected = members.filter(|(name, _)| is_widened || *name == member.property.name.as_str());
-                    let selected = self.add_guard(Guard::Union(selected.map(|member| member.1).collect()));
-                    return self.get_single_member(selected).unwrap_or(Guard::Union(vec![selected]));
-                }
-                _ => Guard::Any,
-            },
-            Expression::ArrayExpression(array) => {
-                let elements = array.elements.iter().map(|element| Some(infer_child(self, element.as_expression()?)));
-                match elements.collect::<Option<Vec<_>>>() {
-                    Some(elements) if !is_widened => Guard::Tuple { elements, rest: None },
-                    Some(elements) if !elements.is_empty() => Guard::Array(self.add_guard(Guard::Union(elements))),
-                    _ => Guard::Array(self.add_guard(Guard::Any)),
-                }
-            }
-            Expression::ObjectExpression(object) => {
-                let properties = object.properties.iter().map(|property| {
-                    let property = property.as_property()?;
-                    Some((property.key.static_name()?.into_owned(), infer_child(self, &property.value)))
-                });
-                match properties.collect() {
-                    Some(properties) => self.make_object_guard(properties, None),
-                    None => Guard::Any,
-                }
-            }
-            _ => Guard::Any,
-        };
-        match guard {
-            Guard::BooleanLiteral(_) if is_widened => Guard::Boolean,
-            Guard::NumberLiteral(_) if is_widened => Guard::Number,
-            Guard::StringLiteral(_) if is_widened => Guard::String,
-            _ => guard,
-        }
-    }
-}
-
-fn evaluate_template(template: &TemplateLiteral) -> Guard {
-    template.single_quasi().map_or(Guard::String, |text| Guard::StringLiteral(text.to_string()))
-}
-
-fn evaluate_unary(unary: &UnaryExpression) -> Option<Guard> {
-    match (unary.operator, &unary.argument) {
-        (UnaryOperator::UnaryNegation, Expression::NumericLiteral(literal)) => {
-            Some(Guard::NumberLiteral(-literal.value))
-        }
-        _ => None,
     }
 }

@@ -7,7 +7,12 @@
 //! A type that cannot be turned into a guard is an error, because a guard that accepted everything would hide that the
 //! argument is unchecked. A type of which no value can be passed, such as a function, becomes `never`.
 
+mod calls;
+mod class_scopes;
+mod declarations;
 mod evaluation;
+mod fingerprints;
+mod inference;
 mod named_types;
 mod operators;
 mod stored_types;
@@ -17,10 +22,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use oxc::{
     ast::ast::*,
     span::{GetSpan, Span},
+    syntax::symbol::SymbolId,
 };
 use vatline_bundle::{Guard, GuardId, Method, Parameter};
 
-pub(crate) use self::stored_types::{TypeSource, describe_stored_type};
+pub(crate) use self::declarations::Variable;
+use self::inference::Literals;
 use crate::{
     classes::ClassTable,
     diagnostics::Report,
@@ -39,11 +46,26 @@ struct Scope<'a> {
     class_name: Option<&'a str>,
     /// Later entries shadow earlier ones.
     type_arguments: Vec<(&'a str, GuardId)>,
+    /// The types of the parameters that a callback gets from its caller.
+    callback_arguments: Vec<(SymbolId, GuardId)>,
+    /// Whether an annotation refers to the expression, with `typeof`.
+    is_queried: bool,
 }
 
 impl Scope<'_> {
     fn for_module(module_index: usize) -> Self {
-        Self { module_index, class_name: None, type_arguments: Vec::new() }
+        Self {
+            module_index,
+            class_name: None,
+            type_arguments: Vec::new(),
+            callback_arguments: Vec::new(),
+            is_queried: false,
+        }
+    }
+
+    /// Returns the scope of a top-level declaration that an expression in this scope uses.
+    fn enter_module(&self, module_index: usize) -> Self {
+        Self { is_queried: self.is_queried, ..Self::for_module(module_index) }
     }
 }
 
@@ -51,6 +73,7 @@ impl Scope<'_> {
 enum Syntax<'a> {
     Type(&'a TSType<'a>),
     Interface(&'a TSInterfaceDeclaration<'a>),
+    Value(&'a Expression<'a>, Literals),
 }
 
 impl Syntax<'_> {
@@ -58,14 +81,23 @@ impl Syntax<'_> {
         match self {
             Self::Type(annotation) => annotation.span(),
             Self::Interface(interface) => interface.id.span,
+            Self::Value(value, _) => value.span(),
         }
     }
 }
 
-enum Slot<'a> {
-    Deferred(Syntax<'a>, Scope<'a>),
+enum Slot {
+    Deferred,
     Evaluating,
     Evaluated(Guard),
+    /// It is reported only if a guard needs it.
+    Failed(Unsupported),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Arguments,
+    StoredValues,
 }
 
 /// The reason why a type has no guard.
@@ -75,15 +107,24 @@ pub(crate) struct GuardBuilder<'a, 'b> {
     graph: &'b Graph<'a>,
     class_table: &'b ClassTable<'a>,
     report: &'b mut Report,
-    slots: Vec<Slot<'a>>,
+    purpose: Purpose,
+    slots: Vec<Slot>,
+    /// What each slot that started as deferred stands for.
+    slot_sources: BTreeMap<GuardId, (Syntax<'a>, Scope<'a>)>,
+    /// The class that is being described and its ancestors, the class first.
+    class_scopes: Vec<(&'a Class<'a>, Scope<'a>)>,
+    /// The arguments of their type parameters.
+    class_arguments: BTreeSet<GuardId>,
+    /// See [`vatline_bundle::MemberDetails::is_refined`].
+    pub is_refined: bool,
     /// The slot of each type by its position and scope, which makes recursive types finite.
-    slot_ids: BTreeMap<(u32, u32, Scope<'a>), GuardId>,
+    slot_ids: BTreeMap<(u32, u32, Option<Literals>, Scope<'a>), GuardId>,
     evaluation_depth: usize,
     /// The slots that the bundle contains, in its order, and the bundle's id of each.
     exported_slots: Vec<GuardId>,
     exported_ids: BTreeMap<GuardId, GuardId>,
     /// The members of the enums that have been evaluated, by their qualified names.
-    enum_members: BTreeMap<String, Guard>,
+    pub enum_members: BTreeMap<String, Guard>,
 }
 
 impl<'a, 'b> GuardBuilder<'a, 'b> {
@@ -92,7 +133,12 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             graph,
             class_table,
             report,
+            purpose: Purpose::Arguments,
             slots: Vec::new(),
+            slot_sources: BTreeMap::new(),
+            class_scopes: Vec::new(),
+            class_arguments: BTreeSet::new(),
+            is_refined: false,
             slot_ids: BTreeMap::new(),
             evaluation_depth: 0,
             exported_slots: Vec::new(),
@@ -102,22 +148,20 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
     }
 
     /// Describes the method `function` of `class`. Its guard ids are indexes into the result of [`Self::finish`].
-    pub fn describe_method(
-        &mut self,
-        name: String,
-        module_index: usize,
-        class: &'a Class<'a>,
-        function: &'a Function<'a>,
-    ) -> Method {
-        let scope = self.create_class_scope(module_index, class, function.type_parameters.as_deref());
+    pub fn describe_method(&mut self, name: String, class: &'a Class<'a>, function: &'a Function<'a>) -> Method {
+        let mut scope = self.get_class_scope(class);
+        for parameter in function.type_parameters.iter().flat_map(|declaration| &declaration.params) {
+            let constraint = self.defer_annotation(parameter.constraint.as_ref(), &scope);
+            scope.type_arguments.push((parameter.name.name.as_str(), constraint));
+        }
         let get_name = |pattern: &BindingPattern, index: usize| {
             pattern.get_identifier_name().map_or_else(|| format!("arguments[{index}]"), |name| name.to_string())
         };
         let mut parameters = Vec::new();
         for (index, parameter) in function.params.items.iter().enumerate() {
-            let mut guard = match (get_annotation(&parameter.type_annotation), &parameter.initializer) {
-                (None, Some(default)) => self.infer_widened_guard(module_index, default),
-                (annotation, _) => self.defer_annotation(annotation, &scope),
+            let mut guard = match get_annotation(&parameter.type_annotation) {
+                Some(annotation) => self.defer_type(annotation, &scope),
+                None => self.infer_parameter(&parameter.pattern, parameter.initializer.as_deref(), &scope),
             };
             if parameter.optional || parameter.initializer.is_some() {
                 guard = self.make_optional(guard);
@@ -131,28 +175,19 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         Method { name, parameters, rest }
     }
 
-    /// Returns the scope in which each type parameter of `class`, and of one of its methods, is its constraint.
-    fn create_class_scope(
-        &mut self,
-        module_index: usize,
-        class: &'a Class<'a>,
-        method_parameters: Option<&'a TSTypeParameterDeclaration<'a>>,
-    ) -> Scope<'a> {
-        let mut scope =
-            Scope { class_name: class.id.as_ref().map(|id| id.name.as_str()), ..Scope::for_module(module_index) };
-        let declarations = class.type_parameters.as_deref().into_iter().chain(method_parameters);
-        for parameter in declarations.flat_map(|declaration| &declaration.params) {
-            let constraint = self.defer_annotation(parameter.constraint.as_ref(), &scope);
-            scope.type_arguments.push((parameter.name.name.as_str(), constraint));
-        }
-        scope
+    /// Makes the next [`Self::finish`] independent of the earlier ones, including the enum members that it finds.
+    pub fn reset_evaluations(&mut self) {
+        self.slot_sources.keys().for_each(|id| self.slots[id.0 as usize] = Slot::Deferred);
+        self.exported_slots.clear();
+        self.exported_ids.clear();
     }
 
     /// Returns the guards that the described methods use, with unions flattened.
     pub fn finish(&mut self) -> Vec<Guard> {
         let mut guards = Vec::new();
         while let Some(&slot) = self.exported_slots.get(guards.len()) {
-            let members = self.list_members(slot).expect("no slot is being evaluated");
+            let members =
+                self.flatten_union(slot, |builder, id| Ok(builder.require_guard(id))).expect("each slot has a guard");
             let mut guard = match members.as_slice() {
                 [(_, guard)] => guard.clone(),
                 _ if members.iter().any(|member| member.1 == Guard::Any) => Guard::Any,
@@ -164,6 +199,42 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         guards
     }
 
+    /// Returns the content of a slot that a guard needs. A type without one is opaque, or is reported.
+    fn require_guard(&mut self, id: GuardId) -> Guard {
+        let reason = match self.evaluate_slot(id) {
+            Ok(guard) => return guard,
+            Err(reason) => reason,
+        };
+        let (syntax, scope) = &self.slot_sources[&id];
+        let is_annotation = scope.is_queried || !matches!(syntax, Syntax::Value(..));
+        let is_typescript =
+            |(_, scope): &(_, Scope)| self.graph.modules[scope.module_index].file.source_type.is_typescript();
+        let (problem, help) = match (self.purpose, is_annotation) {
+            // A class in JavaScript declares no types, and cannot be given an annotation.
+            (_, false) if !self.class_scopes.iter().all(is_typescript) => return Guard::Any,
+            (Purpose::StoredValues, _)
+                if (is_annotation || self.uses_library(id)) && self.slots.len() <= MAX_SLOT_COUNT =>
+            {
+                self.is_refined = true;
+                return self.make_opaque_guard(id);
+            }
+            (Purpose::StoredValues, _) => (
+                "cannot work out the type of a field",
+                "Annotate the field with its type, or with `unknown` if deploys need not check it.",
+            ),
+            (Purpose::Arguments, false) => {
+                ("cannot work out the type of a parameter", "Annotate the parameter with its type.")
+            }
+            (Purpose::Arguments, true) => (
+                "cannot check arguments against this type",
+                "Use a simpler type, or `unknown` with a check in the method, or make the method private.",
+            ),
+        };
+        let file = &self.graph.modules[scope.module_index].file;
+        self.report.add_error(file, syntax.get_span(), format!("{problem}: {reason}"), help);
+        Guard::Any
+    }
+
     fn export_slot(&mut self, slot: GuardId) -> GuardId {
         *self.exported_ids.entry(slot).or_insert_with(|| {
             self.exported_slots.push(slot);
@@ -171,7 +242,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         })
     }
 
-    fn add_slot(&mut self, slot: Slot<'a>) -> GuardId {
+    fn add_slot(&mut self, slot: Slot) -> GuardId {
         self.slots.push(slot);
         GuardId(self.slots.len() as u32 - 1)
     }
@@ -198,6 +269,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             && let Some((_, argument)) =
                 scope.type_arguments.iter().rfind(|(name, _)| *name == identifier.name.as_str())
         {
+            self.is_refined |= self.class_arguments.contains(argument);
             return *argument;
         }
         self.defer_syntax(Syntax::Type(annotation), scope)
@@ -205,48 +277,57 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
 
     fn defer_syntax(&mut self, syntax: Syntax<'a>, scope: &Scope<'a>) -> GuardId {
         let span = syntax.get_span();
-        let key = (span.start, span.end, scope.clone());
+        let literals = if let Syntax::Value(_, literals) = syntax { Some(literals) } else { None };
+        let key = (span.start, span.end, literals, scope.clone());
         if let Some(id) = self.slot_ids.get(&key) {
             return *id;
         }
-        let id = self.add_slot(Slot::Deferred(syntax, scope.clone()));
+        let id = self.add_slot(Slot::Deferred);
+        self.slot_sources.insert(id, (syntax, scope.clone()));
         self.slot_ids.insert(key, id);
         id
     }
 
-    /// Returns the content of a slot. A type without a guard is reported, and then counts as `unknown`.
+    /// Returns the annotation that the slot `id` stands for.
+    fn get_slot_annotation(&self, id: GuardId) -> Option<(&'a TSType<'a>, Scope<'a>)> {
+        let (Syntax::Type(annotation), scope) = self.slot_sources.get(&id)? else { return None };
+        Some((annotation, scope.clone()))
+    }
+
+    /// Returns the content of a slot.
     fn evaluate_slot(&mut self, id: GuardId) -> Result<Guard, Unsupported> {
         let index = id.0 as usize;
-        let guard = match std::mem::replace(&mut self.slots[index], Slot::Evaluating) {
+        match &self.slots[index] {
             Slot::Evaluating => return Err("it is defined in terms of itself".into()),
-            Slot::Evaluated(guard) => guard,
-            Slot::Deferred(syntax, scope) => {
-                self.evaluation_depth += 1;
-                let result = match syntax {
-                    _ if self.slots.len() > MAX_SLOT_COUNT || self.evaluation_depth > MAX_CHAIN_LENGTH => {
-                        Err("its expansion does not end".into())
-                    }
-                    Syntax::Type(annotation) => self.evaluate_type(annotation, &scope),
-                    Syntax::Interface(interface) => self.evaluate_interface(interface, &scope),
-                };
-                self.evaluation_depth -= 1;
-                result.unwrap_or_else(|reason| {
-                    self.report.add_error(
-                        &self.graph.modules[scope.module_index].file,
-                        syntax.get_span(),
-                        format!("cannot check arguments against this type: {reason}"),
-                        "Use a simpler type, or `unknown` with a check in the method, or make the method private.",
-                    );
-                    Guard::Any
-                })
+            Slot::Evaluated(guard) => return Ok(guard.clone()),
+            Slot::Failed(reason) => return Err(reason.clone()),
+            Slot::Deferred => self.slots[index] = Slot::Evaluating,
+        }
+        let (syntax, scope) = self.slot_sources[&id].clone();
+        self.evaluation_depth += 1;
+        let result = match syntax {
+            _ if self.slots.len() > MAX_SLOT_COUNT || self.evaluation_depth > MAX_CHAIN_LENGTH => {
+                Err("its expansion does not end".into())
             }
+            Syntax::Type(annotation) => self.evaluate_type(annotation, &scope),
+            Syntax::Interface(interface) => self.evaluate_interface(interface, &scope),
+            Syntax::Value(value, literals) => self.evaluate_value(value, literals, &scope),
         };
-        self.slots[index] = Slot::Evaluated(guard.clone());
-        Ok(guard)
+        self.evaluation_depth -= 1;
+        self.slots[index] = result.clone().map_or_else(Slot::Failed, Slot::Evaluated);
+        result
     }
 
     /// Returns the distinct alternatives of a slot, none of which is a union.
     fn list_members(&mut self, id: GuardId) -> Result<Vec<(GuardId, Guard)>, Unsupported> {
+        self.flatten_union(id, Self::evaluate_slot)
+    }
+
+    fn flatten_union(
+        &mut self,
+        id: GuardId,
+        evaluate: fn(&mut Self, GuardId) -> Result<Guard, Unsupported>,
+    ) -> Result<Vec<(GuardId, Guard)>, Unsupported> {
         let mut members: Vec<(GuardId, Guard)> = Vec::new();
         let mut visited = BTreeSet::new();
         let mut pending = vec![id];
@@ -254,7 +335,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             if !visited.insert(id) {
                 continue;
             }
-            match self.evaluate_slot(id)? {
+            match evaluate(self, id)? {
                 Guard::Union(alternatives) => pending.extend(alternatives.into_iter().rev()),
                 guard if members.iter().any(|member| member.1 == guard) => {}
                 guard => members.push((id, guard)),

@@ -3,7 +3,7 @@
 use oxc::ast::ast::*;
 use vatline_bundle::{Guard, GuardId};
 
-use super::{GuardBuilder, Scope, Syntax, Unsupported};
+use super::{GuardBuilder, Scope, Syntax, Unsupported, declarations::FunctionSyntax};
 use crate::{
     classes::PersistentClass,
     graph::{Definition, MAX_CHAIN_LENGTH, Meaning},
@@ -28,7 +28,12 @@ impl<'a> GuardBuilder<'a, '_> {
             },
             Some(Definition::Alias(index, alias)) => {
                 let scope = self.bind_type_arguments(index, alias.type_parameters.as_deref(), &arguments);
-                vec![self.defer_type(&alias.type_annotation, &scope)]
+                let definition = self.defer_type(&alias.type_annotation, &scope);
+                if self.graph.modules[index].is_library {
+                    // A failure belongs to the application's use of the type.
+                    self.list_members(definition)?;
+                }
+                vec![definition]
             }
             Some(Definition::Interface(index, interface)) => {
                 // Declarations of one name merge.
@@ -48,10 +53,24 @@ impl<'a> GuardBuilder<'a, '_> {
                 return Err(format!("an object is passed by reference, so write Ref<{name}>"));
             }
             Some(Definition::Class(..) | Definition::Runtime(_)) => Vec::new(),
+            Some(Definition::Global("ReturnType")) => return self.evaluate_return_type(annotations, scope),
             Some(Definition::Global(name)) => return self.evaluate_standard_type(name, &arguments),
             _ => vec![self.find_enum_member(name, scope).ok_or_else(|| format!("{name} is not a known type"))?],
         };
         Ok(Guard::Union(members))
+    }
+
+    fn evaluate_return_type(&mut self, arguments: &'a [TSType<'a>], scope: &Scope<'a>) -> Result<Guard, Unsupported> {
+        if let [TSType::TSTypeQuery(query)] = arguments
+            && let Some(name) = query.expr_name.as_ts_type_name()
+            && let Some(definition) = self.graph.resolve_type_name(scope.module_index, name, Meaning::Value)
+            && let Some((index, function)) = FunctionSyntax::from_definition(definition)
+            && function.type_parameters.is_none()
+            && !self.graph.modules[index].is_library
+        {
+            return Ok(self.infer_result(&function, &Scope { is_queried: true, ..Scope::for_module(index) }));
+        }
+        Err("ReturnType needs `typeof` a function of the application that is not generic, overloaded or async".into())
     }
 
     pub(super) fn evaluate_interface(
@@ -89,7 +108,7 @@ impl<'a> GuardBuilder<'a, '_> {
         members.into_iter().find(|member| member.0 == name.right.name.as_str()).map(|member| member.1)
     }
 
-    fn bind_type_arguments(
+    pub(super) fn bind_type_arguments(
         &mut self,
         module_index: usize,
         declaration: Option<&'a TSTypeParameterDeclaration<'a>>,
@@ -120,17 +139,20 @@ impl<'a> GuardBuilder<'a, '_> {
         let reference = match target {
             TSType::TSTypeReference(reference) => reference,
             TSType::TSUnionType(union) => {
-                let members = union.types.iter().map(|member| {
-                    let guard = self.evaluate_reference(member, scope, depth + 1)?;
-                    Ok(self.add_guard(guard))
-                });
-                return members.collect::<Result<_, _>>().map(Guard::Union);
+                return self.evaluate_references(&union.types, scope, depth).map(Guard::Union);
             }
-            TSType::TSThisType(_) => {
-                let class = class_table.classes.iter().find(|class| Some(class.name) == scope.class_name);
-                return Ok(self.make_reference_guard(class));
+            TSType::TSIntersectionType(intersection) => {
+                let parts = self.evaluate_references(&intersection.types, scope, depth)?;
+                return self.intersect_all(&parts);
             }
-            _ => return Ok(Guard::AnyReference),
+            TSType::TSThisType(_) => return Ok(self.make_own_reference_guard(scope)),
+            TSType::TSAnyKeyword(_)
+            | TSType::TSUnknownKeyword(_)
+            | TSType::TSObjectKeyword(_)
+            | TSType::TSTypeLiteral(_) => {
+                return Ok(Guard::AnyReference);
+            }
+            _ => return Err("the target of a Ref must be a class or an interface".into()),
         };
         let first_argument = reference.type_arguments.as_ref().and_then(|arguments| arguments.params.first());
         match (self.graph.resolve_type_name(scope.module_index, &reference.type_name, Meaning::Type), first_argument) {
@@ -149,16 +171,43 @@ impl<'a> GuardBuilder<'a, '_> {
             // A type parameter: its argument or constraint names the class.
             (None, _) => {
                 let argument = self.defer_type(target, scope);
-                match &self.slots[argument.0 as usize] {
-                    super::Slot::Deferred(Syntax::Type(annotation), argument_scope)
-                        if !std::ptr::eq(*annotation, target) =>
-                    {
-                        self.evaluate_reference(annotation, &argument_scope.clone(), depth + 1)
-                    }
-                    _ => Ok(Guard::AnyReference),
+                if self.get_slot_annotation(argument).is_some_and(|(annotation, _)| std::ptr::eq(annotation, target)) {
+                    return Err(format!("{} is not a known class", reference.type_name));
                 }
+                self.evaluate_reference_to_slot(argument, depth + 1)
             }
         }
+    }
+
+    fn evaluate_references(
+        &mut self,
+        targets: &'a [TSType<'a>],
+        scope: &Scope<'a>,
+        depth: usize,
+    ) -> Result<Vec<GuardId>, Unsupported> {
+        let members = targets.iter().map(|target| {
+            let guard = self.evaluate_reference(target, scope, depth + 1)?;
+            Ok(self.add_guard(guard))
+        });
+        members.collect()
+    }
+
+    /// Evaluates a `Ref` to the type argument in the slot `id`.
+    fn evaluate_reference_to_slot(&mut self, id: GuardId, depth: usize) -> Result<Guard, Unsupported> {
+        if let Some((annotation, scope)) = self.get_slot_annotation(id) {
+            return self.evaluate_reference(annotation, &scope, depth);
+        }
+        let Guard::Union(members) = self.evaluate_slot(id)? else { return Ok(Guard::AnyReference) };
+        let members = members.into_iter().map(|member| {
+            let guard = self.evaluate_reference_to_slot(member, depth + 1)?;
+            Ok(self.add_guard(guard))
+        });
+        members.collect::<Result<_, _>>().map(Guard::Union)
+    }
+
+    /// Returns the guard of `Ref<this>`.
+    pub(super) fn make_own_reference_guard(&self, scope: &Scope<'a>) -> Guard {
+        self.make_reference_guard(self.class_table.classes.iter().find(|class| Some(class.name) == scope.class_name))
     }
 
     fn make_reference_guard(&self, class: Option<&PersistentClass<'a>>) -> Guard {

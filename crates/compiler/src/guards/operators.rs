@@ -28,10 +28,17 @@ impl GuardBuilder<'_, '_> {
         is_extracting: bool,
     ) -> Result<Guard, Unsupported> {
         let mut selected = Vec::new();
-        for (id, _) in self.list_members(operand)? {
-            if self.is_assignable(id, selection, 0)? == is_extracting {
-                selected.push(id);
+        for (id, guard) in self.list_members(operand)? {
+            let mut parts = match guard {
+                Guard::Boolean => [true, false].map(|value| self.add_guard(Guard::BooleanLiteral(value))).into(),
+                _ => vec![id],
+            };
+            let part_count = parts.len();
+            for part in std::mem::take(&mut parts) {
+                parts.extend((self.is_assignable(part, selection, 0)? == is_extracting).then_some(part));
             }
+            self.is_refined |= (1..part_count).contains(&parts.len());
+            selected.extend(if parts.len() == part_count { vec![id] } else { parts });
         }
         Ok(Guard::Union(selected))
     }
@@ -125,7 +132,7 @@ impl GuardBuilder<'_, '_> {
     }
 
     /// Returns whether `rest` is the guard that an object type without an index signature has.
-    fn is_unconstrained(&self, rest: Option<GuardId>) -> bool {
+    pub(super) fn is_unconstrained(&self, rest: Option<GuardId>) -> bool {
         rest.is_none_or(|rest| matches!(self.slots[rest.0 as usize], super::Slot::Evaluated(Guard::Any)))
     }
 
@@ -140,6 +147,17 @@ impl GuardBuilder<'_, '_> {
                     (Guard::Tuple { elements, rest }, Guard::Number) => values.extend(elements.iter().chain(rest)),
                     (Guard::Tuple { elements, rest }, Guard::NumberLiteral(index)) => {
                         values.extend(elements.get(*index as usize).or(rest.as_ref()));
+                    }
+                    (
+                        Guard::Array(_) | Guard::Tuple { .. } | Guard::String | Guard::Bytes,
+                        Guard::StringLiteral(name),
+                    ) if name == "length" => {
+                        values.push(self.add_guard(Guard::Number));
+                    }
+                    (Guard::Object { properties, rest }, Guard::String | Guard::Number)
+                        if !properties.is_empty() && self.is_unconstrained(*rest) =>
+                    {
+                        values.extend(properties.iter().map(|property| property.1));
                     }
                     (Guard::Object { properties, rest }, _) => {
                         values.extend(get_key_name(key).and_then(|name| find_property(properties, &name)).or(*rest));
@@ -235,7 +253,7 @@ fn is_subtype(source: &Guard, target: &Guard) -> bool {
     }
 }
 
-fn get_key_name(key: &Guard) -> Option<String> {
+pub(super) fn get_key_name(key: &Guard) -> Option<String> {
     match key {
         Guard::StringLiteral(name) => Some(name.clone()),
         Guard::NumberLiteral(number) => Some(number.to_string()),

@@ -1,75 +1,107 @@
-//! The types of fields and collection entries. They are only compared, so one without a guard is `unknown`.
+//! The types of fields and collection entries. A deploy compares them, so an annotation without a guard is identified by
+//! its source, as is an initializer whose type comes from a library. Any other initializer without an evident type
+//! is an error.
 
 use oxc::ast::ast::*;
-use vatline_bundle::{Guard, GuardId, ValueType};
+use vatline_bundle::ValueType;
 
-use super::{GuardBuilder, Scope};
-use crate::{
-    classes::ClassTable,
-    diagnostics::Report,
-    graph::{Definition, Graph},
-};
+use super::{GuardBuilder, Literals, Purpose, Scope, Variable};
+use crate::graph::{Definition, MAX_CHAIN_LENGTH, Meaning};
 
-/// The syntax that determines a type: the annotation, or else the value.
-pub(crate) struct TypeSource<'a> {
-    pub module_index: usize,
-    pub annotation: Option<&'a TSType<'a>>,
-    pub value: Option<&'a Expression<'a>>,
-    pub is_optional: bool,
-}
-
-pub(crate) fn describe_stored_type<'a>(
-    graph: &Graph<'a>,
-    class_table: &ClassTable<'a>,
-    class: &'a Class<'a>,
-    source: TypeSource<'a>,
-) -> ValueType {
-    let mut ignored_report = Report::default();
-    let mut builder = GuardBuilder::new(graph, class_table, &mut ignored_report);
-    let scope = builder.create_class_scope(source.module_index, class, None);
-    let mut guard = match (source.annotation, source.value) {
-        (None, Some(value)) => builder.infer_field_guard(value, &scope),
-        (annotation, _) => builder.defer_annotation(annotation, &scope),
-    };
-    if source.is_optional {
-        guard = builder.make_optional(guard);
-    }
-    builder.export_slot(guard);
-    ValueType { guards: builder.finish(), enum_members: builder.enum_members }
+/// A class of the runtime with its type arguments, and what the names in those denote.
+#[derive(Clone)]
+pub(crate) struct RuntimeType<'a> {
+    pub class_name: &'a str,
+    pub arguments: Option<&'a TSTypeParameterInstantiation<'a>>,
+    scope: Scope<'a>,
 }
 
 impl<'a> GuardBuilder<'a, '_> {
-    /// Returns the type that TypeScript infers for a field with the initializer `value`.
-    fn infer_field_guard(&mut self, value: &'a Expression<'a>, scope: &Scope<'a>) -> GuardId {
-        let resolve = |callee| self.graph.resolve_expression(scope.module_index, callee);
-        let guard = match value {
-            Expression::NewExpression(new) => {
-                let Some(Definition::Global(name)) = resolve(&new.callee) else { return self.add_guard(Guard::Any) };
-                let arguments = match &new.type_arguments {
-                    Some(arguments) => self.defer_types(&arguments.params, scope),
-                    None => vec![self.add_guard(Guard::Any); if name == "Map" { 2 } else { 1 }],
-                };
-                self.evaluate_standard_type(name, &arguments).unwrap_or(Guard::Any)
+    /// Describes a field that `owner` declares.
+    pub fn describe_stored_value(&mut self, owner: &Class<'a>, field: Variable<'a>) -> ValueType {
+        self.describe_stored_type(field, &self.get_class_scope(owner))
+    }
+
+    pub fn describe_type_argument(&mut self, runtime_type: &RuntimeType<'a>, index: usize) -> ValueType {
+        let annotation = runtime_type.arguments.and_then(|arguments| arguments.params.get(index));
+        self.describe_stored_type(Variable { annotation, ..Variable::default() }, &runtime_type.scope)
+    }
+
+    fn describe_stored_type(&mut self, variable: Variable<'a>, scope: &Scope<'a>) -> ValueType {
+        self.purpose = Purpose::StoredValues;
+        self.reset_evaluations();
+        let guard = self.defer_variable(variable, Literals::Widened, scope);
+        self.export_slot(guard);
+        ValueType { guards: self.finish(), enum_members: std::mem::take(&mut self.enum_members) }
+    }
+
+    /// Returns the class of the runtime that a field of `owner` with `annotation` holds.
+    pub fn find_annotated_class(&mut self, owner: &Class<'a>, annotation: &'a TSType<'a>) -> Option<RuntimeType<'a>> {
+        self.find_runtime_type(annotation, self.get_class_scope(owner))
+    }
+
+    /// Returns the class of the runtime of which `value`, an expression within `owner`, is an instance.
+    pub fn find_created_class(&mut self, owner: &Class<'a>, mut value: &'a Expression<'a>) -> Option<RuntimeType<'a>> {
+        let mut scope = self.get_class_scope(owner);
+        for _ in 0..MAX_CHAIN_LENGTH {
+            if let Expression::TSAsExpression(cast) = value
+                && let Some(runtime_type) = self.find_runtime_type(&cast.type_annotation, scope.clone())
+            {
+                return Some(runtime_type);
             }
-            Expression::CallExpression(call) => match resolve(&call.callee) {
-                Some(Definition::Function(index, function)) if function.type_parameters.is_none() => {
-                    let annotation = crate::syntax::get_annotation(&function.return_type);
-                    return self.defer_annotation(annotation, &Scope::for_module(index));
+            let call = match value.get_inner_expression() {
+                Expression::NewExpression(new) => {
+                    let Definition::Runtime(class_name) =
+                        self.graph.resolve_expression(scope.module_index, &new.callee)?
+                    else {
+                        return None;
+                    };
+                    return Some(RuntimeType { class_name, arguments: new.type_arguments.as_deref(), scope });
                 }
-                Some(Definition::Global("BigInt")) => Guard::BigInt,
-                Some(Definition::Global("String")) => Guard::String,
-                _ if call.callee.is_specific_member_access("Date", "now") => Guard::Number,
-                _ if call
-                    .callee
-                    .as_member_expression()
-                    .is_some_and(|callee| callee.object().is_specific_id("Math")) =>
-                {
-                    Guard::Number
+                Expression::CallExpression(call) => call,
+                _ => return None,
+            };
+            let function;
+            (function, scope) = self.find_called_function(call, &scope).ok()??;
+            value = match (function.return_type, &function.results[..]) {
+                (Some(annotation), _) => return self.find_runtime_type(annotation, scope),
+                (None, [result]) => (*result)?,
+                _ => return None,
+            };
+        }
+        None
+    }
+
+    /// Follows aliases, type parameters, and unions with `undefined` or `null`, to a type of the runtime.
+    fn find_runtime_type(&mut self, mut annotation: &'a TSType<'a>, mut scope: Scope<'a>) -> Option<RuntimeType<'a>> {
+        let is_nullish = |member: &TSType| matches!(member, TSType::TSUndefinedKeyword(_) | TSType::TSNullKeyword(_));
+        for _ in 0..MAX_CHAIN_LENGTH {
+            let reference = match annotation {
+                TSType::TSUnionType(union) => {
+                    annotation = union.types.iter().find(|member| !is_nullish(member))?;
+                    continue;
                 }
-                _ => Guard::Any,
-            },
-            _ => return self.infer_widened_guard(scope.module_index, value),
-        };
-        self.add_guard(guard)
+                TSType::TSTypeReference(reference) => reference,
+                _ => return None,
+            };
+            let arguments = reference.type_arguments.as_deref();
+            (annotation, scope) =
+                match self.graph.resolve_type_name(scope.module_index, &reference.type_name, Meaning::Type) {
+                    Some(Definition::Runtime(class_name)) => return Some(RuntimeType { class_name, arguments, scope }),
+                    Some(Definition::Alias(index, alias)) => {
+                        let arguments = self.defer_types(arguments.map_or(&[], |arguments| &arguments.params), &scope);
+                        (
+                            &alias.type_annotation,
+                            self.bind_type_arguments(index, alias.type_parameters.as_deref(), &arguments),
+                        )
+                    }
+                    Some(_) => return None,
+                    None => {
+                        let argument = self.defer_type(annotation, &scope);
+                        self.get_slot_annotation(argument)?
+                    }
+                };
+        }
+        None
     }
 }

@@ -1,10 +1,12 @@
 //! Performs a deploy: checks it against the latest one, stores it, and waits until the nodes have installed it.
 //!
 //! A [`DeployPlan`] lists the generations of objects that the new code cannot read. The deploy proceeds only if no
-//! timeline stores such an object. The plan is stored only on top of the deploy that it was made for.
+//! timeline stores such an object, or a message that the code cannot handle. The plan is stored only on top of the
+//! deploy that it was made for.
 
 use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
+use rand::Rng;
 use vatline_bundle::{DeployPlan, PlanError, UnreadableGeneration};
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
@@ -17,6 +19,7 @@ use crate::{
     exchanges::{Answers, CALL_TIMEOUT, Exchanges},
     map::Deploy,
     message::{Answer, Command, ExchangeId, Question, Reply},
+    retirement::format_message_name,
 };
 
 /// A node that has not answered within this time, plus the next two for an installation, counts as unreachable.
@@ -26,6 +29,7 @@ const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// How long timelines without a leader can delay the search for objects that the new code cannot read.
 const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MESSAGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const PLAN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 enum Step {
@@ -35,6 +39,14 @@ enum Step {
     /// `survey` is `None` between two rounds. The first pass disturbs no transaction of a deploy that is refused. The
     /// second retires the classes, so that its result stays true.
     CheckClasses {
+        survey: Option<ExchangeId>,
+        unchecked: BTreeSet<TimelineId>,
+        next_round: Duration,
+        deadline: Duration,
+    },
+    /// Ends each pass of `CheckClasses`.
+    CheckMessages {
+        search_id: u64,
         survey: Option<ExchangeId>,
         unchecked: BTreeSet<TimelineId>,
         next_round: Duration,
@@ -104,6 +116,7 @@ impl Deployment {
             plan: DeployPlan {
                 application: application.clone(),
                 unreadable_generations: Vec::new(),
+                unreadable_messages: Vec::new(),
                 rollbacks: Vec::new(),
             },
             application,
@@ -197,18 +210,49 @@ impl Deployment {
                 context.wake_now();
                 refuse_conflicts(&find_stored_generations(&self.plan, answers, unchecked))?;
                 match unchecked.first() {
-                    None if self.is_retiring || self.nonce.is_none() => self.start_storing(context, exchanges),
+                    None if self.plan.unreadable_messages.is_empty() => self.finish_pass(context, exchanges),
                     None => {
-                        self.is_retiring = true;
-                        self.start_class_check(context);
+                        let (search_id, unchecked) = (context.rng.random(), list_vats(context));
+                        let deadline = context.now + CLASS_CHECK_TIMEOUT;
+                        self.step = Step::CheckMessages {
+                            search_id,
+                            survey: None,
+                            unchecked,
+                            next_round: context.now,
+                            deadline,
+                        };
                     }
-                    Some(timeline) if context.now >= *deadline => {
-                        let classes = list_class_names(&self.plan.unreadable_generations).join(", ");
-                        let message = format!(
-                            "the deploy drops or changes class {classes}, and timeline={timeline} has no leader that can \
-                             tell whether it stores such objects"
-                        );
-                        return Err(Failure::new(ErrorCode::TimelineUnavailable, message));
+                    Some(&timeline) if context.now >= *deadline => {
+                        return Err(describe_missing_leader(&self.plan, timeline));
+                    }
+                    Some(_) => {}
+                }
+            }
+            Step::CheckMessages { search_id, survey: survey @ None, next_round, .. } => {
+                if context.poll_timer(next_round, MESSAGE_POLL_INTERVAL) {
+                    let filters =
+                        self.plan.unreadable_messages.iter().map(|messages| messages.filter.clone()).collect();
+                    *survey = Some(start_class_survey(
+                        context,
+                        exchanges,
+                        Question::StoredMessages { search_id: *search_id, filters },
+                    ));
+                }
+                context.wake_at(*next_round);
+            }
+            Step::CheckMessages { survey: survey @ Some(_), unchecked, deadline, .. } => {
+                let Some(answers) = survey.and_then(|id| exchanges.take_answers(context, timelines, id)) else {
+                    return Ok(None);
+                };
+                *survey = None;
+                context.wake_now();
+                if refuse_pending_messages(&self.plan, answers, unchecked)? {
+                    *deadline = context.now + CLASS_CHECK_TIMEOUT;
+                }
+                match unchecked.first() {
+                    None => self.finish_pass(context, exchanges),
+                    Some(&timeline) if context.now >= *deadline => {
+                        return Err(describe_missing_leader(&self.plan, timeline));
                     }
                     Some(_) => {}
                 }
@@ -265,7 +309,7 @@ impl Deployment {
 
     fn start_planned_deploy(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
         check_application(&self.plan.application, context.map.deploy())?;
-        if self.plan.unreadable_generations.is_empty() {
+        if self.plan.unreadable_generations.is_empty() && self.plan.unreadable_messages.is_empty() {
             self.searched_timeline_count = None;
             self.start_storing(context, exchanges);
         } else {
@@ -275,11 +319,20 @@ impl Deployment {
     }
 
     fn start_class_check(&mut self, context: &mut Context) {
-        let unchecked = context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect();
+        let unchecked = list_vats(context);
         self.searched_timeline_count = Some(context.map.timeline_count());
         let deadline = context.now + CLASS_CHECK_TIMEOUT;
         self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
         context.wake_now();
+    }
+
+    fn finish_pass(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
+        if self.is_retiring || self.nonce.is_none() {
+            self.start_storing(context, exchanges);
+        } else {
+            self.is_retiring = true;
+            self.start_class_check(context);
+        }
     }
 
     fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges) {
@@ -314,8 +367,48 @@ fn start_class_survey(context: &Context, exchanges: &mut Exchanges, question: Qu
     exchanges.start_survey(context, context.map.get_nodes(), question, SURVEY_TIMEOUT)
 }
 
+fn list_vats(context: &Context) -> BTreeSet<TimelineId> {
+    context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect()
+}
+
+/// Includes the names of the unreadable messages, which are retired, and have no count.
 fn list_count_columns(plan: &DeployPlan) -> Vec<String> {
-    plan.unreadable_generations.iter().map(|generation| generation.count_column.clone()).collect()
+    let message_names = plan.unreadable_messages.iter().map(|messages| format_message_name(&messages.filter));
+    plan.unreadable_generations.iter().map(|generation| generation.count_column.clone()).chain(message_names).collect()
+}
+
+fn describe_missing_leader(plan: &DeployPlan, timeline: TimelineId) -> Failure {
+    let (change, contents) = match plan.unreadable_messages.first() {
+        Some(messages) if plan.unreadable_generations.is_empty() => {
+            (format!("method {}", messages.filter.method), "messages to it")
+        }
+        _ => (format!("class {}", list_class_names(&plan.unreadable_generations).join(", ")), "such objects"),
+    };
+    let message = format!(
+        "the deploy drops or changes {change}, and timeline={timeline} has no leader that can tell whether it stores \
+         {contents}"
+    );
+    Failure::new(ErrorCode::TimelineUnavailable, message)
+}
+
+/// Removes the timelines that were searched from `unchecked`. Returns whether a node is still searching.
+fn refuse_pending_messages(
+    plan: &DeployPlan,
+    answers: Answers,
+    unchecked: &mut BTreeSet<TimelineId>,
+) -> Result<bool, Failure> {
+    let (mut conflicts, mut is_unfinished) = (BTreeSet::new(), false);
+    for answer in answers.into_values() {
+        if let Answer::StoredMessages { searched_timelines, matched_indexes, is_searching } = answer {
+            let matched = matched_indexes.into_iter().filter_map(|index| plan.unreadable_messages.get(index));
+            conflicts.extend(matched.map(|messages| messages.conflict.as_str()));
+            is_unfinished |= is_searching;
+            for timeline in searched_timelines {
+                unchecked.remove(&timeline);
+            }
+        }
+    }
+    if conflicts.is_empty() { Ok(is_unfinished) } else { refuse_request(Vec::from_iter(conflicts).join("\n")) }
 }
 
 fn list_class_names<'a>(generations: impl IntoIterator<Item = &'a UnreadableGeneration>) -> Vec<String> {

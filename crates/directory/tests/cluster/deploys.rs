@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use rand::Rng;
+use vatline_bundle::{Bundle, Declaration, Method, Module, Schema, SourceMap};
 use vatline_model::{admin::directory::*, *};
 
 use crate::harness::{Cluster, SECOND};
@@ -192,6 +193,65 @@ fn a_dropped_class_is_retired_before_the_deploy_and_its_prepared_objects_are_fou
     assert_eq!(count_retirements(&mut cluster, "Account"), 5);
     deploy(&mut cluster, "three", &["Root", "Account"]).unwrap();
     assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+}
+
+/// Returns a deploy of code that sends messages, and whose root class has only `method_name`.
+fn build_sender_request(id: u64, method_name: &str) -> DirectoryRequest {
+    let class = vatline_bundle::Class {
+        name: "Root".into(),
+        id: ClassId(4),
+        parent: None,
+        module_index: 0,
+        export_name: String::new(),
+        methods: vec![Method { name: method_name.into(), parameters: Vec::new(), rest: None }],
+        fields: Vec::new(),
+    };
+    let bundle = Bundle {
+        modules: vec![Module {
+            name: "app.ts".into(),
+            code: "send".into(),
+            source_map: SourceMap { mappings: Vec::new() },
+        }],
+        root_class: class.id,
+        classes: vec![class],
+        guards: Vec::new(),
+        schema: Schema { declarations: vec![Declaration::default()], ..Schema::default() },
+        has_library_state: false,
+    };
+    DirectoryRequest::Deploy { id, application: bundle.to_application() }
+}
+
+#[test]
+fn a_removed_method_is_retired_before_the_deploy_and_its_pending_messages_are_found() {
+    let mut cluster = Cluster::start(5, 9);
+    let target = cluster.ask::<DeployReply>(build_sender_request(1, "pay")).unwrap().root.reference;
+    let build_message = |method: &str, deploy| Message {
+        target,
+        method: method.into(),
+        arguments: Bytes::new(),
+        deploy: DeployNumber(deploy),
+    };
+    let encode_row = |method| Row::from_value(&postcard::to_extend(&build_message(method, 1), Vec::new()).unwrap());
+    let is_retired = |cluster: &mut Cluster, deploy| {
+        cluster.get_process(NodeId(3)).directory.is_message_retired(&build_message("pay", deploy))
+    };
+    let (vat, prepared_key) = (TimelineId(2), Key::new(KeySpace::Prepared).with_suffix(b"attempt"));
+    for (id, space) in [(2, KeySpace::Timer), (3, KeySpace::Outbox)] {
+        let get_key = |index: u32| Key::new(space).with_suffix(&index.to_be_bytes());
+        (0..3000).for_each(|index| assert!(cluster.write_row(vat, get_key(index), encode_row("other"))));
+        assert!(cluster.write_row(vat, prepared_key.clone(), Row::from_value(b"sends a message")));
+        let request = cluster.send_request(NodeId(1), build_sender_request(id, "payRoyalty"));
+        cluster.wait_until(SECOND, |cluster| is_retired(cluster, 1));
+        cluster.run_for(SECOND);
+        assert!(cluster.write_row(vat, get_key(3000), encode_row("pay")));
+        assert!(cluster.write_row(vat, prepared_key.clone(), Row::default()));
+        let failure = cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+        assert!(failure.message.starts_with("the deploy removes Root.pay, but"), "{failure}");
+        assert!(!is_retired(&mut cluster, 1));
+        assert!(cluster.write_row(vat, get_key(3000), Row::default()));
+    }
+    cluster.ask::<DeployReply>(build_sender_request(4, "payRoyalty")).unwrap();
+    assert!(is_retired(&mut cluster, 1) && !is_retired(&mut cluster, 2));
 }
 
 #[test]

@@ -383,7 +383,8 @@ impl Process {
             }
             self.deliver_events(now, responses);
         }
-        self.directory.flush(now, &mut self.replicator, || self.report.clone(), |_| false);
+        let decode_message: vatline_directory::MessageDecoder = |_, row| postcard::from_bytes(row.get_value()?).ok();
+        self.directory.flush(now, &mut self.replicator, || self.report.clone(), decode_message, |_| false);
         self.deliver_events(now, responses);
         self.replicator.flush(now);
         let batches: Vec<_> = std::iter::from_fn(|| self.replicator.poll_log_batch()).collect();

@@ -113,6 +113,10 @@ impl Placement for FixedPlacement {
 
     fn record_load(&mut self, _: TimelineId, _: u64) {}
 
+    fn is_message_retired(&self, _: &vatline_model::Message) -> bool {
+        false
+    }
+
     fn is_class_retired(&self, _: &[u8]) -> bool {
         false
     }

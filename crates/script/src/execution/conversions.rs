@@ -1,15 +1,16 @@
-//! Verifies that a migration has done what the deploy relied on. The deploy only saw the names in its source.
+//! Verifies what a deploy relied on and could not see: that a migration has done more than name a field, and that values
+//! which were stored without a type have the declared one.
 
 use std::rc::Rc;
 
-use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, format_field_name};
+use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_field_name};
 use vatline_model::{ErrorCode, Key};
 
 use super::{Runner, Step, counters::Attachment, objects::Instance, upgrades::UpgradeState};
 use crate::{
     layout::Descriptor,
     migrations::Upgrade,
-    quickjs::{JsResult, Value},
+    quickjs::{JsResult, Kind, Value},
 };
 
 impl Runner<'_> {
@@ -23,6 +24,18 @@ impl Runner<'_> {
         let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
         let converted_fields = fields.iter().filter(|field| upgrade.converts_field(field));
         converted_fields.clone().try_for_each(|field| self.verify_conversion(instance, field, stored_version))?;
+        // The method that follows gets these values without reading them again.
+        let is_decoded = |field: &&FieldShape| instance.has_decoded_field(field.name.as_bytes());
+        for field in self.get_class(instance).generations.unverified_fields.iter().filter(is_decoded) {
+            let value = self.get_field(instance, self.get_field_key(instance, field.name.as_bytes())?.as_atom())?;
+            let value = match value {
+                Some(value) if self.tables.get_attachment(&value).is_none() => {
+                    Some(self.copy_value(&value, &|| field.name.clone())?)
+                }
+                value => value,
+            };
+            self.verify_stored_value(instance, field.name.as_bytes(), value.as_ref())?;
+        }
         if !upgrade.has_unevaluated_condition || !state.is_migrating.get() {
             return Ok(());
         }
@@ -49,15 +62,10 @@ impl Runner<'_> {
         let value = self.get_field(instance, self.get_field_key(instance, field.name.as_bytes())?.as_atom())?;
         let value = value.unwrap_or_else(|| self.context.new_undefined());
         let name = format!("{}.{}", self.get_class(instance).name, format_field_name(&field.name));
-        let matches_bound = |declared: &Bound, stored: Option<i64>| match *declared {
-            Bound::Absent => stored.is_none(),
-            Bound::Constant(bound) => stored == Some(bound as i64),
-            Bound::Computed | Bound::Unknown => true,
-        };
         let is_converted =
             match (&field.content, self.tables.get_attachment(&value).map(|attachment| attachment.descriptor)) {
                 (Content::Value(expected), None) => {
-                    self.has_type(&self.copy_value(&value, &|| name.clone())?, expected)?
+                    self.has_type(&self.copy_value(&value, &|| name.clone())?, expected, false)?
                 }
                 (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
                     matches_bound(min, stored_min) && matches_bound(max, stored_max)
@@ -74,6 +82,60 @@ impl Runner<'_> {
             field.content
         );
         Err(self.fail(ErrorCode::InvalidValue, message).into())
+    }
+
+    /// Fails if the field in `column` has had an unchecked type, and its stored `value` lacks the declared one. A migration
+    /// can read any value.
+    #[inline]
+    pub(super) fn verify_stored_value(
+        &self,
+        instance: &Instance,
+        column: &[u8],
+        value: Option<&Value>,
+    ) -> JsResult<()> {
+        let mut fields = self.get_class(instance).generations.unverified_fields.iter();
+        fields
+            .find(|field| field.name.as_bytes() == column)
+            .map_or(Ok(()), |field| self.verify_field(instance, field, value))
+    }
+
+    fn verify_field(&self, instance: &Instance, field: &FieldShape, value: Option<&Value>) -> JsResult<()> {
+        let class = self.get_class(instance);
+        let is_migrating = self.current_frame.borrow().as_ref().and_then(|frame| {
+            let mut upgrades = frame.iter_upgrades();
+            upgrades.find(|(other, _)| other.reference == instance.reference).map(|(_, state)| state.is_migrating.get())
+        });
+        // A constructor and the initializers of an upgrade see the fields that they have yet to set.
+        let may_be_unset = field.origin != FieldOrigin::Constructor || is_migrating.is_some() || instance.is_new;
+        if is_migrating == Some(true) || (value.is_none() && may_be_unset) {
+            return Ok(());
+        }
+        let (undefined, is_asserted) =
+            (self.context.new_undefined(), class.generations.asserted_fields.contains(&field.name));
+        let value = value.unwrap_or(&undefined);
+        let has_type = match (&field.content, self.tables.get_attachment(value).map(|attachment| attachment.descriptor))
+        {
+            _ if value.is_undefined() && field.origin == FieldOrigin::None => true,
+            (Content::Value(expected), None) => self.has_type(value, expected, is_asserted)?,
+            (Content::Value(expected), Some(_)) => matches!(expected.guards[0], Guard::Opaque(_)),
+            (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
+                matches_bound(min, stored_min) && matches_bound(max, stored_max)
+            }
+            (Content::Map { .. }, Some(Descriptor::Map(_))) | (Content::List(_), Some(Descriptor::List(_))) => true,
+            // The description of a collection omits `undefined` and `null`.
+            _ => matches!(value.get_kind(), Kind::Undefined | Kind::Null),
+        };
+        if has_type {
+            return Ok(());
+        }
+        let message = format!(
+            "the stored value of {0}.{1} does not have the type {2}; declare a type that includes it, or raise \
+             {0}.version and convert it in `migrate`",
+            class.name,
+            format_field_name(&field.name),
+            field.content
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
     }
 
     /// Reads the first and the last entry of `map`. Keys are sorted by type, and a lookup would miss one of another type.
@@ -99,9 +161,9 @@ impl Runner<'_> {
         let has_type = match content {
             Content::Map { key: key_type, value: value_type } => {
                 let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
-                self.has_type(&key, key_type)? && self.has_type(value, value_type)?
+                self.has_type(&key, key_type, false)? && self.has_type(value, value_type, false)?
             }
-            Content::List(element_type) => self.has_type(value, element_type)?,
+            Content::List(element_type) => self.has_type(value, element_type, false)?,
             Content::Value(_) | Content::Counter { .. } => true,
         };
         if has_type {
@@ -112,5 +174,13 @@ impl Runner<'_> {
             self.describe_entry(collection, key)?
         );
         Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+}
+
+fn matches_bound(declared: &Bound, stored: Option<i64>) -> bool {
+    match *declared {
+        Bound::Absent => stored.is_none(),
+        Bound::Constant(bound) => stored == Some(bound as i64),
+        Bound::Computed | Bound::Unknown => true,
     }
 }

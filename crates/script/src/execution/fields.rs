@@ -88,6 +88,13 @@ impl Instance {
             .any(|field| matches!(&field.content, Content::Dirty(Some(value)) if is_mutable(value)))
     }
 
+    pub fn has_decoded_field(&self, column: &[u8]) -> bool {
+        self.fields
+            .borrow()
+            .iter()
+            .any(|field| *field.name.column == *column && !matches!(field.content, Content::Undecoded))
+    }
+
     /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
     pub fn find_visible_hidden_field(&self) -> Option<Rc<FieldName>> {
         let is_visible = |field: &&Field| field.name.is_hidden && !field.is_replaced_by_member();
@@ -223,6 +230,7 @@ impl Runner<'_> {
                 && (index == first_index || field.list_linked_columns().first() == columns.first())
             {
                 let value = self.decode_linked_value(cell, &mut shared_objects)?;
+                self.verify_stored_value(instance, column, Some(&value))?;
                 self.watch_value(&value);
                 field.content = Content::Dirty(Some(value));
             }
@@ -241,6 +249,7 @@ impl Runner<'_> {
             (Content::Clean(value), _) => return Ok(Some(value.clone())),
             (Content::Dirty(value), _) => return Ok(value.clone()),
             (Content::Undecoded, None) => {
+                self.verify_stored_value(instance, &field.name.column, None)?;
                 return Ok(field.name.is_undefined_omitted.then(|| self.context.new_undefined()));
             }
             (Content::Undecoded, Some(cell)) => cell,
@@ -249,6 +258,7 @@ impl Runner<'_> {
             Some(descriptor) => self.load_attachment(instance, descriptor, &field.name)?,
             None => self.decode_value(cell)?,
         };
+        self.verify_stored_value(instance, &field.name.column, Some(&value))?;
         self.watch_value(&value);
         let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
         field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };

@@ -48,19 +48,23 @@ type Check = Result<(), Mismatch>;
 struct Checker<'a, 'b> {
     runner: &'a Runner<'b>,
     guards: &'a [Guard],
+    /// Whether every guard accepts `undefined` and `null`.
+    allows_missing_values: bool,
 }
 
 impl Runner<'_> {
     /// Returns whether `value` has the declared type of a field.
-    pub(super) fn has_type(&self, value: &Value, expected: &ValueType) -> JsResult<bool> {
-        match (Checker { runner: self, guards: &expected.guards }).check_value(ValueType::ROOT, value) {
+    pub(super) fn has_type(&self, value: &Value, expected: &ValueType, allows_missing_values: bool) -> JsResult<bool> {
+        match (Checker { runner: self, guards: &expected.guards, allows_missing_values })
+            .check_value(ValueType::ROOT, value)
+        {
             Err(Mismatch::Thrown) => Err(Thrown),
             result => Ok(result.is_ok()),
         }
     }
 
     pub(super) fn check_arguments(&self, class: &Class, method: &Method, arguments: &[Value]) -> JsResult<()> {
-        let checker = Checker { runner: self, guards: &self.application.bundle.guards };
+        let checker = Checker { runner: self, guards: &self.application.bundle.guards, allows_missing_values: false };
         let check_parameter = |parameter: &Parameter, value: &Value| {
             checker.check_value(parameter.guard, value).map_err(|mismatch| {
                 self.fail_on_mismatch(mismatch.within(|| format!("{}.{}: {}", class.name, method.name, parameter.name)))
@@ -110,7 +114,8 @@ impl Runner<'_> {
 impl Checker<'_, '_> {
     fn check_value(&self, id: GuardId, value: &Value) -> Check {
         let is_valid = match (&self.guards[id.0 as usize], value.get_kind()) {
-            (Guard::Any, _)
+            (_, Kind::Undefined | Kind::Null) if self.allows_missing_values => true,
+            (Guard::Any | Guard::Opaque(_), _)
             | (Guard::Undefined, Kind::Undefined)
             | (Guard::Null, Kind::Null)
             | (Guard::Boolean, Kind::Boolean(_))
@@ -123,6 +128,7 @@ impl Checker<'_, '_> {
             (Guard::BooleanLiteral(expected), Kind::Boolean(actual)) => *expected == actual,
             (Guard::NumberLiteral(expected), Kind::Number(actual)) => *expected == actual,
             (Guard::StringLiteral(expected), Kind::String) => value.with_text(|text| text == expected.as_bytes())?,
+            (Guard::BigIntLiteral(expected), Kind::BigInt) => value.to_text()? == *expected,
             (Guard::Reference { classes, .. }, Kind::Host(_)) => {
                 self.runner.tables.get_reference(value).is_some_and(|reference| classes.contains(&reference.class))
             }

@@ -1,8 +1,12 @@
 //! Compares each deploy with the stored objects, as the directory does.
 
 use vatline_bundle::DeployPlan;
-use vatline_model::{DeployNumber, Engine, KeySpace, Lane, Reference, admin::directory::Application, decode_counter};
+use vatline_model::{
+    DeployNumber, Engine, Failure, Invocation, InvocationKind, KeySpace, Lane, Message, Reference,
+    admin::directory::Application, decode_counter,
+};
 use vatline_script::ScriptEngine;
+use vatline_value::Value;
 
 use crate::harness::*;
 
@@ -63,6 +67,11 @@ impl Cluster {
                 self.harness.store.rows.iter().filter(|(address, _)| address.key.is_in(KeySpace::ClassCount));
             rows.any(|(_, row)| decode_counter(row.get_column(column.as_bytes())) > 0)
         };
+        for unreadable in &plan.unreadable_messages {
+            if self.harness.store.messages.iter().any(|(message, _)| unreadable.filter.matches(message)) {
+                return Err(unreadable.conflict.clone());
+            }
+        }
         match plan.unreadable_generations.iter().find(|generation| has_objects(&generation.count_column)) {
             Some(generation) => return Err(generation.conflicts.join("\n")),
             None => self.install_plan(plan),
@@ -79,6 +88,20 @@ impl Cluster {
     pub fn expect_refusal(&mut self, classes: &str, expected: &str) {
         let result = self.try_deploy(classes);
         assert!(result.as_ref().is_err_and(|message| message.contains(expected)), "{classes}\ngave {result:?}");
+    }
+
+    /// Runs the handler of `message`, as the transaction layer does.
+    pub fn deliver_message(&mut self, message: Message) -> Result<Value, Failure> {
+        let Message { target, method, arguments, deploy } = message;
+        let invocation =
+            Invocation { kind: InvocationKind::Call, target, method, arguments, wall_time_ms: 0, seed: [0; 16] };
+        self.harness.engine.check_message(&invocation, deploy)?;
+        decode_execution(self.harness.execute_encoded(
+            invocation.kind,
+            target,
+            &invocation.method,
+            invocation.arguments,
+        ))
     }
 
     pub fn create_item(&mut self) -> Reference {

@@ -1,5 +1,6 @@
 //! Random edits of a class hierarchy, some of them careless, with objects that sleep through them. A deploy can be
-//! refused, but after an accepted one each object has the values that it would have if it had migrated at once.
+//! refused, but after an accepted one each object has the values that it would have if it had migrated at once, and
+//! each timer has the effect that it would have had when it was set.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,13 @@ enum Action {
     MoveSteps,
     MergeClasses,
     RollBack,
+    SetTimer,
+    FireTimers,
+    ExchangeParameters,
+    RenameHandler,
+    RenumberEnum,
+    RenameEntryWithStep,
+    RenameEntryWithoutStep,
 }
 
 #[derive(Clone, Default)]
@@ -46,6 +54,11 @@ struct Program {
     fields: Vec<String>,
     /// The current name of a field that keeps its value.
     serial_name: String,
+    /// The suffix of a property whose type only an argument of the base class shows, or a nested cast.
+    entry_suffix: usize,
+    handler_suffix: usize,
+    are_parameters_exchanged: bool,
+    first_enum_value: usize,
 }
 
 type Values = BTreeMap<String, i64>;
@@ -68,21 +81,35 @@ impl Class {
 
 impl Program {
     fn format_source(&self) -> String {
-        let Self { serial_name, fields, .. } = self;
+        let Self { serial_name, fields, entry_suffix, handler_suffix, first_enum_value, .. } = self;
+        let (parameters, arguments) = match self.are_parameters_exchanged {
+            false => ("price: number, fee: number", "7, 2"),
+            true => ("fee: number, price: number", "2, 7"),
+        };
         let declarations = String::from_iter(fields.iter().map(|name| format!("{name} = 0; ")));
         let values = String::from_iter(fields.iter().map(|name| format!("{name}: this.{name}, ")));
         let common = format!(
             "price = 1; credit?: number = 1; {serial_name} = 0; {declarations}
-             setSerial(serial: number) {{ this.{serial_name} = serial; }} deleteCredit() {{ delete this.credit; }}
-             read() {{ return {{ {values} price: this.price, credit: this.credit ?? 0, serial: this.{serial_name} }}; }}"
+             paid = 0; log = {{ entries: [] as Entry[] }};
+             setSerial(serial: number) {{ this.{serial_name} = serial; this.log.entries.push({{ copy{entry_suffix}: serial }}); }}
+             deleteCredit() {{ delete this.credit; }}
+             setTimer() {{ send(getRef(this), {{ delayMs: 1 }}).pay{handler_suffix}({arguments}, Kind.Sale); }}
+             pay{handler_suffix}({parameters}, kind: Kind) {{ if (kind === Kind.Sale) this.paid += price - fee; }}
+             read() {{
+               const copy = this.log.entries[0].copy{entry_suffix};
+               return {{ {values} price: this.price, credit: this.credit ?? 0, serial: this.{serial_name}, copy, paid: this.paid }};
+             }}"
         );
         let [base, item] = self.classes.each_ref().map(Class::format_members);
-        match self.is_merged {
-            true => format!("class Item extends Persistent {{ {common} {item} }}"),
-            false => {
-                format!("class Base extends Persistent {{ {common} {base} }}\nclass Item extends Base {{ {item} }}")
-            }
-        }
+        let members = String::from_iter((0..*first_enum_value).map(|index| format!("Other{index}, ")));
+        let entry = format!("{{ copy{entry_suffix}?: number }}");
+        let classes = match self.is_merged {
+            true => format!("type Entry = {entry}; class Item extends Persistent {{ {common} {item} }}"),
+            false => format!(
+                "class Base<Entry> extends Persistent {{ {common} {base} }}\nclass Item extends Base<{entry}> {{ {item} }}"
+            ),
+        };
+        format!("enum Kind {{ {members} Sale }} {classes}")
     }
 }
 
@@ -115,13 +142,24 @@ impl History {
                     .call_on(object, "setSerial", &[vatline_value::Value::Number(serial as f64)])
                     .unwrap();
                 let fields = self.program.fields.iter().map(|name| (name.as_str(), 0));
-                let values = fields.chain([("price", 1), ("credit", 1), ("serial", serial)]);
+                let values =
+                    fields.chain([("price", 1), ("credit", 1), ("serial", serial), ("copy", serial), ("paid", 0)]);
                 self.objects.push((object, values.map(|(name, value)| (name.into(), value)).collect()));
             }
             (Action::ReadObject, Some(index)) => self.check_object(index),
             (Action::DeleteCredit, Some(index)) => {
                 self.cluster.harness.call_on(self.objects[index].0, "deleteCredit", &[]).unwrap();
                 self.objects[index].1.insert("credit".into(), 0);
+            }
+            (Action::SetTimer, Some(index)) => {
+                self.cluster.harness.call_on(self.objects[index].0, "setTimer", &[]).unwrap();
+            }
+            (Action::FireTimers, _) => {
+                for (message, _) in std::mem::take(&mut self.cluster.harness.store.messages) {
+                    let target = self.objects.iter_mut().find(|(object, _)| object.object == message.target.object);
+                    *target.unwrap().1.get_mut("paid").unwrap() += 5;
+                    self.cluster.deliver_message(message).unwrap();
+                }
             }
             _ => return self.edit_program(action, if self.program.is_merged { 1 } else { choice % 2 }),
         }
@@ -159,6 +197,19 @@ impl History {
                 }
                 program.serial_name = new;
             }
+            Action::RenameEntryWithStep | Action::RenameEntryWithoutStep => {
+                let (old, new) = (previous.entry_suffix, self.sources.len());
+                if action == Action::RenameEntryWithStep {
+                    let index = usize::from(!program.classes[0].steps.concat().contains("copy"));
+                    let statements =
+                        format!("this.log = {{ entries: [{{ copy{new}: this.log.entries[0].copy{old} }}] }};");
+                    program.classes[index].add_step(get_next_version(&previous, index), &statements);
+                }
+                program.entry_suffix = new;
+            }
+            Action::ExchangeParameters => program.are_parameters_exchanged ^= true,
+            Action::RenameHandler => program.handler_suffix += 1,
+            Action::RenumberEnum => program.first_enum_value += 1,
             Action::RaiseVersion => program.classes[class_index].version = Some(version),
             Action::DropSteps if !program.classes[class_index].steps.is_empty() => {
                 program.classes[class_index].steps.clear()
@@ -204,13 +255,25 @@ impl History {
 
 #[test]
 fn accepted_deploys_give_the_values_of_the_model() {
+    check_histories(&[], 256);
+}
+
+#[test]
+fn accepted_deploys_keep_the_meaning_of_timers_and_of_inferred_types() {
+    use Action::*;
+    let timer_actions = [SetTimer, FireTimers, ExchangeParameters, RenameHandler, RenumberEnum];
+    check_histories(&[&timer_actions[..], &[RenameEntryWithStep, RenameEntryWithoutStep]].concat().repeat(2), 96);
+}
+
+fn check_histories(further_actions: &[Action], case_count: u32) {
     use Action::*;
     let edits = [AddField, AddMigratedField, ConvertPrice, RenameWithStep, RenameWithoutStep, RaiseVersion];
     let others =
         [DropSteps, MoveSteps, MergeClasses, RollBack, RollBack, CreateObject, ReadObject, ReadObject, DeleteCredit];
-    let actions = [&edits[..], &others].concat();
+    let actions = [&edits[..], &others, further_actions].concat();
     let counts = std::cell::RefCell::new(BTreeMap::from_iter(actions.iter().map(|&action| (action, 0))));
-    let config = Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+    let config =
+        Config { cases: case_count, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
     let result = TestRunner::new(config).run(&vec((select(actions), any::<usize>()), 1..20), |actions| {
         let program = Program { serial_name: "serial".into(), ..Program::default() };
         let (cluster, sources) = (Cluster::new(&program.format_source()), vec![program.format_source()]);
@@ -219,10 +282,16 @@ fn accepted_deploys_give_the_values_of_the_model() {
         for (action, choice) in actions {
             *counts.borrow_mut().get_mut(&action).unwrap() += usize::from(history.apply_action(action, choice));
         }
+        history.apply_action(FireTimers, 0);
         (0..history.objects.len()).for_each(|index| history.check_object(index));
         Ok(())
     });
     result.unwrap();
     let counts = counts.into_inner();
-    assert!(counts.iter().all(|(&action, &count)| (count == 0) == (action == RenameWithoutStep)), "counts={counts:?}");
+    assert!(
+        counts
+            .iter()
+            .all(|(&action, &count)| (count == 0) == matches!(action, RenameWithoutStep | RenameEntryWithoutStep)),
+        "counts={counts:?}"
+    );
 }

@@ -79,16 +79,6 @@ fn a_stored_enum_member_keeps_its_value() {
 }
 
 #[test]
-fn the_parameters_of_a_message_keep_their_order() {
-    let format_source = |parameters, sender| format_item(&format!("pay({parameters}) {{}} start() {{ {sender} }}"));
-    let (sender, swapped) = ("send(getRef(this)).pay(1, 2);", "fee: number, amount: number");
-    let mut cluster = Cluster::new(&format_source("amount: number, fee: number", sender));
-    cluster.expect_refusal(&format_source(swapped, sender), "moves the parameter amount of Item.pay");
-    cluster.deploy(&format_source("cents: number, fee: number, note?: string", sender));
-    Cluster::new(&format_source("amount: number, fee: number", "")).deploy(&format_source(swapped, ""));
-}
-
-#[test]
 fn every_shape_that_objects_may_have_is_compared() {
     let (mut cluster, item) = store_item("sold = true;");
     cluster.deploy(&format_item(""));

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
+use vatline_bundle::DeployPlan;
 use vatline_model::{DeployNumber, Engine, ErrorCode, admin::directory::MAX_BUNDLE_BYTES};
 
 use crate::{differential::run_node, harness::*};
@@ -28,6 +29,31 @@ fn libraries_give_the_results_of_node() {
             assert_eq!(harnesses[index].call("run", &[name.into()]), Ok(expected.into()), "name={name}");
         }
     }
+}
+
+#[test]
+fn a_deploy_compares_a_type_that_a_library_infers_by_its_source() {
+    let directory = tempfile::tempdir().unwrap();
+    let packages = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../node_modules");
+    std::os::unix::fs::symlink(packages, directory.path().join("node_modules")).unwrap();
+    let source = "import { Persistent, PersistentList } from 'vatline'; import { z } from 'zod'; import * as v from 'valibot';
+        const Sale = z.object({ sold: z.boolean().default(false) }), Entry = v.object({ sold: v.boolean() });
+        const Unrelated = z.object({ count: z.number() });
+        export default class Root extends Persistent {
+          last?: z.infer<typeof Sale>; first = Sale.parse({}); entries = new PersistentList<v.InferOutput<typeof Entry>>();
+        }";
+    let compile = |source: &str| {
+        std::fs::write(directory.path().join("app.ts"), source).unwrap();
+        vatline_compiler::compile_file(&directory.path().join("app.ts")).unwrap().to_application()
+    };
+    let deployed = compile(source);
+    let list_conflicts = |source: &str| {
+        let plan = DeployPlan::new(&compile(source), Some(&deployed), DeployNumber(2)).unwrap();
+        let conflicts = plan.unreadable_generations.into_iter().flat_map(|generation| generation.conflicts);
+        Vec::from_iter(conflicts.map(|conflict| conflict.split_once(" changes").unwrap().0.to_owned()))
+    };
+    assert_eq!(list_conflicts(&source.replace("count", "total")), [""; 0]);
+    assert_eq!(list_conflicts(&source.replace("sold", "isSold")), ["Root.last", "Root.first", "Root.entries"]);
 }
 
 #[test]

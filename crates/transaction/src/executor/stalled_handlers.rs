@@ -33,9 +33,11 @@ impl Executor {
             && let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch)
             && !leader.is_prepared(&claim.get_key())
             && leader.read_inbox_position(context.host, source) == previous
+            && let (method, arguments) = (invocation.method.clone(), invocation.arguments.clone())
+            && let message = (Message { target: invocation.target, method, arguments, deploy })
+            // A deploy that searches for this message could miss it in both timelines.
+            && !context.host.placement.is_message_retired(&message)
         {
-            let (method, arguments) = (invocation.method.clone(), invocation.arguments.clone());
-            let message = Message { target: invocation.target, method, arguments, deploy };
             let now_ms = context.host.timelines.get_wall_time(context.host.now).as_millis() as u64;
             let timer = Sending { message, due_ms: Some(now_ms + TIMER_RETRY_DELAY_MS), is_from_call: false };
             let (mut workspace, inbox) = (Workspace::default(), RowAddress { timeline: root, key: claim.get_key() });

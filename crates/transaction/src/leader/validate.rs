@@ -52,6 +52,9 @@ impl Leader {
     }
 
     pub(super) fn check_created_classes(host: &Host, footprint: &Footprint) -> Result<(), Refusal> {
+        if footprint.sends.iter().any(|sending| host.placement.is_message_retired(&sending.message)) {
+            return Err(Refusal::ClassRetired);
+        }
         // The class counts have the highest key.
         if let Some((_, counts)) =
             footprint.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))

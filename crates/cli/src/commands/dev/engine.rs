@@ -58,6 +58,10 @@ impl Engine for DevelopmentEngine {
         self.engine.get_busy_time()
     }
 
+    fn check_message(&self, invocation: &Invocation, deploy: DeployNumber) -> Result<(), Failure> {
+        self.engine.check_message(invocation, deploy)
+    }
+
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
         let execution = self.engine.execute(invocation, turn);
         let is_complete_call = invocation.kind == InvocationKind::Call && matches!(execution, Execution::Returned(_));

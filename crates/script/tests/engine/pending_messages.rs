@@ -1,0 +1,67 @@
+//! Deploys that change the method of a pending message.
+
+use vatline_model::ErrorCode;
+
+use crate::{cluster::*, harness::*};
+
+const SOURCE: &str = "enum Action { Renew, Revoke }
+    export class Item extends Persistent {
+      start() { send(getRef(this), { delayMs: 1000 }).expire(500, 5, Action.Renew, { isSold: true }, 'a'); }
+      expire(price: number, fee: number, action: Action, terms: { isSold?: boolean }, note: unknown) {
+        return [price, fee, Action[action]];
+      }
+    }";
+const EXPECTED: &str = r#"[500, 5, "Renew"]"#;
+
+fn send_message() -> Cluster {
+    let mut cluster = Cluster::new(SOURCE);
+    let item = cluster.create_item();
+    cluster.harness.call_on(item, "start", &[]).unwrap();
+    cluster
+}
+
+#[test]
+fn a_change_is_refused_until_the_messages_that_it_would_misread_have_arrived() {
+    for (old, new, expected) in [
+        ("price: number, fee: number", "fee: number, price: number", "moves the parameter price of Item.expire"),
+        ("price: number, fee: number", "feeCents: number, priceCents: number", "may exchange"),
+        ("{ Renew,", "{ Refund, Renew,", "the value of Action.Renew"),
+        ("isSold", "sold", "removes the property isSold and adds sold"),
+        ("expire", "finish", "removes Item.expire"),
+        ("note: unknown", "note: number", "changes the parameters"),
+        ("note: unknown", "note: unknown, tax: number", "changes the parameters"),
+        (", note: unknown", "", "changes the parameters"),
+    ] {
+        let (mut cluster, changed) = (send_message(), SOURCE.replace(old, new));
+        cluster.expect_refusal(&changed, expected);
+        cluster.deploy(&SOURCE.replace("start() { send", "// "));
+        cluster.expect_refusal(&changed, expected);
+        let (message, _) = cluster.harness.store.messages.remove(0);
+        expect_json(cluster.deliver_message(message.clone()), EXPECTED);
+
+        // A message that the search does not find, as a dead letter, fails until its method returns.
+        cluster.deploy(&changed);
+        let code = cluster.deliver_message(message.clone()).unwrap_err().code;
+        assert!(matches!(code, ErrorCode::InvalidArgument | ErrorCode::MethodNotAllowed), "{new}: {code}");
+        cluster.deploy(SOURCE);
+        expect_json(cluster.deliver_message(message), EXPECTED);
+    }
+}
+
+#[test]
+fn a_change_that_keeps_the_meaning_of_messages_is_accepted() {
+    for (old, new) in [
+        ("price", "cents"),
+        ("Action", "Step"),
+        ("Revoke }", "Revoke, Refund }"),
+        ("fee: number", "fee: number | bigint"),
+        ("note: unknown", "note: unknown, tax = 0"),
+        ("isSold?: boolean", "isSold?: boolean; cap?: number"),
+        ("start() {", "finish(fee: number, price: number) {} start() {"),
+    ] {
+        let mut cluster = send_message();
+        cluster.deploy(&SOURCE.replace(old, new));
+        let (message, _) = cluster.harness.store.messages.remove(0);
+        expect_json(cluster.deliver_message(message), EXPECTED);
+    }
+}

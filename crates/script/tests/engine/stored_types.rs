@@ -1,0 +1,155 @@
+//! Deploys that change a type which no plain annotation shows, or which was unchecked.
+
+use vatline_model::{ErrorCode, admin::directory::Application};
+
+use crate::{cluster::*, harness::*};
+
+#[test]
+fn a_rename_is_found_however_the_type_is_written() {
+    let declarations = "interface Sale { sold?: boolean } const SALES: { all: Sale[] } = { all: [] };
+        const FLAGS = { sold: false }; function createFlags() { return { sold: false }; }
+        type Element<T> = T extends (infer E)[] ? E : never; type Table<T> = PersistentMap<string, T>;
+        class Registry<T> extends Persistent { entries = new PersistentMap<string, T>(); last: unknown; }";
+    let fields = [
+        "state = { all: [] as Sale[] };",
+        "state = SALES;",
+        "state = { all: new Map<string, Sale>() };",
+        "state = { ...FLAGS };",
+        "state = createFlags();",
+        "state?: ReturnType<typeof createFlags>;",
+        "state?: { last: Partial<Element<Sale[]>> };",
+        "state: Table<Sale> = new PersistentMap();",
+        "state; constructor(sale?: Sale) { super(); this.state = sale; }",
+    ];
+    let classes = [
+        "class Item extends Registry<Sale> {}",
+        "class Item<T = Sale> extends Registry<T> {}",
+        "class Item extends Registry<number> { declare last: Sale | undefined; }",
+    ];
+    for class in fields.map(format_item).into_iter().chain(classes.map(String::from)) {
+        let source = format!("{declarations} {class}");
+        let mut cluster = Cluster::new(&source);
+        cluster.create_item();
+        cluster.deploy(&source.replace("{ ", "{ /* comment */\n"));
+        cluster.expect_refusal(&source.replace("sold", "isSold"), "changes from");
+    }
+}
+
+#[test]
+fn a_changed_opaque_type_needs_a_migration() {
+    let format_source = |properties, members| {
+        let item = format_item(&format!("sale: Element<{{ {properties} }}[]> = {{ cents: 5 }}; {members}"));
+        format!("type Element<T> = T extends (infer E)[] ? E : never; {item}")
+    };
+    let mut cluster = Cluster::new(&format_source("cents: number", ""));
+    let item = cluster.create_item();
+    cluster.expect_refusal(&format_source("mills: number", ""), "set `static version = 2` in Item, and convert it");
+    let migration = "static version = 2; migrate() { this.sale = { mills: this.sale.cents * 10 }; }";
+    cluster.deploy(&format_source("mills: number", migration));
+    cluster.expect_refusal(&format_source("micros: number", migration), "set `static version = 3` in Item");
+    cluster.expect_fields(item, r#"{"sale": {"mills": 50}}"#);
+}
+
+#[test]
+fn a_stored_number_keeps_its_name() {
+    let values = "type State = (typeof STATES)[keyof typeof STATES];";
+    for (old, new, is_accepted) in [
+        ("enum State { Open, Sold }", "enum Status { Draft, Open, Sold } type State = Status;", false),
+        ("enum State { Open, Sold }", "enum Status { Open, Sold, Void } type State = Status;", true),
+        ("enum State { Open, Sold }", "enum State { Open, Reserved, Purchased }", false),
+        ("enum State { Open, Sold }", "enum State { Open, Purchased, Sold = Purchased }", true),
+        ("enum State { Sold = 's' }", "enum State { Purchased = 's' }", true),
+        ("const N = 1; enum State { Sold = N }", "const N = 2; enum State { Sold = N }", false),
+        ("type State = [price: number, fee: number];", "type State = [fee: number, price: number];", false),
+        ("type State = [price: number, fee: number];", "type State = [cents: number, fee: number];", true),
+        (
+            &format!("const STATES = {{ open: 0, sold: 1 }} as const; {values}"),
+            &format!("const STATES = {{ open: 0, held: 1, sold: 2 }} as const; {values}"),
+            false,
+        ),
+    ] {
+        let item = format_item("state?: State;");
+        let mut cluster = Cluster::new(&format!("{old} {item}"));
+        cluster.create_item();
+        assert_eq!(cluster.try_deploy(&format!("{new} {item}")).is_ok(), is_accepted, "{new}");
+    }
+}
+
+#[test]
+fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
+    let entries = "constructor() { super(); this.a.set(0, '100'); }";
+    for (old, new) in [
+        ("a: any = '100';", "a = 0;"),
+        ("a: { b: unknown } = { b: { sold: true } };", "a = { b: { isSold: false } };"),
+        ("a = null;", "a = 0;"),
+        ("a: any = 5;", "a = new Counter();"),
+        ("a?: any;", "a: number; constructor() { super(); this.a = 1; }"),
+        ("a: Ref = getRef(this);", "a!: Ref<Root>;"),
+        ("a: any = ['100']; b: any = this.a;", "a = [0]; b: any;"),
+        ("a: any = '100';", "static version = 2; a = 0; migrate() { this.a = this.a; }"),
+        (
+            &format!("a = new PersistentMap<number, any>(); {entries}"),
+            &format!("a = new PersistentMap<number, number>(); {entries}"),
+        ),
+    ] {
+        let format_members =
+            |members| format!("get() {{ return this.a instanceof PersistentMap ? this.a.get(0) : this.a; }} {members}");
+        let (mut cluster, item) = store_item(&format_members(old));
+        let expected = cluster.harness.call_on(item, "get", &[]).unwrap();
+        cluster.deploy(&format_item(&format_members(new)));
+        expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "`migrate`");
+        cluster.deploy(&format_item(&format!("static version = 2; migrate() {{ this.a; }} {}", format_members(old))));
+        assert_eq!(cluster.harness.call_on(item, "get", &[]), Ok(expected), "{old}");
+    }
+}
+
+#[test]
+fn an_untyped_value_is_readable_if_it_has_the_new_type_or_is_converted() {
+    for (old, new, expected) in [
+        ("a: any = 100;", "a = 0;", "100"),
+        ("a: any = '100';", "static version = 2; a = 0; migrate() { this.a = Number(this.a); }", "100"),
+        ("a: any = { usd: 1 };", "a = {} as Record<'usd' | 'eur', number>;", r#"{"usd": 1}"#),
+    ] {
+        let (mut cluster, item) = store_item(old);
+        cluster.deploy(&format_item(new));
+        cluster.expect_fields(item, &format!(r#"{{"a": {expected}}}"#));
+    }
+}
+
+/// The bundles are those that releases 0.1.0 and 0.2.0 compile from the source.
+#[test]
+fn an_application_of_an_earlier_release_can_be_deployed_again() {
+    let (_, source) = include_str!("../earlier_formats/app.ts").split_once('\n').unwrap();
+    let (source, _) = source.split_once("export default").unwrap();
+    for bundle in
+        [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
+    {
+        let start_cluster = || {
+            let mut cluster = Cluster::without_history(source);
+            let application = vatline_bundle::Bundle::decode(bundle).unwrap().to_application();
+            cluster.install_application(Application { bundle: bundle.into(), ..application });
+            let item = cluster.create_item();
+            cluster.harness.call_on(item, "start", &[]).unwrap();
+            (cluster, item)
+        };
+        let (mut cluster, item) = start_cluster();
+        let expected = cluster.harness.call_on(item, "read", &[]).unwrap();
+        cluster.expect_refusal(&source.replace("  Renew,", "  Refund, Renew,"), "Action.Renew");
+        cluster.expect_refusal(&source.replace("  Sync,", "  Print, Sync,"), "Item.uses stores Use.");
+        cluster.expect_refusal(
+            &source.replace("isSold: boolean", "isSold?: boolean").replace("isSold", "isTaken"),
+            "unchanged source",
+        );
+        for _ in 0..2 {
+            cluster.deploy(source);
+            assert_eq!(cluster.harness.call_on(item, "read", &[]).as_ref(), Ok(&expected));
+        }
+        let (message, _) = cluster.harness.store.messages.remove(0);
+        expect_json(cluster.deliver_message(message), r#"["Renew", "open", 1]"#);
+        cluster.expect_refusal(&source.replace("isSold", "isTaken"), "changes from");
+
+        let (mut cluster, item) = start_cluster();
+        cluster.deploy(&source.replace("isSold", "isTaken"));
+        expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "Item.state");
+    }
+}
