@@ -343,6 +343,7 @@ impl Transactions {
                 }
             }
             Body::Bounce(routed) => self.services.router.park_request(host, routed),
+            Body::RetainHistory => self.services.history.extend_retention(host.now),
             Body::Probe { timeline, origin } => {
                 let is_witness = timeline == TimelineId::DIRECTORY && self.witness.is_some();
                 self.services.router.handle_probe(
@@ -404,6 +405,7 @@ impl Transactions {
             Timer::RenewReservations(id) => {
                 self.call_executor(host, |executor, context| executor.renew_reservations(context, id))
             }
+            Timer::RetainHistory => self.call_executor(host, Executor::renew_history_retention),
             Timer::Task(id) => self.call_executor(host, |executor, context| executor.handle_task_timer(context, id)),
             Timer::Attempt(id) => {
                 self.call_executor(host, |executor, context| executor.handle_attempt_timer(context, id))

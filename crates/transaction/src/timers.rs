@@ -18,6 +18,7 @@ pub(crate) enum Timer {
         timer: LeaderTimer,
     },
     ExpireResults,
+    RetainHistory,
     /// Carries the new horizon.
     ExpireTallies(Timestamp),
     Sequencer {

@@ -63,6 +63,8 @@ pub(crate) enum Body {
     Reply(Reply),
     /// The request reached a node that knows no leader.
     Bounce(Routed),
+    /// A long query may reach the receiver later.
+    RetainHistory,
     Probe {
         timeline: TimelineId,
         origin: NodeId,

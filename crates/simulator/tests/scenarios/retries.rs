@@ -111,3 +111,20 @@ fn call_that_outlasts_a_reservation_commits_while_others_write_its_cell() -> Tes
     assert_eq!(sum_reports(&simulation, None, |report| report.background_executions_total), 2);
     simulation.verify()
 }
+
+#[test]
+fn query_that_reaches_busy_nodes_after_their_history_has_expired_restarts_only_once() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.transaction.history_retention = 200 * MILLISECOND)?;
+    simulation.clients.are_nodes_pinged = true;
+    for (index, timeline) in (0..100).flat_map(|index| [(index, B), (index, C)]) {
+        schedule_call(&mut simulation, 50 * MILLISECOND * index, timeline, vec![append(timeline, 1)]);
+    }
+    let steps = [create_slow_steps(A, 150), vec![read(B, 0), read(C, 0)]].concat();
+    let (time, mut program) = (simulation.time(), simulation.generator.create_program(steps));
+    program.is_prefetching = false;
+    let task = simulation.clients.submit_query(&simulation.cluster, time, A, &program);
+    let body = simulation.wait_for_task(task, TIMEOUT)?;
+    assert!(matches!(body, ResponseBody::QueryResult(_)), "response={body:?}");
+    assert_eq!(sum_reports(&simulation, None, |report| report.background_executions_total), 2);
+    simulation.verify()
+}

@@ -149,6 +149,7 @@ impl Executor {
         if !self.jobs.can_keep_rows(&context.services.settings.memory, transaction.cache.account.get_byte_count()) {
             transaction.invalidate_cache();
         }
+        self.register_long_query(context, &mut transaction);
         let mut cache = transaction.cache.take_contents();
         if let Some(Claim::Inbox { source, .. }) = claim {
             let key = get_inbox_key(source);

@@ -18,6 +18,7 @@ mod holders;
 mod job_queue;
 mod large_attempts;
 mod large_commits;
+mod long_queries;
 mod queries;
 mod query_order;
 mod renewals;
@@ -265,6 +266,7 @@ pub(crate) struct Executor {
     attempt_windows: attempt_windows::AttemptWindows,
     large_commits: LargeCommits,
     backlog: Backlog,
+    long_queries: long_queries::LongQueries,
     slow_calls: slow_calls::SlowCallLog,
 }
 
@@ -291,6 +293,7 @@ impl Executor {
             attempt_windows: attempt_windows::AttemptWindows::new(),
             large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
+            long_queries: Default::default(),
         }
     }
 

@@ -29,8 +29,6 @@ use crate::{
     wire::{Fetch, FetchMode, Reply, Request},
 };
 
-/// For how long one fetch of a long query extends the retention of history.
-const LONG_QUERY_EXTENSION: Duration = Duration::from_secs(10);
 /// How far a fence is above the clock. A query that returns with a timestamp within this margin needs no second
 /// confirmation. Any value is safe: a leader that is elected sooner advances its clock by the remainder.
 const FENCE_MARGIN: Duration = Duration::from_millis(25);
@@ -84,7 +82,7 @@ impl Leader {
         request: &mut SnapshotRequest,
     ) {
         if request.is_long {
-            services.history.long_query_deadline = host.now.monotonic + LONG_QUERY_EXTENSION;
+            services.history.extend_retention(host.now);
         }
         let clock = services.clock.tick(host.now);
         request.first_contact.take_if(|(node, _)| *node != services.node);

@@ -5,7 +5,7 @@ mod index;
 
 use std::{cell::RefCell, collections::VecDeque, time::Duration};
 
-use vatline_model::{Key, MemoryPressure, Timestamp, prefetch::prefetch_queue_ends};
+use vatline_model::{Key, MemoryPressure, Now, Timestamp, prefetch::prefetch_queue_ends};
 
 pub(super) use self::{
     change::{Change, Difference},
@@ -19,7 +19,15 @@ use crate::{Host, services::Services, timers::LeaderTimer};
 pub(crate) struct HistoryAccount {
     pub byte_count: usize,
     /// Until when row history is kept for long queries.
-    pub long_query_deadline: std::time::Duration,
+    long_query_deadline: Duration,
+}
+
+impl HistoryAccount {
+    pub const LONG_QUERY_EXTENSION: Duration = Duration::from_secs(10);
+
+    pub fn extend_retention(&mut self, now: Now) {
+        self.long_query_deadline = now.monotonic + Self::LONG_QUERY_EXTENSION;
+    }
 }
 
 /// How long history is kept on a node that a long query has recently reached.
