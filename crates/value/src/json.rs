@@ -120,7 +120,8 @@ fn convert_date(time_ms: f64) -> Json {
 }
 
 pub(crate) fn is_plain_key(key: &str, entry_count: usize) -> bool {
-    entry_count > 1 || find_tag(key).is_none()
+    // serde_json refuses an object that starts with one of its reserved keys, or reads it as another value.
+    (entry_count > 1 || find_tag(key).is_none()) && !key.starts_with("$serde_json::private::")
 }
 
 fn convert_object(entries: &[(Text, Value)]) -> Json {

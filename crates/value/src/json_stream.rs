@@ -100,6 +100,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_reserved_key_of_serde_json_survives_its_parser() {
+        let object = Value::from_object([("$serde_json::private::RawValue", "[5]".into()), ("other", "1".into())]);
+        let streamed = serde_json::to_string(&JsonStream::new(&object.encode().unwrap())).unwrap();
+        for text in [streamed, object.to_json().to_string()] {
+            assert_eq!(Value::from_json(&serde_json::from_str(&text).unwrap()).unwrap(), object);
+            serde_json::from_str::<serde::de::IgnoredAny>(&text).unwrap();
+        }
+    }
+
+    #[test]
     fn a_stream_equals_the_tree() {
         let json = json!([
             {"b": [1, 2.5, null, {"$undefined": true}], "a": {"$map": [[{"$set": [1]}, {}]]}, "$ref": "x"},
