@@ -78,8 +78,21 @@ export interface Turn {
 }
 
 export interface Change extends ObjectName {
-  action: "create" | "destroy" | "set" | "delete" | "new_map" | "new_list" | "create_facet" | "revoke_facet";
+  action:
+    | "create"
+    | "destroy"
+    | "set"
+    | "delete"
+    | "new_map"
+    | "new_list"
+    | "move"
+    | "create_facet"
+    | "revoke_facet"
+    | "replace_reference"
+    | "revoke_all_facets";
   field?: string;
+  /** For `move`, the field that had the collection before the turn. */
+  source_field?: string;
   key?: Json;
   value?: Json;
   previous?: Json;

@@ -3,7 +3,8 @@
 //! ```text
 //! turn    = timestamp root object method ending
 //! ending  = 0 | 1 error_code | 2 error_code? details:bytes     release 0.1.0 wrote no details
-//! details = TurnOrigin TurnEffect*
+//! details = time? TurnOrigin TurnEffect*                       release 0.2.0 wrote no time
+//! time    = 2 wall_time_ms:u64le                               an origin starts with 0 or 1
 //! ```
 //!
 //! A turn describes itself without the row writes of its entry, because an entry holds only the last version of a row.
@@ -16,12 +17,15 @@ use crate::{
     TransactionId, decode_sequence,
 };
 
-/// An effect that would make the details of a turn larger is left out.
+/// An effect that would make the details of a turn larger is left out, unless it is a [`TurnEffect::Object`].
 pub const MAX_TURN_DETAIL_BYTES: usize = 8 << 20;
+const WALL_TIME_TAG: u8 = 2;
+pub(crate) const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 
 /// One timeline's part of a transaction, for observers. It has no effect on the rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct TurnRecord {
+    /// The hybrid clock at the commit. It orders transactions, and is no date; see [`TurnView::get_time`].
     pub timestamp: Timestamp,
     /// The timeline of `object`. It differs from the recording timeline when that is only a participant.
     pub root: TimelineId,
@@ -129,6 +133,24 @@ pub enum TurnEffect<'a> {
     FacetRevoked,
     /// Effects were left out because of [`MAX_TURN_DETAIL_BYTES`].
     Truncated,
+    ReferenceReplaced {
+        revokes_facets: bool,
+    },
+}
+
+/// Returns the start of the details of a turn whose execution had the agreed time `wall_time_ms`.
+pub fn encode_turn_time(wall_time_ms: u64) -> [u8; 9] {
+    let mut encoded = [WALL_TIME_TAG; 9];
+    encoded[1..].copy_from_slice(&wall_time_ms.to_le_bytes());
+    encoded
+}
+
+/// Reverses [`encode_turn_time`], and also returns the rest of `details`.
+pub fn split_turn_time(details: &[u8]) -> (Option<u64>, &[u8]) {
+    match details.strip_prefix(&[WALL_TIME_TAG]).and_then(<[u8]>::split_first_chunk) {
+        Some((wall_time_ms, rest)) => (Some(u64::from_le_bytes(*wall_time_ms)), rest),
+        None => (None, details),
+    }
 }
 
 impl<'a> From<&'a TransactionId> for Caller<'a> {
@@ -144,6 +166,13 @@ impl<'a> TurnView<'a> {
     /// Iterates over consecutive turns, which must have passed a checksum.
     pub fn decode_all(encoded: &'a [u8]) -> impl Iterator<Item = Self> {
         decode_sequence(encoded)
+    }
+
+    /// Returns the time that users see, which is the same in all turns of a transaction. It never exceeds `timestamp`, so
+    /// a timeline's hybrid clock bounds the times of its turns. The turns of releases 0.1.0 and 0.2.0 have only that clock.
+    pub fn get_time(&self) -> Timestamp {
+        let wall_time_ms = split_turn_time(self.get_details()).0.unwrap_or(u64::MAX);
+        self.timestamp.min(Timestamp(wall_time_ms.saturating_mul(NANOSECONDS_PER_MILLISECOND)))
     }
 
     pub fn get_error(&self) -> Option<ErrorCode> {
@@ -170,7 +199,7 @@ impl<'a> TurnOrigin<'a> {
         if details.is_empty() {
             return Default::default();
         }
-        postcard::take_from_bytes(details).expect("the details of a turn are well-formed")
+        postcard::take_from_bytes(split_turn_time(details).1).expect("the details of a turn are well-formed")
     }
 }
 

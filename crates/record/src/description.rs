@@ -1,6 +1,10 @@
 //! Converts a stored turn to what readers get: names instead of rows and cells, and values in tagged JSON.
 
-use std::{collections::HashMap, ops::RangeInclusive, sync::OnceLock};
+use std::{
+    collections::{HashMap, HashSet},
+    ops::RangeInclusive,
+    sync::OnceLock,
+};
 
 use bytes::Bytes;
 use chrono::{DateTime, SecondsFormat};
@@ -13,7 +17,7 @@ use vatline_model::{
     decode_counter,
 };
 use vatline_replication::{HistoryRun, compute_turn_digest};
-use vatline_script::layout::{Descriptor, EntryKey, get_counter_field};
+use vatline_script::layout::{CollectionId, Descriptor, EntryKey, get_counter_field};
 use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
 
 use crate::run::{IndexedTurn, TurnRun};
@@ -87,13 +91,14 @@ pub(crate) fn format_transaction(turn: &IndexedTurn) -> String {
 /// Also returns the approximate size of the JSON.
 pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (RecordedTurn, usize) {
     let IndexedTurn { timeline, index, entry_digest, view } = *turn;
-    let time = DateTime::from_timestamp_nanos(view.timestamp.0 as i64);
+    let time = DateTime::from_timestamp_nanos(view.get_time().0 as i64);
     let description = RecordedTurn {
         timeline,
         index,
         digest: compute_turn_digest(entry_digest, index),
         transaction: format_transaction(turn),
-        timestamp: view.timestamp,
+        clock: view.timestamp,
+        timestamp: view.get_time(),
         time: time.to_rfc3339_opts(SecondsFormat::Nanos, true),
         root: view.root,
         object: view.object.to_string(),
@@ -107,6 +112,8 @@ pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (Re
         class_names,
         owner: (view.object, ClassId::default()),
         counter_uses: list_counter_uses(view.decode_details().1),
+        moves: list_moves(view.decode_details().1),
+        destroyed_objects: HashSet::new(),
         byte_count: 2 * FIXED_JSON_BYTES + view.method.len(),
     };
     let (origin, effects) = view.decode_details();
@@ -147,6 +154,39 @@ fn list_counter_uses<'a>(effects: impl Iterator<Item = TurnEffect<'a>>) -> HashM
     uses
 }
 
+/// The fields of one object that have taken the collection of another field.
+#[derive(Default)]
+struct Moves<'a> {
+    /// Each with the field that had its collection before the turn.
+    fields: Vec<(&'a [u8], &'a [u8])>,
+    is_described: bool,
+}
+
+fn list_moves<'a>(effects: impl Iterator<Item = TurnEffect<'a>>) -> HashMap<ObjectId, Moves<'a>> {
+    let (mut sources, mut destinations, mut owner) = (HashMap::new(), Vec::new(), ObjectId([0; 12]));
+    for effect in effects {
+        match effect {
+            TurnEffect::Object { object, .. } => owner = object,
+            TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_none() => {
+                sources.extend(get_collection_id(previous).map(|id| ((owner, id), column)));
+                destinations.extend(get_collection_id(value).map(|id| ((owner, id), column)));
+            }
+            _ => {}
+        }
+    }
+    let mut moves = HashMap::<_, Moves>::new();
+    for (collection @ (owner, _), field) in destinations {
+        if let Some(source) = sources.get(&collection) {
+            moves.entry(owner).or_default().fields.push((field, source));
+        }
+    }
+    moves
+}
+
+fn get_collection_id(cell: &[u8]) -> Option<CollectionId> {
+    Descriptor::decode(cell)?.get_collection_id()
+}
+
 fn is_counter(cell: &[u8]) -> bool {
     matches!(Descriptor::decode(cell), Some(Descriptor::Counter { .. }))
 }
@@ -169,6 +209,8 @@ struct TurnBuilder<'a> {
     /// The object that the next changes belong to.
     owner: (ObjectId, ClassId),
     counter_uses: HashMap<(ObjectId, &'a [u8]), CounterUse>,
+    moves: HashMap<ObjectId, Moves<'a>>,
+    destroyed_objects: HashSet<ObjectId>,
     byte_count: usize,
 }
 
@@ -194,7 +236,8 @@ impl<'a> TurnBuilder<'a> {
         self.turn.participants = participants.into_vec();
         self.turn.arguments = self.convert_value(arguments);
         self.turn.is_truncated |= self.turn.arguments.is_none();
-        if self.turn.error.is_none() {
+        // Nobody receives the return value of a handler.
+        if self.turn.error.is_none() && self.turn.source.is_none() {
             self.turn.result = self.convert_json(&Json::Null);
         }
     }
@@ -204,9 +247,25 @@ impl<'a> TurnBuilder<'a> {
             TurnEffect::Result(ENCODED_UNDEFINED) => {}
             TurnEffect::Result(result) => self.turn.result = self.convert_value(result),
             TurnEffect::Failure(failure) => self.turn.failure = self.convert_json(&describe_failure(&failure)),
-            TurnEffect::Object { object, class } => self.owner = (object, ClassId(u32::from_le_bytes(class))),
+            TurnEffect::Object { object, class } => {
+                self.owner = (object, ClassId(u32::from_le_bytes(class)));
+                self.add_moves();
+            }
+            // These rows are written and left to the purge. No committed state has them.
+            TurnEffect::Entry { field: [], .. } => {}
+            TurnEffect::Entry { .. } | TurnEffect::FacetCreated | TurnEffect::FacetRevoked
+                if self.owner.1 == ClassId(0) || self.destroyed_objects.contains(&self.owner.0) => {}
             TurnEffect::Created => self.add_change(ChangeAction::Create, None, Default::default()),
-            TurnEffect::Destroyed => self.add_change(ChangeAction::Destroy, None, Default::default()),
+            TurnEffect::Destroyed => {
+                self.destroyed_objects.insert(self.owner.0);
+                self.add_change(ChangeAction::Destroy, None, Default::default());
+            }
+            TurnEffect::ReferenceReplaced { revokes_facets } => {
+                self.add_change(ChangeAction::ReplaceReference, None, Default::default());
+                if revokes_facets {
+                    self.add_change(ChangeAction::RevokeAllFacets, None, Default::default());
+                }
+            }
             TurnEffect::FacetCreated => self.add_change(ChangeAction::CreateFacet, None, Default::default()),
             TurnEffect::FacetRevoked => self.add_change(ChangeAction::RevokeFacet, None, Default::default()),
             TurnEffect::Truncated => self.turn.is_truncated = true,
@@ -216,6 +275,7 @@ impl<'a> TurnBuilder<'a> {
             TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_some() => {
                 self.add_count(column, decode_counter(Some(value)), decode_counter(Some(previous)));
             }
+            TurnEffect::Cell { column, .. } if self.is_move_destination(column) => {}
             TurnEffect::Cell { column, value, previous } => {
                 let action = match Descriptor::decode(value) {
                     Some(Descriptor::Counter { .. })
@@ -239,6 +299,19 @@ impl<'a> TurnBuilder<'a> {
         }
     }
 
+    fn is_move_destination(&self, column: &[u8]) -> bool {
+        self.moves.get(&self.owner.0).is_some_and(|moves| moves.fields.iter().any(|(field, _)| *field == column))
+    }
+
+    /// Precedes the other changes of the owner, which replace the sources.
+    fn add_moves(&mut self) {
+        let Some(moves) = self.moves.get_mut(&self.owner.0).filter(|moves| !moves.is_described) else { return };
+        moves.is_described = true;
+        for (field, source) in moves.fields.clone() {
+            self.add_named_change(ChangeAction::Move, [Some(field), Some(source)], Default::default());
+        }
+    }
+
     fn get_counter_use(&self, field: &'a [u8]) -> CounterUse {
         self.counter_uses.get(&(self.owner.0, field)).copied().unwrap_or_default()
     }
@@ -252,17 +325,32 @@ impl<'a> TurnBuilder<'a> {
         }
     }
 
-    fn add_change(
+    fn add_change(&mut self, action: ChangeAction, field: Option<&[u8]>, values: [Option<JsonText>; 3]) {
+        self.add_named_change(action, [field, None], values);
+    }
+
+    fn add_named_change(
         &mut self,
         action: ChangeAction,
-        field: Option<&[u8]>,
+        fields: [Option<&[u8]>; 2],
         [key, value, previous]: [Option<JsonText>; 3],
     ) {
-        let (class, field) = (self.class_names.get_name(self.owner.1).cloned(), field.map(describe_name));
-        let name_bytes = class.iter().chain(&field).flat_map(|name| name.escape_default()).count();
+        let class = self.class_names.get_name(self.owner.1).cloned();
+        let [field, source_field] = fields.map(|field| field.map(describe_name));
+        let name_bytes = class.iter().chain(&field).chain(&source_field).flat_map(|name| name.escape_default()).count();
         if self.reserve_bytes(FIXED_JSON_BYTES + name_bytes) {
             let (timeline, object) = (self.turn.timeline, self.owner.0.to_string());
-            self.turn.changes.push(Change { timeline, object, class, action, field, key, value, previous });
+            self.turn.changes.push(Change {
+                timeline,
+                object,
+                class,
+                action,
+                field,
+                source_field,
+                key,
+                value,
+                previous,
+            });
         }
     }
 
@@ -275,7 +363,9 @@ impl<'a> TurnBuilder<'a> {
 
     fn convert_json(&mut self, json: &impl serde::Serialize) -> Option<JsonText> {
         let text = redact_tokens(&serde_json::to_string(json).ok()?);
-        self.reserve_bytes(text.len()).then(|| RawValue::from_string(text).expect("redaction keeps JSON valid"))
+        let json = self.reserve_bytes(text.len()).then(|| RawValue::from_string(text).ok()).flatten();
+        self.turn.is_truncated |= json.is_none();
+        json
     }
 
     fn reserve_bytes(&mut self, byte_count: usize) -> bool {

@@ -4,11 +4,12 @@ use std::ops::ControlFlow;
 
 use vatline_backup::archive::ArchivedRuns;
 use vatline_model::{
-    TimelineId, Timestamp, TurnEffect,
+    MAX_TURN_DETAIL_BYTES, TimelineId, Timestamp, TurnEffect,
     admin::{
         record::{PageRequest, RecordPage, TurnFilter, TurnPosition},
         replication::ChainPosition,
     },
+    split_turn_time,
 };
 use vatline_replication::{HistoryRun, RecentHistory};
 
@@ -100,7 +101,7 @@ impl<'a> PageReader<'a> {
     }
 
     fn get_since(&self) -> Timestamp {
-        self.request.filter.since.unwrap_or_default()
+        self.request.filter.get_since()
     }
 
     fn check_limits(&self) -> ControlFlow<()> {
@@ -172,9 +173,14 @@ impl<'a> PageReader<'a> {
         let (filter @ TurnFilter { object, transaction, .. }, view) = (&self.request.filter, turn.view);
         let concerns_object = |expected| {
             let is_change = |effect| matches!(effect, TurnEffect::Object { object, .. } if object == expected);
-            (view.root == turn.timeline && view.object == expected) || view.decode_details().1.any(is_change)
+            // Release 0.2.0, which wrote no time, named no further objects in a full turn.
+            let details = view.get_details();
+            let may_lack_objects = details.len() > MAX_TURN_DETAIL_BYTES && split_turn_time(details).0.is_none();
+            (view.root == turn.timeline && view.object == expected)
+                || may_lack_objects
+                || view.decode_details().1.any(is_change)
         };
-        filter.overlaps_period(view.timestamp, view.timestamp)
+        filter.overlaps_period(view.get_time(), view.get_time())
             && object.is_none_or(concerns_object)
             && self.calls.is_none_or(|calls| turn.is_root_of(calls))
             && transaction.as_ref().is_none_or(|expected| *expected == format_transaction(turn))

@@ -16,7 +16,7 @@ pub(crate) struct TurnRun {
     pub timeline: TimelineId,
     /// The fields of the [`ChainPosition`] before the first turn.
     start: (u64, u64, [u8; 16]),
-    /// No earlier turn has a later timestamp.
+    /// No earlier turn has a later timestamp or time.
     pub start_clock: Timestamp,
     /// A sequence of [`EntryTurns`].
     #[serde(with = "serde_bytes")]

@@ -29,6 +29,12 @@ impl CallSelector for TransactionId {
 
 /// The turn with index N has the timestamp N ms and the id `key-N`.
 fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
+    append_turns_with_clock(writer, indexes, None);
+}
+
+/// The hybrid clock is `clock_lead_ms` ahead of the time. Without that, the turns have the format of release 0.2.0.
+fn append_turns_with_clock(writer: &mut RecordWriter, indexes: RangeInclusive<u64>, clock_lead_ms: Option<u64>) {
+    let get_clock = |index: u64| Timestamp((index + clock_lead_ms.unwrap_or(0)) * 1_000_000);
     let create_turn = |index: u64| {
         let key = format!("key-{index}");
         let (kind, participants) = (InvocationKind::Call, Default::default());
@@ -44,14 +50,15 @@ fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
             TurnOrigin { tag: None, call: Some(call) },
             TurnEffect::Object { object: ObjectId([1; 12]), class: [9, 0, 0, 0] },
         ))
-        .unwrap()[..]
-            .into();
-        let (timestamp, object) = (Timestamp(index * 1_000_000), ObjectId([1; 12]));
+        .unwrap();
+        let time = clock_lead_ms.map_or(Vec::new(), |_| vatline_model::encode_turn_time(index).into());
+        let details = [time, details].concat()[..].into();
+        let (timestamp, object) = (get_clock(index), ObjectId([1; 12]));
         TurnRecord { timestamp, root: TIMELINE, object, method: b"buy"[..].into(), error: None, details }
     };
     let earlier_count = indexes.start() - 1;
     let start = ChainPosition { entry_index: earlier_count, turn_count: earlier_count, digest: 0 };
-    let run = HistoryRun::from_turns(start, Timestamp(earlier_count * 1_000_000), indexes.map(create_turn));
+    let run = HistoryRun::from_turns(start, get_clock(earlier_count), indexes.map(create_turn));
     writer.append_history([(TIMELINE, run)].into_iter()).unwrap();
 }
 
@@ -86,6 +93,16 @@ fn a_page_has_overlapping_runs_once_and_ends_at_a_gap_within_its_period() {
     let select_since = |index: u64| TurnFilter { since: Some(Timestamp(index * 1_000_000)), ..TurnFilter::default() };
     assert_eq!(read_page(&writer, 1, select_since(8)), (vec![], Some(9)));
     assert_eq!(read_page(&writer, 1, select_since(10)), (vec![10, 11], None));
+}
+
+#[test]
+fn a_period_selects_by_time_when_the_hybrid_clock_is_ahead() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    [1..=3, 4..=6].into_iter().for_each(|indexes| append_turns_with_clock(&mut writer, indexes, Some(5000)));
+    let [since, until] = [3_500_000, 5_000_000].map(|time| Some(Timestamp(time)));
+    assert_eq!(read_page(&writer, 1, TurnFilter { since, until, ..TurnFilter::default() }).0, [3, 4, 5]);
+    assert_eq!(writer.get_store().get_report().start_time_ms, Some(1));
 }
 
 #[test]

@@ -88,7 +88,7 @@ impl RecordService {
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }
             RecordRequest::Read(request) => {
-                let (since, calls) = (request.filter.since.unwrap_or_default(), resolve_filter_id(&request));
+                let (since, calls) = (request.filter.get_since(), resolve_filter_id(&request));
                 let recent =
                     replicator.copy_recent_history(request.timeline, request.from_index, since, MAX_COPIED_BYTES);
                 let detached_runs =

@@ -1,4 +1,4 @@
-//! The node's hybrid logical clock.
+//! The node's hybrid logical clock. It orders transactions, and is no date: it can be ahead by any amount.
 
 use vatline_model::{Now, Timestamp};
 
@@ -14,10 +14,14 @@ pub(crate) struct Clock {
 impl Clock {
     /// Returns a timestamp above all that were returned or observed.
     pub fn tick(&mut self, now: Now) -> Timestamp {
-        let monotonic = now.monotonic.as_nanos() as u64;
-        self.offset = self.offset.max((now.wall.as_nanos() as u64).saturating_sub(monotonic));
-        self.latest = (self.latest + 1).max(monotonic + self.offset);
+        self.follow_wall_time(now);
+        self.latest = (self.latest + 1).max(now.monotonic.as_nanos() as u64 + self.offset);
         Timestamp(self.latest)
+    }
+
+    /// Makes every later tick at least `now.wall`.
+    pub fn follow_wall_time(&mut self, now: Now) {
+        self.offset = self.offset.max((now.wall.as_nanos() as u64).saturating_sub(now.monotonic.as_nanos() as u64));
     }
 
     pub fn observe(&mut self, now: Now, timestamp: Timestamp) {

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use vatline_model::{
     Caller, Invocation, Key, KeySpace, MAX_TURN_DETAIL_BYTES, ObjectId, RecordedCall, Row, SmallBytes, TimelineId,
     Timelines, Timestamp, TurnEffect, TurnOrigin, TurnRecord, append_encoded, decode_counter, decode_sequence,
+    encode_turn_time,
 };
 
 use crate::{
@@ -27,8 +28,11 @@ const MAX_ARGUMENT_BYTES: usize = MAX_TURN_DETAIL_BYTES / 2;
 const MAX_PREVIOUS_VALUE_BYTES: usize = 32;
 const TYPICAL_DETAIL_BYTES: usize = 512;
 
-/// The parts of the engine's layout that name the class of an object and the field of a collection.
+/// The parts of the engine's layout that hold the class and the revisions of an object, and the type of a field.
 const CLASS_OFFSET_IN_HEADER: usize = 1;
+const REVISION_HEADER_TAG: u8 = 3;
+const COUNTER_SUFFIX: u8 = 0xff;
+const COUNTER_KIND: u8 = 0;
 const DESCRIPTOR_TAG: u8 = 0x1f;
 const COLLECTION_ID_BYTES: usize = 8;
 
@@ -48,6 +52,7 @@ pub(crate) fn encode_origins(
     let mut encoded = Vec::with_capacity(TYPICAL_DETAIL_BYTES);
     [Some(call), None].map(|call| {
         encoded.clear();
+        encoded.extend_from_slice(&encode_turn_time(invocation.wall_time_ms));
         append_encoded(&mut encoded, &TurnOrigin { tag, call });
         encoded[..].into()
     })
@@ -64,6 +69,17 @@ pub(crate) fn attach_member_rows(footprint: &mut Footprint) {
         }
         turn.details = details[..].into();
     }
+}
+
+/// Returns the encoded revisions of an object: the first one with facets, and the current one. Its header ends in those varints.
+fn get_revisions(row: &Row) -> [&[u8]; 2] {
+    let header = row.get_value().filter(|header| header.starts_with(&[REVISION_HEADER_TAG])).unwrap_or_default();
+    let mut varints = header.split_inclusive(|byte| *byte < 0x80).rev();
+    std::array::from_fn(|_| varints.next().unwrap_or(&[0]))
+}
+
+fn is_collection(cell: Option<&[u8]>) -> bool {
+    matches!(cell, Some([DESCRIPTOR_TAG, kind, ..]) if *kind != COUNTER_KIND)
 }
 
 /// Records the turns of one committed footprint.
@@ -173,6 +189,11 @@ impl TurnRecorder {
         }
         if key.is_in(KeySpace::Result) {
             match after.get_value().map(|value| decode_cell::<StoredResult>(value).verdict) {
+                // Without the effect, the result would read as `undefined`.
+                Some(Ok(result)) if !self.has_capacity(result.len()) => {
+                    self.is_truncated = true;
+                    self.add_effect(&TurnEffect::Result(&[]), 0);
+                }
                 Some(Ok(result)) => self.add_effect(&TurnEffect::Result(&result), result.len()),
                 Some(Err(failure)) => self.add_effect(&TurnEffect::Failure(failure), 0),
                 None => {}
@@ -251,10 +272,18 @@ impl TurnRecorder {
             (true, false) => self.add_change(&TurnEffect::Created, 0),
             (false, false) => {}
         }
+        let is_collection_size = |column: &[u8]| {
+            is_collection(column.strip_suffix(&[COUNTER_SUFFIX]).and_then(|field| after.get_column(field)))
+        };
         for CellFootprint { column, write, .. } in &row.cells {
             match write {
-                Write::Put(value) if !column.is_empty() => {
+                Write::Put(_) if column.is_empty() => self.add_revisions(before, after),
+                Write::Put(_) | Write::Add(_) if is_collection_size(column) => {}
+                Write::Put(value) => {
                     let (value, previous) = (value.as_deref(), before.get_column(column));
+                    if is_collection(previous) && matches!(value, Some([DESCRIPTOR_TAG, COUNTER_KIND, ..])) {
+                        self.add_unchanged_count(column, before, after);
+                    }
                     if value != previous {
                         let previous = previous.filter(|previous| previous.len() <= MAX_PREVIOUS_VALUE_BYTES);
                         let (value, previous) = (value.unwrap_or_default(), previous.unwrap_or_default());
@@ -268,6 +297,22 @@ impl TurnRecorder {
                 }
                 _ => {}
             }
+        }
+    }
+
+    fn add_revisions(&mut self, before: &Row, after: &Row) {
+        let [previous, current] = [before, after].map(get_revisions);
+        if previous != current {
+            self.add_change(&TurnEffect::ReferenceReplaced { revokes_facets: previous[0] != current[0] }, 0);
+        }
+    }
+
+    /// Records the value of a `Counter` that equals the size of the collection that it replaces. Both use one cell.
+    fn add_unchanged_count(&mut self, field: &Key, before: &Row, after: &Row) {
+        let column = &field.clone().with_suffix(&[COUNTER_SUFFIX]);
+        let [previous, value] = [before, after].map(|row| row.get_column(column).unwrap_or_default());
+        if value == previous {
+            self.add_change(&TurnEffect::Cell { column, value, previous }, value.len());
         }
     }
 
@@ -288,13 +333,19 @@ impl TurnRecorder {
         if let Some((object, row)) = self.owner.as_ref().filter(|(object, _)| self.object != Some(*object)) {
             let class = row.get_value().and_then(|header| header.get(CLASS_OFFSET_IN_HEADER..)?.first_chunk());
             self.object = Some(*object);
-            self.add_effect(&TurnEffect::Object { object: *object, class: class.copied().unwrap_or_default() }, 0);
+            // An object's history selects turns by this effect, so it is also in a full turn.
+            let effect = TurnEffect::Object { object: *object, class: class.copied().unwrap_or_default() };
+            append_encoded(&mut self.details, &effect);
         }
         self.add_effect(effect, value_bytes);
     }
 
+    fn has_capacity(&self, value_bytes: usize) -> bool {
+        self.details.len() + value_bytes <= MAX_TURN_DETAIL_BYTES
+    }
+
     fn add_effect(&mut self, effect: &TurnEffect, value_bytes: usize) {
-        if self.details.len() + value_bytes <= MAX_TURN_DETAIL_BYTES {
+        if self.has_capacity(value_bytes) {
             append_encoded(&mut self.details, effect);
         } else {
             self.is_truncated = true;

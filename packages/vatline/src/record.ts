@@ -27,8 +27,21 @@ export interface RecordedChange {
   object: string;
   /** `null` if no deploy names the class. */
   class: string | null;
-  action: "create" | "destroy" | "set" | "delete" | "new_map" | "new_list" | "create_facet" | "revoke_facet";
+  action:
+    | "create"
+    | "destroy"
+    | "set"
+    | "delete"
+    | "new_map"
+    | "new_list"
+    | "move"
+    | "create_facet"
+    | "revoke_facet"
+    | "replace_reference"
+    | "revoke_all_facets";
   field?: string;
+  /** For `move`, the field that had the collection before the turn. */
+  source_field?: string;
   /** The key or index, if the change is to an entry of the collection in `field`. */
   key?: RecordedValue;
   value?: RecordedValue;

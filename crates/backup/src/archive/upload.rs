@@ -148,7 +148,7 @@ async fn upload_timeline(
         let (ObjectName { extent, earliest, latest }, object) =
             pending.get_or_insert_with(|| (name, OBJECT_MAGIC.to_vec()));
         for turn in run.turn_batches().flat_map(|batch| TurnView::decode_all(batch.turns)) {
-            (*earliest, *latest) = (turn.timestamp.min(*earliest), turn.timestamp.max(*latest));
+            (*earliest, *latest) = (turn.get_time().min(*earliest), turn.get_time().max(*latest));
         }
         extent.last_entry_index = extent.last_entry_index.max(next.last_entry_index);
         extent.last_turn_index = extent.last_turn_index.max(next.last_turn_index);

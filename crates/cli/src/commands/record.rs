@@ -162,7 +162,7 @@ fn format_transaction(transaction: &RecordedTurn) -> String {
     lines.iter().map(|line| escape_control_characters(line).replace('\n', "\\n") + "\n").collect()
 }
 
-fn format_change(Change { action, field, key, value, previous, .. }: &Change) -> String {
+fn format_change(Change { action, field, source_field, key, value, previous, .. }: &Change) -> String {
     let key = key.as_ref().map(|key| format!("[{}]", format_value(key)));
     let name = field.clone().unwrap_or_default() + &key.unwrap_or_default();
     let previous = previous.as_ref().map(|previous| format!("  (was {})", format_value(previous))).unwrap_or_default();
@@ -171,6 +171,9 @@ fn format_change(Change { action, field, key, value, previous, .. }: &Change) ->
         ChangeAction::Destroy => "destroyed".into(),
         ChangeAction::CreateFacet => "facet created".into(),
         ChangeAction::RevokeFacet => "facet revoked".into(),
+        ChangeAction::ReplaceReference => "reference replaced".into(),
+        ChangeAction::RevokeAllFacets => "all facets revoked".into(),
+        ChangeAction::Move => format!("{name} = the collection of {}", source_field.as_deref().unwrap_or_default()),
         ChangeAction::NewMap => format!("{name} = new PersistentMap{previous}"),
         ChangeAction::NewList => format!("{name} = new PersistentList{previous}"),
         ChangeAction::Delete => format!("{name} deleted{previous}"),

@@ -140,6 +140,67 @@ fn a_transaction_is_found_by_id_object_and_time_after_a_restart() {
     }
 }
 
+#[test]
+fn changes_describe_the_committed_state() {
+    let cluster = start_cluster(1, "");
+    let mut period = cluster.run(&["call", "root", "openPeriod"]);
+    for method in ["discardEntries", "moveEntries", "countEntries"] {
+        cluster.run(&["call", &period, method]);
+    }
+    for revokes_facets in ["true", "false"] {
+        period = cluster.run(&["call", "root", "resetPeriod", &period, revokes_facets]);
+    }
+    cluster.run(&["call", &period, "close"]);
+    let history = cluster.run_json(&["record", &period]);
+    let changes: Json = history.as_array().unwrap()[1..].iter().map(|turn| list_changes(turn, &period)).collect();
+    let expected = json!([
+        [["new_map", "current", null, null, null]],
+        [
+            ["move", "previous", null, null, null],
+            ["new_map", "current", null, null, null],
+            ["set", "previous", "moved", null, "x"]
+        ],
+        [["set", "previous", null, null, 1]],
+        [["replace_reference", null, null, null, null], ["revoke_all_facets", null, null, null, null]],
+        [["replace_reference", null, null, null, null]],
+        [["destroy", null, null, null, null]],
+    ]);
+    assert_eq!((changes, &history[2]["changes"][0]["source_field"]), (expected, &json!("current")));
+}
+
+#[test]
+fn a_message_has_no_result() {
+    let cluster = start_cluster(1, "");
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    cluster.run(&["call", &payer, "sendAmount", &payee, "70", "0"]);
+    wait_until(|| cluster.run_json(&["record", &payee])[1]["kind"] == "message");
+    assert_eq!(cluster.run_json(&["record", &payee])[1].get("result"), None);
+}
+
+#[test]
+fn a_reserved_key_of_serde_json_is_readable() {
+    let cluster = start_cluster(1, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let note = json!({"$object": [["$serde_json::private::RawValue", "1"]]});
+    assert_eq!(cluster.call(1, &account, "setNote", json!(["key", note])).0, 200);
+    let (_, reply) = read_record(&cluster, json!({"timelines": [describe_token(&account)["$ref"]["timeline"]]}));
+    assert_eq!(reply["turns"][1]["changes"][0]["value"], note);
+}
+
+#[test]
+fn a_truncated_turn_is_in_the_history_of_every_object_that_it_changed() {
+    let cluster = start_cluster(1, "");
+    let periods = [(); 3].map(|()| cluster.run(&["call", "root", "openPeriod"]));
+    let references = json!(periods.each_ref().map(|period| json!({"$ref": period})));
+    cluster.run(&["call", "root", "fillPeriods", &references.to_string()]);
+    for period in periods {
+        let turn = &cluster.run_json(&["record", &period])[1];
+        assert_eq!(turn["is_truncated"], true);
+        // The size of a map is no change of its field.
+        assert!(turn["changes"].as_array().unwrap().iter().all(|change| change["key"].is_string()));
+    }
+}
+
 /// Returns an account whose call with the id `first` has left a record of 1 MiB.
 fn expire_first_call(cluster: &TestCluster) -> String {
     let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));

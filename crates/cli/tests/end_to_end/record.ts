@@ -1,4 +1,4 @@
-import { Counter, Persistent, PersistentMap, create, destroy, facet, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentMap, create, destroy, facet, replaceRef, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
   balance = 0;
@@ -56,7 +56,53 @@ export class Account extends Persistent {
   }
 }
 
+export class Period extends Persistent {
+  current = new PersistentMap<string, string>();
+  previous: PersistentMap<string, string> | Counter = new PersistentMap<string, string>();
+
+  async setEntry(key: string, length = 1) {
+    await this.current.set(key, "x".repeat(length));
+  }
+
+  async discardEntries() {
+    await this.setEntry("discarded");
+    this.current = new PersistentMap();
+  }
+
+  async moveEntries() {
+    await this.setEntry("moved");
+    this.previous = this.current;
+    this.current = new PersistentMap();
+  }
+
+  countEntries() {
+    this.previous = new Counter(1);
+  }
+
+  resetAccess(revokeFacets: boolean) {
+    return replaceRef(this, { revokeFacets });
+  }
+
+  async close() {
+    await this.setEntry("last");
+    destroy(this);
+  }
+}
+
 export default class Ledger extends Persistent {
+  openPeriod() {
+    return create(Period, []);
+  }
+
+  resetPeriod(period: Ref<Period>, revokeFacets: boolean) {
+    return period.resetAccess(revokeFacets);
+  }
+
+  /** The entries of two periods fill the turn. */
+  async fillPeriods(periods: Ref<Period>[]) {
+    for (const period of periods) for (let index = 0; index < 4500; index++) await period.setEntry(`${index}`.padEnd(1000), 1);
+  }
+
   openAccount() {
     return create(Account, [], { newVat: true });
   }

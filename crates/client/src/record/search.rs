@@ -163,7 +163,7 @@ impl Client {
         if matches.turns.is_empty() && search.has_archive {
             matches.turns = self.scan_timelines(timeline, &filter).await?;
         }
-        matches.turns.sort_by_key(|turn| turn.timestamp);
+        matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock));
         Ok(matches)
     }
 

@@ -27,6 +27,9 @@ const ACTION_TEXTS = {
   new_list: "new PersistentList",
   create_facet: "facet created",
   revoke_facet: "facet revoked",
+  move: "the collection of ",
+  replace_reference: "reference replaced",
+  revoke_all_facets: "all facets revoked",
 };
 
 /** @type {Column<Change>[]} */
@@ -36,8 +39,8 @@ const CHANGE_COLUMNS = [
   { title: "Before", render: ({ previous }) => previous !== undefined && h("div.value", {}, renderValue(previous)) },
   {
     title: "After",
-    render: ({ action, value }) =>
-      value === undefined ? h("span.muted", {}, ACTION_TEXTS[action]) : h("div.value", {}, renderValue(value)),
+    render: ({ action, value, source_field }) =>
+      value === undefined ? h("span.muted", {}, ACTION_TEXTS[action], source_field) : h("div.value", {}, renderValue(value)),
   },
 ];
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 
 use super::replication::ChainPosition;
-use crate::{ErrorCode, NodeId, ObjectId, TimelineId, Timestamp};
+use crate::{ErrorCode, NodeId, ObjectId, TimelineId, Timestamp, turn::NANOSECONDS_PER_MILLISECOND};
 
 /// An application's value in tagged JSON. It stays text, because it can be nested deeper than a parser allows.
 pub type JsonText = Box<RawValue>;
@@ -76,14 +76,19 @@ pub struct TurnFilter {
     pub id: Option<String>,
     /// See [`RecordedTurn::transaction`].
     pub transaction: Option<String>,
-    /// Both bounds are inclusive.
+    /// Inclusive bounds of [`RecordedTurn::timestamp`].
     pub since: Option<Timestamp>,
     pub until: Option<Timestamp>,
 }
 
 impl TurnFilter {
+    /// Returns `since` in whole milliseconds, since the time of a turn is rounded down to those.
+    pub fn get_since(&self) -> Timestamp {
+        Timestamp(self.since.map_or(0, |since| since.0 - since.0 % NANOSECONDS_PER_MILLISECOND))
+    }
+
     pub fn overlaps_period(&self, earliest: Timestamp, latest: Timestamp) -> bool {
-        self.since.is_none_or(|since| since <= latest) && self.until.is_none_or(|until| earliest <= until)
+        self.get_since() <= latest && self.until.is_none_or(|until| earliest <= until)
     }
 }
 
@@ -140,6 +145,9 @@ pub struct RecordedTurn {
     pub digest: String,
     /// The same in all turns of one transaction, and in no other turn.
     pub transaction: String,
+    /// The hybrid clock at the commit. It orders transactions, and is no date.
+    pub clock: Timestamp,
+    /// The agreed time at the start of the execution that committed, in nanoseconds since the Unix epoch.
     pub timestamp: Timestamp,
     /// `timestamp` in RFC 3339.
     pub time: String,
@@ -163,6 +171,7 @@ pub struct RecordedTurn {
     pub source: Option<TimelineId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub arguments: Option<JsonText>,
+    /// A message has none.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
     pub result: Option<JsonText>,
     /// `{ code, message, stack?, name?, data? }`.
@@ -201,6 +210,9 @@ pub struct Change {
     pub action: ChangeAction,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub field: Option<String>,
+    /// For [`ChangeAction::Move`], the field that had the collection before the turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_field: Option<String>,
     /// The key or index, if the change is to an entry of the collection in `field`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<JsonText>,
@@ -221,8 +233,13 @@ pub enum ChangeAction {
     /// The field has a new, empty collection.
     NewMap,
     NewList,
+    /// The moves of an object precede its other changes, and take effect together.
+    Move,
     CreateFacet,
     RevokeFacet,
+    ReplaceReference,
+    /// Every facet from before the preceding `ReplaceReference`.
+    RevokeAllFacets,
 }
 
 /// The `record` field of a node report.

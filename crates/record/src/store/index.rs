@@ -76,8 +76,8 @@ impl SegmentIndex {
         };
         for turn in run.iter_turns() {
             extent.last_index = turn.index;
-            extent.earliest = extent.earliest.min(turn.view.timestamp);
-            extent.latest = extent.latest.max(turn.view.timestamp);
+            extent.earliest = extent.earliest.min(turn.view.get_time());
+            extent.latest = extent.latest.max(turn.view.get_time());
             if let Some(hash) = turn.get_call().and_then(|call| hash_caller(call.caller)) {
                 self.0[hash as usize % BUCKET_COUNT].calls.push((hash.to_le_bytes(), block_offset));
             }

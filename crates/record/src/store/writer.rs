@@ -103,7 +103,7 @@ impl RecordWriter {
 
     fn write_block(&mut self, runs: &[TurnRun]) -> Result<()> {
         if self.file.is_none() {
-            let earliest = runs.iter().flat_map(TurnRun::iter_turns).map(|turn| turn.view.timestamp).min();
+            let earliest = runs.iter().flat_map(TurnRun::iter_turns).map(|turn| turn.view.get_time()).min();
             // Both levels of the directory may be new.
             self.store.directory.ancestors().skip(1).take(2).try_for_each(sync_directory)?;
             self.store.segments.lock().growing = Some(self.create_segment(1, earliest.unwrap_or_default())?);

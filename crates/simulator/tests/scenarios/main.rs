@@ -22,6 +22,7 @@ mod messages;
 mod object_size;
 mod peak;
 mod queries;
+mod record;
 mod retries;
 mod scans;
 mod stream_faults;

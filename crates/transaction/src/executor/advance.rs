@@ -66,6 +66,9 @@ impl Executor {
             return self.refresh_snapshot(context, transaction);
         }
         transaction.begin_execution(context.host);
+        // The commit timestamp bounds the recorded time, also on a node whose own clock is behind.
+        let wall = context.host.timelines.get_wall_time(context.host.now);
+        context.services.clock.follow_wall_time(vatline_model::Now { wall, ..context.host.now });
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }

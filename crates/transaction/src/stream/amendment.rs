@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::CellValue;
+use vatline_model::{CellValue, TurnRecord, encode_turn_time, split_turn_time};
 
 use crate::{
     cells::{CellFootprint, Footprint, RowFootprint, Write},
@@ -30,6 +30,51 @@ enum Change {
     Replacement(Box<Footprint>),
     /// Like `Replacement`, but the prepared turns stay. The root's holds the arguments of the call.
     Writes(Box<Footprint>),
+    /// Another change, after which the prepared turns get this wall time in milliseconds.
+    WithTime(u64, Box<Change>),
+}
+
+/// Ignores the times of the turns.
+fn has_same_turns(prepared: &Footprint, executed: &Footprint) -> bool {
+    fn get_content(turn: &TurnRecord) -> impl PartialEq {
+        (turn.root, turn.object, &turn.method, turn.error, split_turn_time(&turn.details).1)
+    }
+    prepared.turns.iter().map(get_content).eq(executed.turns.iter().map(get_content))
+}
+
+impl Change {
+    /// Adds the time of `executed` to a change that keeps the turns of `prepared`.
+    fn with_time(self, prepared: &Footprint, executed: &Footprint) -> Self {
+        let get_time = |footprint: &Footprint| split_turn_time(&footprint.turns.first()?.details).0;
+        match get_time(executed) {
+            Some(wall_time_ms) if get_time(prepared) != Some(wall_time_ms) => Self::WithTime(wall_time_ms, self.into()),
+            _ => self,
+        }
+    }
+
+    fn apply(self, footprint: &mut Arc<Footprint>) {
+        match self {
+            Self::WithTime(wall_time_ms, change) => {
+                change.apply(footprint);
+                for turn in &mut Arc::make_mut(footprint).turns {
+                    turn.details =
+                        [&encode_turn_time(wall_time_ms), split_turn_time(&turn.details).1].concat()[..].into();
+                }
+            }
+            Self::Replacement(replacement) => *footprint = replacement.into(),
+            Self::Writes(writes) => *footprint = Arc::new(Footprint { turns: footprint.turns.clone(), ..*writes }),
+            Self::Values(patches) => {
+                for ValuePatch { row_index, cell_index, prefix_length, suffix_length, middle } in patches {
+                    let cell = &mut Arc::make_mut(footprint).rows[row_index].1.cells[cell_index];
+                    let CellFootprint { write: Write::Put(Some(value)), .. } = cell else {
+                        panic!("an amendment patches cell={cell:?}, which has no value");
+                    };
+                    *value =
+                        [&value[..prefix_length], &middle, &value[value.len() - suffix_length..]].concat()[..].into();
+                }
+            }
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,7 +99,7 @@ impl Amendment {
             && prepared.scans.iter().map(|scan| &scan.range).eq(executed.scans.iter().map(|scan| &scan.range))
             && prepared.sends == executed.sends
             && prepared.outcomes == executed.outcomes
-            && prepared.turns == executed.turns;
+            && has_same_turns(prepared, executed);
         has_same_outputs.then_some(())?;
         let mut patches = Vec::new();
         for (row_index, ((old_key, old), (new_key, new))) in prepared.rows.iter().zip(&executed.rows).enumerate() {
@@ -71,7 +116,7 @@ impl Amendment {
                 }
             }
         }
-        Some(Self { change: Change::Values(patches), send_position: None })
+        Some(Self { change: Change::Values(patches).with_time(prepared, executed), send_position: None })
     }
 
     pub fn from_replacement(prepared: &Footprint, executed: &Footprint) -> Self {
@@ -87,8 +132,8 @@ impl Amendment {
             outcomes: executed.outcomes.clone(),
             turns: Default::default(),
         };
-        let change = if prepared.turns == executed.turns {
-            Change::Writes(Box::new(footprint))
+        let change = if has_same_turns(prepared, executed) {
+            Change::Writes(Box::new(footprint)).with_time(prepared, executed)
         } else {
             Change::Replacement(Box::new(Footprint { turns: executed.turns.clone(), ..footprint }))
         };
@@ -104,20 +149,7 @@ impl Amendment {
     /// Turns the prepared `footprint` into the executed one, and returns [`Self::send_position`].
     pub fn apply(encoded: &[u8], footprint: &mut Arc<Footprint>) -> Option<Position> {
         let Self { change, send_position } = decode_cell(encoded);
-        match change {
-            Change::Replacement(replacement) => *footprint = replacement.into(),
-            Change::Writes(writes) => *footprint = Arc::new(Footprint { turns: footprint.turns.clone(), ..*writes }),
-            Change::Values(patches) => {
-                for ValuePatch { row_index, cell_index, prefix_length, suffix_length, middle } in patches {
-                    let cell = &mut Arc::make_mut(footprint).rows[row_index].1.cells[cell_index];
-                    let CellFootprint { write: Write::Put(Some(value)), .. } = cell else {
-                        panic!("an amendment patches cell={cell:?}, which has no value");
-                    };
-                    *value =
-                        [&value[..prefix_length], &middle, &value[value.len() - suffix_length..]].concat()[..].into();
-                }
-            }
-        }
+        change.apply(footprint);
         send_position
     }
 }
@@ -125,7 +157,7 @@ impl Amendment {
 #[cfg(test)]
 mod tests {
     use proptest::{prelude::*, test_runner::RngSeed};
-    use vatline_model::{Key, Row};
+    use vatline_model::{Key, ObjectId, Row};
 
     use super::*;
 
@@ -152,6 +184,22 @@ mod tests {
             let mut footprint = Arc::new(prepared);
             encoded.inspect(|encoded| _ = Amendment::apply(encoded, &mut footprint));
             prop_assert_eq!(footprint.rows[0].1.apply(&Row::default()), executed.rows[0].1.apply(&Row::default()));
+        }
+    }
+
+    #[test]
+    fn branch_gets_the_time_of_the_sequencer_without_a_copy_of_the_arguments() {
+        let [prepared, executed] = [1000, 1200].map(|wall_time_ms| {
+            let details = [&encode_turn_time(wall_time_ms)[..], &[1; 500]].concat()[..].into();
+            let (timestamp, root, method) = Default::default();
+            let turn = TurnRecord { timestamp, root, object: ObjectId([1; 12]), method, error: None, details };
+            Footprint { turns: [turn].into(), ..create_footprint(&[vec![7]]) }
+        });
+        let patch = Amendment::from_values(&prepared, &executed).unwrap();
+        for amendment in [patch, Amendment::from_replacement(&prepared, &executed)] {
+            let (encoded, mut footprint) = (amendment.encode().unwrap(), Arc::new(prepared.clone()));
+            Amendment::apply(&encoded, &mut footprint);
+            assert!(encoded.len() < 50 && footprint.turns == executed.turns);
         }
     }
 
