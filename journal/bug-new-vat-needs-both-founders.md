@@ -11,8 +11,7 @@ added the third through a move, which needs both.
 **Fix.** The map now [names the founding disks](bug-returned-directories-lose-new-vats.md), so every node derives the same initial
 membership. A majority founds the vat, and the absent node is a voter from the start. The same holds for five replicas.
 
-**What remains.** A node that has never run this release has no registered disk, and is still added through a move. A timeline also has
-two voters for a moment while it grows from one replica, and while a lost disk is replaced.
+Other ways to get two voters were [fixed later](bug-two-voters.md).
 
 **Test.** `vat_that_was_created_without_one_node_survives_the_loss_of_another` in `crates/directory/tests/cluster/disks.rs` failed
 before the change.

@@ -1,7 +1,8 @@
 //! The members of a timeline.
 //!
 //! # Invariants
-//! - A node has at most one member, and each version adds, promotes or removes at most one.
+//! - A node has at most one member, and each version adds, promotes or removes at most one. Only a sole voter gains two
+//!   voters at once; see `replica/survivor.rs`.
 //! - A [`ReplicaId`] is never reused, and exists only on the disk whose [`Incarnation`] its member names.
 
 use serde::{Deserialize, Serialize};

@@ -90,6 +90,8 @@ pub(crate) struct Peers {
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
     awaited_count: usize,
+    /// See [`crate::Replicator::set_registered_disk`].
+    pub registered_disks: FxHashMap<NodeId, Incarnation>,
     pub detector: FailureDetector,
     pub own_health: DegradationDetector,
     /// Peers that have just become watched, and have not been sent a heartbeat.
@@ -105,6 +107,7 @@ impl Peers {
             suspicion_tick_count,
             awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
+            registered_disks: FxHashMap::default(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
             newly_watched: Vec::new(),
@@ -197,6 +200,13 @@ impl Peers {
     /// Returns the incarnation of `node`, if it has completed the handshake and is not suspected.
     pub fn get_healthy_incarnation(&self, node: NodeId) -> Option<Incarnation> {
         Some(self.get(node).filter(|_| !self.is_suspected(node))?.boot?.incarnation)
+    }
+
+    /// Returns the last known incarnation of `node`, which need not be running.
+    pub fn get_known_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        let current = self.get(node).and_then(|peer| peer.boot).map(|boot| boot.incarnation);
+        let witnessed = self.get(node).and_then(|peer| peer.stored.witnesses.first());
+        current.or(self.registered_disks.get(&node).copied()).or(witnessed.map(|witness| witness.boot.incarnation))
     }
 
     /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.

@@ -64,6 +64,13 @@ impl Mover {
         started_moves.extend(waiting_moves.iter().map(|&(_, _, key)| (key, context.now)));
         for &(timeline, generation) in started_moves.keys() {
             let goal = context.map.get_assignment(timeline).expect("a moving timeline is in the map").goal();
+            for &node in goal {
+                if let Some(&(_, incarnation)) =
+                    context.map.get_disks(node).and_then(|disks| disks.registrations.last())
+                {
+                    replicator.set_registered_disk(node, incarnation);
+                }
+            }
             replicator.reconfigure(timeline, generation.0, goal);
         }
         self.started_moves = started_moves;

@@ -30,13 +30,18 @@ pub(super) struct ElectionTimer {
 impl Replica {
     /// Returns the leader, which can be this replica, unless it is unknown, suspected or removed.
     pub fn get_live_leader(&self, context: &Context) -> Option<ReplicaId> {
+        self.get_known_leader().filter(|leader| !context.peers.is_suspected(leader.node))
+    }
+
+    /// Like [`Self::get_live_leader`], but it can be suspected.
+    pub fn get_known_leader(&self) -> Option<ReplicaId> {
         let leader = ReplicaId::from_raft_id(self.raft.leader_id);
         // A leader can commit its own removal, and its node is then no longer watched.
         if self.raft.leader_id != self.unremoved_leader_id.get() && self.membership().has_removed(leader) {
             return None;
         }
         self.unremoved_leader_id.set(self.raft.leader_id);
-        (self.raft.leader_id != raft::INVALID_ID && !context.peers.is_suspected(leader.node)).then_some(leader)
+        (self.raft.leader_id != raft::INVALID_ID).then_some(leader)
     }
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {

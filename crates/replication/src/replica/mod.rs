@@ -342,8 +342,8 @@ impl Replica {
         let progress = self.leader.as_ref().and(self.get_progress(sender));
         if context.peers.is_lost(member) {
             // The leader replaces the member.
-        } else if !is_hosted && sender.serial == 0 && (membership.version == 0 || self.leader.is_none()) {
-            // Without a leader there is no snapshot, and the election may need the vote of this founder.
+        } else if !is_hosted && member.is_voter && (membership.version == 0 || self.leader.is_none()) {
+            // Without a leader there is no snapshot, and the election may need the vote of this member.
             let message = NodeMessage::InitialMembership { timeline: self.timeline, membership: membership.clone() };
             context.outbox.send_message(sender.node, message);
         } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0) {
@@ -356,7 +356,13 @@ impl Replica {
         self.end_stream();
         mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
         mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
+        let previous_leader_id = self.raft.leader_id;
         action(&mut self.raft);
+        if self.raft.leader_id != previous_leader_id
+            && let Some(leader) = self.get_known_leader()
+        {
+            context.peers.start_handshake(leader.node);
+        }
         self.advance(context);
         mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
         mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
@@ -457,6 +463,20 @@ impl Replica {
             self.raft.become_follower(term, raft::INVALID_ID);
         }
 
+        let mut removed = None;
+        while let Some((change_type, id)) = self.find_raft_change(&membership) {
+            removed = removed.or((change_type == ConfChangeType::RemoveNode).then_some(id));
+            let change = ConfChangeSingle { change_type, node_id: id.to_raft_id(), ..Default::default() };
+            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
+            self.raft.apply_conf_change(&change).expect("a change affects one member");
+        }
+        if self.raft.state == StateRole::Leader {
+            self.announce_membership(context, removed);
+        }
+    }
+
+    /// Returns one difference between the members that `raft` has and `membership`.
+    fn find_raft_change(&self, membership: &Membership) -> Option<(ConfChangeType, ReplicaId)> {
         let tracker = self.raft.prs();
         let ids = || tracker.iter().map(|(raft_id, _)| ReplicaId::from_raft_id(*raft_id));
         let removed = ids().find(|id| membership.has_removed(*id));
@@ -464,18 +484,10 @@ impl Replica {
             let raft_id = member.id.to_raft_id();
             tracker.get(raft_id).is_none() || tracker.conf().voters().contains(raft_id) != member.is_voter
         });
-        let change = match (removed, changed) {
+        match (removed, changed) {
             (Some(id), _) => Some((ConfChangeType::RemoveNode, id)),
             (_, Some(member)) if member.is_voter => Some((ConfChangeType::AddNode, member.id)),
             (_, member) => member.map(|member| (ConfChangeType::AddLearnerNode, member.id)),
-        };
-        if let Some((change_type, id)) = change {
-            let change = ConfChangeSingle { change_type, node_id: id.to_raft_id(), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("a membership change affects one member");
-        }
-        if self.raft.state == StateRole::Leader {
-            self.announce_membership(context, removed);
         }
     }
 

@@ -3,6 +3,9 @@
 //! Each step is one entry that changes one member, and is derived from the committed membership alone, so any later
 //! leader continues the work. A leader proposes a step only after the previous one and an entry of its own term are
 //! applied (Ongaro, "Consensus: Bridging Theory and Practice", section 4.1, with the correction of 2015).
+//!
+//! Two voters tolerate no failure, so a third joins without catching up first, even if its node is down. It can vote
+//! without rows, and then gets its snapshot from the leader that it has elected.
 
 use std::{cmp::Reverse, mem, time::Duration};
 
@@ -37,6 +40,7 @@ pub(super) struct Change {
     step_index: u64,
     /// The pending step leads to two voters. Until it is applied, later entries would commit under the old voters, and
     /// one of the two could lack them. The recovery in `survivor` relies on both having every committed entry.
+    /// The same applies to a step from one voter to three.
     pub is_forming_pair: bool,
     requested_target: Option<(u64, Vec<NodeId>)>,
     /// Removed members are told only when the others know the removal to be committed. Until then, the others could
@@ -116,6 +120,14 @@ impl Replica {
                 progress.state == ProgressState::Replicate
                     && progress.matched + MAX_LAG_ENTRY_COUNT >= self.raft.raft_log.committed
             })
+    }
+
+    /// Returns true if the current move or repair has made `member` a voter, and it has acknowledged no entry of this leader.
+    fn may_lack_copy(&self, member: &GroupMember) -> bool {
+        member.is_voter
+            && member.id.serial > 0
+            && member.generation == self.membership().generation
+            && self.get_progress(member.id).is_some_and(|progress| progress.matched == 0)
     }
 
     /// Iterates over the voters that could take over the leadership.
@@ -234,12 +246,15 @@ impl Replica {
             let next = Membership { term: self.raft.term, ..next };
             let leader = self.close_batch(context);
             leader.change.step_index = leader.next_index;
-            leader.change.is_forming_pair = next.voters().count() == 2 && membership.voters().count() != 2;
+            leader.change.is_forming_pair =
+                matches!((membership.voters().count(), next.voters().count()), (1, 2..) | (3.., 2));
             leader.queue_payload(context, PayloadEncoder::from_membership(&next));
             self.propose_batch(context);
         } else if membership.is_at_target() {
+            let is_copying =
+                self.other_members().any(|member| context.is_available(member) && self.may_lack_copy(member));
             let change = self.get_change();
-            change.is_unfinished = !change.unannounced_removals.is_empty();
+            change.is_unfinished = is_copying || !change.unannounced_removals.is_empty();
         } else if !membership.target.contains(&self.member.id.node)
             && membership.voters().count() > membership.target.len()
         {
@@ -260,7 +275,10 @@ impl Replica {
         }
 
         if membership.voters().count() > membership.target.len() {
-            let surplus = self.other_members().filter(|member| !is_in_target(member));
+            let has_all_copies = !self.other_members().any(|member| is_in_target(member) && self.may_lack_copy(member));
+            let surplus = self
+                .other_members()
+                .filter(|member| !is_in_target(member) && (has_all_copies || !context.is_available(member)));
             let next = surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
             if let Some(next) = next.filter(|next| context.has_quorum(next)) {
                 return Some(next);
@@ -269,7 +287,11 @@ impl Replica {
 
         let is_promotable = |member: &GroupMember| !member.is_voter && self.is_caught_up(context, member);
         if let Some(position) = membership.members.iter().position(is_promotable) {
-            return Some(membership.with_change(|next| next.members[position].is_voter = true));
+            let next = membership.with_change(|next| next.members[position].is_voter = true);
+            return Some(add_third_voter(context, next.clone()).unwrap_or(next));
+        }
+        if let Some(next) = add_third_voter(context, membership.with_change(|_| {})) {
+            return Some(next);
         }
 
         let mut absent_nodes = membership.target.iter().copied().filter(|node| membership.find_member(*node).is_none());
@@ -280,4 +302,25 @@ impl Replica {
             next.members.push(GroupMember { id, incarnation, is_voter: false, generation: next.generation });
         }))
     }
+}
+
+/// Returns `None` unless `next` has two voters and should have more, and the disk of another target node is known.
+fn add_third_voter(context: &Context, mut next: Membership) -> Option<Membership> {
+    if next.voters().count() != 2 || next.target.len() <= 2 {
+        return None;
+    }
+    let get_candidate = |&node: &NodeId| match next.find_member(node) {
+        Some(member) => Some(*member).filter(|member| !member.is_voter),
+        None => {
+            let (id, incarnation) =
+                (ReplicaId { node, serial: next.version }, context.peers.get_known_incarnation(node)?);
+            Some(GroupMember { id, incarnation, is_voter: false, generation: next.generation })
+        }
+    };
+    let get_rank =
+        |member: &GroupMember| (context.peers.get_healthy_incarnation(member.id.node).is_none(), member.id.serial);
+    let member = next.target.iter().filter_map(get_candidate).min_by_key(get_rank)?;
+    next.members.retain(|other| *other != member);
+    next.members.push(GroupMember { is_voter: true, ..member });
+    Some(next)
 }

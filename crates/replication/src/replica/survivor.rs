@@ -1,9 +1,12 @@
 //! Recovery of a timeline that has two voters, one of which has lost its disk.
 //!
-//! A timeline has two voters while it is repaired, and when it was founded while a node was down. Every commit and
+//! A timeline has two voters between the removal of a lost replica and the addition of the next. Every commit and
 //! election needed both, so the survivor has all committed entries and no other leader can exist. It therefore votes
 //! and acknowledges in place of the lost voter until it has removed it. It does not serve before a second voter has
 //! joined, so nothing is reported as committed with one copy.
+//!
+//! A sole voter gains two voters in one step. They form a majority without it, so it never campaigns alone while its log
+//! has that entry.
 
 use super::Replica;
 use crate::{
@@ -27,11 +30,15 @@ impl Replica {
         if !has_no_other_voter(membership) || context.peers.is_suspected(partner.node) || context.is_disk_copied {
             return None;
         }
-        let change = self.log().unapplied_payloads().find_map(|payload| match Payload::decode(payload.data) {
-            Payload::Membership(next) if !has_no_other_voter(&next) => Some((payload.last_index, next)),
+        Some((partner, self.find_pending_membership(|next| !has_no_other_voter(next))))
+    }
+
+    /// Returns the first unapplied membership that `is_selected`, with the index of its entry.
+    fn find_pending_membership(&self, is_selected: impl Fn(&Membership) -> bool) -> Option<(u64, Membership)> {
+        self.log().unapplied_payloads().find_map(|payload| match Payload::decode(payload.data) {
+            Payload::Membership(next) if is_selected(&next) => Some((payload.last_index, next)),
             _ => None,
-        });
-        Some((partner, change))
+        })
     }
 
     /// Returns the other of two voters if it is lost, unless a later membership could have committed without this one.
@@ -40,9 +47,16 @@ impl Replica {
     }
 
     /// The promotion of a third voter may or may not be committed. No other entry can be committed at its index, so the
-    /// survivor takes it as committed, and then holds an ordinary election with that voter.
+    /// survivor takes it as committed, and then holds an ordinary election with that voter. A sole voter does the same,
+    /// because its own log decides what is committed.
     pub(super) fn commit_pending_promotion(&mut self, context: &mut Context) {
-        if let Some((_, Some((index, next)))) = self.inspect_loss(context)
+        let change = if self.other_members().any(|member| member.is_voter) {
+            self.inspect_loss(context).and_then(|(_, change)| change)
+        } else {
+            self.find_pending_membership(|next| next.voters().count() > 2)
+                .filter(|_| self.membership().is_voter(self.member.id))
+        };
+        if let Some((index, next)) = change
             && next.is_voter(self.member.id)
             && self.has_rows()
         {

@@ -281,6 +281,9 @@ impl Replicator {
 
     fn unwatch_unrelated_peers(&mut self) {
         let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
+        // The membership of a snapshot can predate the leader, and a replica with a live leader refuses its vote.
+        let leaders = self.replicas.values().filter_map(|replica| replica.get_known_leader());
+        let hosted = hosted.chain(leaders.map(|leader| leader.node));
         let consulted = self.liveness.disk_check.consulted_nodes.iter().copied();
         let successors = self.successors.values().flatten().copied();
         let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).chain(consulted).chain(successors).collect();

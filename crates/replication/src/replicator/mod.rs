@@ -33,7 +33,7 @@ use vatline_model::{
 use vatline_storage::{LogBatch, LogSequence};
 
 use crate::{
-    Message, ReplicaId, ReplicaStatus,
+    Incarnation, Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
     message::{Bundle, Delivery, NodeMessage, ReplicaMessage, Route},
@@ -368,6 +368,11 @@ impl Replicator {
     pub fn reconfigure(&mut self, timeline: TimelineId, generation: u64, nodes: &[NodeId]) {
         assert_distinct(nodes);
         self.with_replica(timeline, |replica, context| replica.request_target(context, generation, nodes));
+    }
+
+    /// Names the disk that the directory has recorded for `node`, so that it can become a third voter while it is down.
+    pub fn set_registered_disk(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.context.peers.registered_disks.insert(node, incarnation);
     }
 
     /// Deletes the local replica, given that a membership of `generation` is settled without this node. It has no

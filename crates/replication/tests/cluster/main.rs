@@ -15,6 +15,7 @@ mod random_faults;
 mod snapshots;
 mod stalled_changes;
 mod steady_state;
+mod third_voter;
 mod workload;
 
 use harness::{Cluster, get_nodes, ms};
