@@ -9,7 +9,7 @@ use std::{
     collections::VecDeque,
     io,
     sync::{Arc, mpsc},
-    thread::{self, JoinHandle},
+    thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
 };
 
@@ -112,25 +112,26 @@ impl BackgroundPool {
         self.dispatch_jobs();
     }
 
-    fn find_worker(&mut self, job: JobId) -> Option<&mut Worker> {
-        self.workers.iter_mut().find(|worker| worker.job == Some(job))
+    /// A [`JobId`] would not do: the job of an abandoned thread runs again with the same one.
+    fn find_worker(&mut self, thread: ThreadId) -> Option<&mut Worker> {
+        self.workers.iter_mut().find(|worker| worker.thread.thread().id() == thread)
     }
 
-    /// Returns false if the watchdog has already failed `job`.
-    pub fn record_fetch(&mut self, job: JobId) -> bool {
-        self.find_worker(job).map(|worker| worker.is_fetching = true).is_some()
+    /// Returns false if the watchdog has abandoned `thread`.
+    pub fn record_fetch(&mut self, thread: ThreadId) -> bool {
+        self.find_worker(thread).map(|worker| worker.is_fetching = true).is_some()
     }
 
     pub fn resume_job(&mut self, job: JobId, fetched: Option<Fetched>) {
-        if let Some(worker) = self.find_worker(job).filter(|worker| worker.is_fetching) {
+        if let Some(worker) = self.workers.iter_mut().find(|worker| worker.job == Some(job) && worker.is_fetching) {
             worker.is_fetching = false;
             worker.commands.send(Command::Resume(fetched)).expect("a background thread panicked");
         }
     }
 
-    /// Returns false if the watchdog has already failed `job`.
-    pub fn record_result(&mut self, job: JobId) -> bool {
-        let Some(worker) = self.find_worker(job) else { return false };
+    /// Returns false if the watchdog has abandoned `thread`.
+    pub fn record_result(&mut self, thread: ThreadId) -> bool {
+        let Some(worker) = self.find_worker(thread) else { return false };
         worker.job = None;
         worker.idle_since = Instant::now();
         self.dispatch_jobs();
@@ -216,14 +217,14 @@ impl BackgroundPool {
 
 fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox: &Inbox) {
     while let Ok(Command::Run(job, deploy)) = commands.recv() {
-        let id = job.id();
+        let (id, thread) = (job.id(), thread::current().id());
         let installation = match deploy {
             Some(Deploy { number, bundle }) if number != engine.get_deploy() => engine.install_deploy(number, &bundle),
             _ => Ok(()),
         };
         let result = match installation {
             Ok(()) => job.run(engine, &mut |needs| {
-                inbox.send_input(Input::JobFetch(id, needs));
+                inbox.send_input(Input::JobFetch(thread, id, needs));
                 match commands.recv() {
                     Ok(Command::Resume(fetched)) => fetched,
                     Ok(Command::Run(..)) => unreachable!("a worker has one job at a time"),
@@ -232,6 +233,6 @@ fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox
             }),
             Err(failure) => JobResult::from_failure(id, failure),
         };
-        inbox.send_input(Input::JobFinished(id, Box::new(result)));
+        inbox.send_input(Input::JobFinished(thread, Box::new(result)));
     }
 }

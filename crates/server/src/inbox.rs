@@ -21,8 +21,8 @@ pub enum Input {
     CheckpointApplied {
         duration: Duration,
     },
-    JobFetch(JobId, Needs),
-    JobFinished(JobId, Box<JobResult>),
+    JobFetch(std::thread::ThreadId, JobId, Needs),
+    JobFinished(std::thread::ThreadId, Box<JobResult>),
     Respond(ConnectionId, Box<Response>),
     GetReport(oneshot::Sender<serde_json::Value>),
     /// Asks whether the node has every rotation that has succeeded so far. It fetches those that it has missed.

@@ -259,8 +259,10 @@ impl ProtocolThread {
                 node.set_record_report(self.record.get_report());
                 node.handle_checkpoint_done(now);
             }
-            Input::JobFetch(job, needs) if self.background.record_fetch(job) => node.handle_job_fetch(now, job, needs),
-            Input::JobFinished(job, result) if self.background.record_result(job) => {
+            Input::JobFetch(thread, job, needs) if self.background.record_fetch(thread) => {
+                node.handle_job_fetch(now, job, needs)
+            }
+            Input::JobFinished(thread, result) if self.background.record_result(thread) => {
                 node.handle_job_result(now, *result)
             }
             Input::JobFetch(..) | Input::JobFinished(..) => {}

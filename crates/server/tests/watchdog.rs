@@ -4,7 +4,7 @@ use std::{
     net::TcpListener,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -25,6 +25,7 @@ const SOURCE: &str = r#"
 import { Persistent } from "vatline";
 export default class Root extends Persistent {
   hang() {}
+  finishLate() { return 3; }
   sleep() { return 2; }
   lackThread() { return 1; }
   getAnswer() { return 42; }
@@ -34,9 +35,17 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 static IS_THREAD_MISSING: AtomicBool = AtomicBool::new(true);
 static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
+static LATE_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
+static HAS_BACKGROUND_THREAD_ENDED: AtomicBool = AtomicBool::new(false);
 
 /// Sends every call to the background lane, where `hang` does not return.
 struct StuckEngine(Lane, Box<dyn Engine>);
+
+impl Drop for StuckEngine {
+    fn drop(&mut self) {
+        HAS_BACKGROUND_THREAD_ENDED.fetch_or(self.0 == Lane::Background, Ordering::SeqCst);
+    }
+}
 
 impl Engine for StuckEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
@@ -53,6 +62,17 @@ impl Engine for StuckEngine {
         }
         if invocation.method == "lackThread" && IS_THREAD_MISSING.load(Ordering::Relaxed) {
             return Execution::Failed(Failure::new(ErrorCode::Overloaded, "cannot start a thread"));
+        }
+        if invocation.method == "finishLate" {
+            if LATE_EXECUTION_COUNT.fetch_add(1, Ordering::SeqCst) == 0 {
+                while LATE_EXECUTION_COUNT.load(Ordering::SeqCst) == 1 {
+                    std::hint::spin_loop();
+                }
+                return Execution::Failed(Failure::new(ErrorCode::ApplicationError, "the abandoned execution"));
+            }
+            while !HAS_BACKGROUND_THREAD_ENDED.load(Ordering::SeqCst) {
+                std::thread::sleep(Duration::from_millis(20));
+            }
         }
         if invocation.method == "sleep" {
             // The abandoned thread of `hang` uses this time.
@@ -97,6 +117,9 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
 
     let client = Client::new(ClientConfig::load(path.path()).unwrap()).unwrap().with_timeout(Duration::from_secs(60));
     let root = client.deploy(build_application()).await.unwrap().root;
+    // An abandoned thread that finishes while its call executes again does not supply the result of that execution.
+    assert_eq!(client.call(root, "finishLate", &[]).await.unwrap().as_i64(), Some(3));
+
     let mut call = client.prepare_call(root, "hang", &[], CallOptions::default()).unwrap();
     let result = call.send().await;
     assert!(matches!(&result, Err(Error::Aborted(failure)) if failure.code == ErrorCode::LimitExceeded), "{result:?}");
