@@ -160,6 +160,26 @@ fn commits_resume_quickly_after_a_leader_fails() -> TestResult {
 }
 
 #[test]
+fn failed_call_returns_its_spare_vat() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let mut timeline_counts = Vec::new();
+    for call_count in [1, 100] {
+        for _ in 0..call_count {
+            let (_, task) = simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }, Step::Throw]);
+            assert_eq!(wait_for_errors(&mut simulation, &[task])?, [Some(vatline_model::ErrorCode::ApplicationError)]);
+            // The pool of spares grows with the rate of demand.
+            simulation.run_for(Duration::from_millis(300))?;
+        }
+        simulation.read_placement()?;
+        timeline_counts.push(simulation.clients.placement.len());
+    }
+    assert!(timeline_counts[1] < timeline_counts[0] + 50, "timeline_counts={timeline_counts:?}");
+    let (_, task) = simulation.submit_call(A, vec![Step::CreateVat { replica_count: None }]);
+    expect_commit(&mut simulation, task)?;
+    simulation.verify()
+}
+
+#[test]
 fn spare_vat_that_never_started_is_not_chosen_as_a_witness() -> TestResult {
     let mut simulation = start_cluster()?;
     let lost_nodes = simulation.move_to_exclusive_majority(B)?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use vatline_model::{Key, Row, RowAddress, Scan, TimelineId};
 
-use super::{RowSource, limits::FetchAccount};
+use super::{Footprints, RowSource, limits::FetchAccount};
 
 /// A leader reads no further row for a fetch that has reached this cost.
 pub(crate) const MAX_FETCH_COST: usize = 2048;
@@ -60,6 +60,13 @@ impl Fetched {
         let scanned_rows = scans.values().flatten().map(|(_, row)| row);
         self.account.remove_bytes(rows.values().chain(scanned_rows).map(Row::get_byte_count).sum());
         Self { rows, scans, ..Self::default() }
+    }
+
+    /// Removes the spares that the committed `footprints` change. A failed call has only read the claim of its spare.
+    pub(crate) fn remove_claimed_vats(&mut self, footprints: &Footprints) {
+        self.vats.retain(|(_, timeline)| {
+            footprints.get(timeline).is_none_or(|footprint| footprint.rows.iter().all(|(_, row)| !row.is_changed()))
+        });
     }
 
     /// Discards the rows and keeps the spare vats.

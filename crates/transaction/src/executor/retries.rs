@@ -32,7 +32,7 @@ impl Executor {
                 let counters = &mut context.services.counters;
                 counters.single_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() == 1);
                 counters.cross_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() > 1);
-                transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
+                transaction.cache.remove_claimed_vats(&footprints);
                 self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
             }
             Conclusion::Aborted => self.retry_commit(context, transaction, verdict, &footprints, refusals),

@@ -363,7 +363,7 @@ impl Executor {
             branch.amendment.iter().for_each(|amendment| _ = Amendment::apply(amendment, footprint));
             verdict = Some(submission.claim.read_verdict(footprint));
         }
-        transaction.cache.vats.retain(|(_, timeline)| !footprints.contains_key(timeline));
+        transaction.cache.remove_claimed_vats(&footprints);
         let Some(verdict) = verdict else { return self.restart_in_doubt(context, transaction) };
         let counters = &mut context.services.counters;
         let commit_count = if footprints.len() == 1 {
