@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use vatline_model::{ClassId, ErrorCode, Key, KeyRange, Reference, Row, Scan, decode_counter};
-use vatline_value::{Writer, split_annotation};
+use vatline_value::{Item, Reader, Value, Writer, split_annotation};
 
 use super::{Runner, Step};
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
 const MAX_PAGE_ENTRY_COUNT: usize = 50;
 /// A page ends with the entry that reaches this size.
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// A container takes up to 3 of the 127 levels that `serde_json` parses, and the description takes some itself.
+const MAX_EMBEDDED_DEPTH: usize = 39;
 
 impl Runner<'_> {
     /// Returns `{ revision?, class, version, deploy, fields, attachments }`. A `Counter` is `{ type, value, min?, max? }`, and a
@@ -52,7 +54,7 @@ impl Runner<'_> {
                     let count = decode_counter(row.get_column(&layout::get_counter_column(&column.into())));
                     write_attachment(&mut writer, descriptor, count);
                 }
-                None => writer.write_encoded(split_annotation(cell).1),
+                None => write_stored_value(&mut writer, cell),
             }
         }
         let list_attachments = || list_fields().filter(|(_, cell)| Descriptor::decode(cell).is_some());
@@ -102,7 +104,7 @@ impl Runner<'_> {
         for (key, row) in page {
             writer.write_array_header(2);
             writer.write_encoded(&encode_key(key)?);
-            writer.write_encoded(split_annotation(row.get_value().unwrap_or_default()).1);
+            write_stored_value(&mut writer, row.get_value().unwrap_or_default());
         }
         if let Some((key, _)) = rest.first() {
             writer.write_string("next");
@@ -110,6 +112,38 @@ impl Runner<'_> {
         }
         Ok(writer.finish())
     }
+}
+
+/// Writes the value in `cell`, or `{ type, json }` with its JSON as a string if it is too deep for a description.
+fn write_stored_value(writer: &mut Writer, cell: &[u8]) {
+    let encoded = split_annotation(cell).1;
+    if skip_shallow_value(&mut Reader::new(encoded), MAX_EMBEDDED_DEPTH).is_none()
+        && let Ok(value) = Value::decode(encoded)
+    {
+        writer.write_object_header(2);
+        for text in ["type", "DeepValue", "json", &value.to_json().to_string()] {
+            writer.write_string(text);
+        }
+    } else {
+        writer.write_encoded(encoded);
+    }
+}
+
+/// Returns `None` if the next value nests more than `max_depth` containers.
+fn skip_shallow_value(reader: &mut Reader, max_depth: usize) -> Option<()> {
+    let (value_count, has_keys) = match reader.read_item().ok()? {
+        Item::Array(count) | Item::Set(count) => (count, false),
+        Item::Map(count) => (2 * count, false),
+        Item::Object(count) => (count, true),
+        _ => return Some(()),
+    };
+    let max_depth = max_depth.checked_sub(1)?;
+    (0..value_count).try_for_each(|_| {
+        if has_keys {
+            reader.read_key().ok()?;
+        }
+        skip_shallow_value(reader, max_depth)
+    })
 }
 
 fn write_attachment(writer: &mut Writer, descriptor: Descriptor, count: i64) {

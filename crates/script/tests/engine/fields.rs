@@ -174,6 +174,30 @@ fn inspect_describes_stored_fields_and_root_is_created_once() {
 }
 
 #[test]
+fn inspect_describes_values_of_any_legal_depth() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           value: any = 0; entries = new PersistentMap<number, any>();
+           store(depth: number, isMap: boolean) {
+             this.value = new Date(0);
+             while (depth--) this.value = isMap ? new Map([[0, this.value]]) : [this.value];
+             this.entries.set(0, this.value);
+           }
+         }",
+    );
+    for (depth, is_map) in (1..=100).flat_map(|depth| [(depth, false), (depth, true)]) {
+        harness.call("store", &[depth.into(), is_map.into()]).unwrap();
+        for field in ["", "entries"] {
+            let start = vatline_model::ENCODED_UNDEFINED.into();
+            let description =
+                decode_execution(harness.execute_encoded(InvocationKind::Inspect, harness.root, field, start));
+            let json = description.unwrap().to_json().to_string();
+            assert!(json.contains("1970") && json.parse::<serde_json::Value>().is_ok(), "depth={depth}, json={json}");
+        }
+    }
+}
+
+#[test]
 fn assignment_to_a_derived_object_leaves_the_field() {
     let mut harness = Harness::new(
         "export default class Root extends Persistent {
