@@ -49,6 +49,8 @@ pub struct Application {
     /// Whether the source can create a `bigint`.
     pub has_bigints: bool,
     pub initial_heap_bytes: usize,
+    /// Whether loading has created mutable state that the compiler did not foresee.
+    has_hidden_state: bool,
     /// Restored after each execution. `None` if everything is frozen.
     pub snapshot: Option<Snapshot>,
 }
@@ -103,6 +105,7 @@ define_helpers! {
     map_prototype = "mapPrototype",
     list_prototype = "listPrototype",
     harden = "harden",
+    has_hidden_state = "hasHiddenState",
     run_migrations = "runMigrations",
     pin_shapes = "pinShapes",
     list_inherited_keys = "listInheritedKeys",
@@ -198,15 +201,21 @@ impl Class {
 
 impl Application {
     pub fn load(deploy: DeployNumber, bundle: Rc<Bundle>) -> Result<Self, Failure> {
+        let application = Self::load_heap(deploy, &bundle, bundle.has_library_state)?;
+        // What freezing cannot protect is reset after each execution, as the state of a library is.
+        if application.has_hidden_state { Self::load_heap(deploy, &bundle, true) } else { Ok(application) }
+    }
+
+    fn load_heap(deploy: DeployNumber, bundle: &Rc<Bundle>, is_resettable: bool) -> Result<Self, Failure> {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
         let limits = Limits { stack_bytes: LOADING_STACK_BYTES, ..limits };
-        let context = Context::new(&limits, bundle.has_library_state).map_err(|error| {
+        let context = Context::new(&limits, is_resettable).map_err(|error| {
             let message = format!("cannot map a JavaScript heap: {error}; raise the node's RLIMIT_AS or RLIMIT_DATA");
             Failure::new(ErrorCode::Overloaded, message)
         })?;
         let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
-            Self::evaluate(&context, deploy, &bundle).map_err(|Thrown| describe_load_failure(&context, &bundle))
+            Self::evaluate(&context, deploy, bundle).map_err(|Thrown| describe_load_failure(&context, bundle))
         })?;
         application.initial_heap_bytes = context.collect_garbage();
         drop(context);
@@ -221,6 +230,7 @@ impl Application {
         let prototypes = context.new_array(classes.iter().map(|class| class.prototype.clone()))?;
         Ok(Self {
             deploy,
+            has_hidden_state: helpers.has_hidden_state.apply(&[])?.get_kind() == Kind::Boolean(true),
             bundle: bundle.clone(),
             context: context.clone(),
             class_indexes: classes.iter().enumerate().map(|(index, class)| (class.id, index)).collect(),
@@ -437,4 +447,24 @@ fn mentions_bigints(code: &str) -> bool {
     let is_literal = |word: &str| word.starts_with(|first: char| first.is_ascii_digit()) && word.ends_with('n');
     code.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
         .any(|word| is_literal(word) || word.contains("BigInt") || word.contains("BigUint"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_ordinary_application_needs_no_snapshot() {
+        let source = "import { Counter, Persistent } from 'vatline';
+            enum Tier { Basic }
+            const RATES = { pattern: /a/, tiers: [Tier.Basic], round: (cents: number) => Math.round(cents) };
+            class SoldError extends Error { #code = 1; static create = () => new this(); getCode() { return this.#code; } }
+            export default class Root extends Persistent {
+              static #limit = 1; #sales = new Counter();
+              #check() { if (Root.#limit) throw SoldError.create(); }
+              async run() { this.#check(); return RATES.round(await this.#sales.get()); }
+            }";
+        let bundle = vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap();
+        assert!(Application::load(DeployNumber(1), Rc::new(bundle)).unwrap().snapshot.is_none());
+    }
 }

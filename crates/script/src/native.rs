@@ -57,6 +57,7 @@ define_natives! {
     EncodeText = "encodeText",
     ParseUrl = "parseUrl",
     FreezePrivateMembers = "freezePrivateMembers",
+    ListCapturedConstants = "listCapturedConstants",
     PinMapEntries = "pinMapEntries",
     RestoreMapEntry = "restoreMapEntry",
     UnfreezeObject = "unfreezeObject",

@@ -25,6 +25,7 @@ const URL_PARTS: [fn(&Url) -> &str; 10] = [
 pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) -> JsResult<Value> {
     match (native, arguments) {
         (Native::FreezePrivateMembers, [object]) => object.freeze_private_members(),
+        (Native::ListCapturedConstants, [object]) => object.list_captured_constants(),
         (Native::PinMapEntries, [map]) => map.pin_map_entries(),
         (Native::RestoreMapEntry, [pin, key, value]) => {
             pin.restore_map_entry(key, value);

@@ -335,6 +335,9 @@ impl Encoder<'_, '_> {
         // Decoded objects are mutable. If the copies of a frozen constant were one object, a change would affect all.
         if !(has_constant_origin && object.is_constant()) {
             graph.add_mutable_object(identity, self.writer.len());
+            if self.runner.application.snapshot.is_some() && object.is_changed_later() {
+                graph.changed_objects.push((identity, graph.cell_index));
+            }
         }
         if kind == Kind::Plain && !object.has_prototype() {
             graph.add_prototypeless_object(self.writer.len());

@@ -3,8 +3,11 @@
 
 use vatline_model::ErrorCode;
 
-use super::Runner;
-use crate::quickjs::{JsResult, Value};
+use super::{Runner, objects::Instance};
+use crate::{
+    application::FieldName,
+    quickjs::{JsResult, Value},
+};
 
 const MESSAGE: &str = "a module-level constant is compared by identity, or as a key of a Map or a Set, with an equal \
     object that was stored or passed, and is therefore a copy: use one of its properties, or store a string that names \
@@ -25,6 +28,20 @@ impl Runner<'_> {
             type_name.to_text()?
         );
         Err(self.fail(ErrorCode::InvalidValue, message))
+    }
+
+    /// Fails if the changed value with `identity` is also in a field of another object. Only a library can put it there.
+    pub(super) fn require_sole_owner(&self, instance: &Instance, name: &FieldName, identity: usize) -> JsResult<()> {
+        let owner = instance.reference.object;
+        if *self.changed_value_owners.borrow_mut().entry(identity).or_insert(owner) == owner {
+            return Ok(());
+        }
+        let message = format!(
+            "{} shares a value with another object, because a library returned it to both, and the value has changed: \
+             store a structuredClone of it",
+            self.describe_field(instance, name)
+        );
+        Err(self.fail(ErrorCode::ApplicationError, message))
     }
 
     #[cold]

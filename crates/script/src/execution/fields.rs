@@ -402,6 +402,9 @@ impl Runner<'_> {
                 copy_if_changed,
             )??);
         }
+        for &(identity, index) in &graph.changed_objects {
+            self.require_sole_owner(instance, &get_name(index as usize), identity)?;
+        }
         let annotations = graph.compute_annotations(|index| get_name(index as usize).column.clone());
         let mut may_be_large = false;
         for (&(index, _), cell) in objects.iter().zip(&mut cells) {

@@ -78,6 +78,7 @@ impl Host for Runner<'_> {
             Native::CollateText
             | Native::DecodeText
             | Native::EncodeText
+            | Native::ListCapturedConstants
             | Native::PinMapEntries
             | Native::RestoreMapEntry
             | Native::UnfreezeObject

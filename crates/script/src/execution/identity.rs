@@ -59,6 +59,8 @@ struct Occurrence {
 pub struct ObjectGraph {
     /// Names the cell that is being encoded.
     pub cell_index: u32,
+    /// The identity and the cell index of each object that has changed since the start or the end of a call.
+    pub changed_objects: Vec<(usize, u32)>,
     mutable_objects: SmallVec<[Occurrence; 4]>,
     /// By cell index, and so far without the shared objects.
     annotations: BTreeMap<u32, Annotation>,

@@ -110,6 +110,8 @@ pub struct Runner<'a> {
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
     has_copied_stateful_constant: Cell<bool>,
+    /// By the identity of a changed value, the object whose flushed fields have it.
+    changed_value_owners: RefCell<BTreeMap<usize, ObjectId>>,
     written_bytes: Cell<usize>,
     read_key_bytes: Cell<usize>,
     id_generator: Generator,
@@ -166,6 +168,7 @@ impl<'a> Runner<'a> {
             upgraded_objects: RefCell::default(),
             early_observer: Cell::new(None),
             has_copied_stateful_constant: Cell::new(false),
+            changed_value_owners: RefCell::default(),
             written_bytes: Cell::new(0),
             read_key_bytes: Cell::new(0),
             id_generator: Generator::new(invocation.seed, 0),

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     limits::{MAX_CALL_DEPTH, MAX_STORED_VALUE_BYTES},
-    quickjs::{Atom, JsResult, OwnedAtom, Settlement, Thrown, Value},
+    quickjs::{Atom, JsResult, OwnedAtom, Settlement, Snapshot, Thrown, Value},
 };
 
 pub type Arguments = SmallVec<[Value; 2]>;
@@ -216,6 +216,7 @@ impl Runner<'_> {
             None => return Err(self.fail_without_result().into()),
         };
         self.current_frame.replace(frame.caller.clone());
+        self.application.snapshot.iter().for_each(Snapshot::start_epoch);
         result
     }
 
@@ -239,6 +240,7 @@ impl Runner<'_> {
             depth,
         });
         self.current_frame.replace(Some(frame.clone()));
+        self.application.snapshot.iter().for_each(Snapshot::start_epoch);
         Ok(frame)
     }
 

@@ -1,6 +1,7 @@
 //! `tryCall`: a call whose failure undoes only its own effects.
 //!
-//! The turn returns to a savepoint. What the runner holds outside the turn returns through an undo log.
+//! The turn returns to a savepoint. What the runner holds outside the turn returns through an undo log. Libraries
+//! return through the engine's own log of changed objects and variables.
 //!
 //! # Invariants
 //! - Each change of a field, an attachment, an instance or the entry copies is preceded by [`Runner::record_undo`].
@@ -11,7 +12,10 @@ use std::cell::{Cell, RefCell};
 use vatline_model::{ErrorCode, Execution, Failure, SavepointEnd};
 
 use super::{Runner, Step, Stop};
-use crate::quickjs::{JsResult, Thrown, Value};
+use crate::quickjs::{JsResult, Snapshot, Thrown, Value};
+
+const IRREVERSIBLE_CHANGE_MESSAGE: &str = "a failed call has advanced an iterator, used a pending promise or resized a \
+    buffer that a library retains, which cannot be undone: do that outside tryCall";
 
 type Undo = Box<dyn FnOnce(&Runner) -> JsResult<()>>;
 
@@ -72,6 +76,7 @@ impl Runner<'_> {
         let (caller, instance_count) = (self.current_frame.borrow().clone(), self.tables.instances.borrow().len());
         let caller_rejections = self.tables.rejections.take();
         self.turn().create_savepoint();
+        let heap_scope = self.application.snapshot.as_ref().map(Snapshot::begin_undo_scope);
 
         let result = match run_call().and_then(|value| Ok(self.check_rejections().map(|()| value)?)) {
             Err(Stop::Thrown) => recover().map(Err).map_err(Stop::from),
@@ -91,6 +96,9 @@ impl Runner<'_> {
             self.unconstructed.take();
         } else if outer_scope == 0 {
             entries.borrow_mut().clear();
+        }
+        if heap_scope.is_some_and(|scope| !self.run_unrecorded(|| scope.end(is_undone))) {
+            return Err(self.fail(ErrorCode::InvalidValue, IRREVERSIBLE_CHANGE_MESSAGE).into());
         }
         result
     }

@@ -8,6 +8,12 @@ const STATEFUL_TYPES = [ArrayBuffer, Date, Map, Promise, Set, WeakMap, WeakSet];
 
 /** The built-in prototypes, once they are hardened. Later traversals stop at them. */
 const hardenedPrototypes = new Set();
+/** The sandbox's own objects, once they are hardened. */
+let intrinsics;
+let isStateHidden = false;
+
+/** Returns whether a hardened object is still mutable, as is a closure that `valueOf` or an iterator made at load. */
+export const hasHiddenState = () => isStateHidden;
 
 /** Freezes everything that is reachable from `root` through public and private members and prototypes. Returns it. */
 function freezeReachable(root) {
@@ -29,6 +35,12 @@ function freezeReachable(root) {
     }
     add(getPrototypeOf(object));
     host.freezePrivateMembers(object).forEach(add);
+    if (intrinsics?.has(object) === false && !host.hasLibraryState) {
+      const constants = host.listCapturedConstants(object);
+      // A class captures functions, which can be frozen. Code that captures anything else may change it.
+      if (constants?.every((value) => typeof value === "function" || Object.isFrozen(value))) constants.forEach(add);
+      else isStateHidden = true;
+    }
     for (const key of Reflect.ownKeys(object)) {
       const { value, get, set } = getOwnPropertyDescriptor(object, key);
       add(value);
@@ -40,7 +52,8 @@ function freezeReachable(root) {
 }
 
 export function hardenIntrinsics(root) {
-  for (const object of freezeReachable(root)) {
+  intrinsics = freezeReachable(root);
+  for (const object of intrinsics) {
     if (Object.hasOwn(object, "constructor")) hardenedPrototypes.add(object);
   }
 }

@@ -11,6 +11,7 @@ import "vatline:web";
 
 export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } from "vatline:blocking";
 export { describeType, formatValue, referencePrototype } from "vatline:console";
+export { hasHiddenState } from "vatline:harden";
 export { findChangedConstant } from "vatline:library-constants";
 export { runMigrations } from "vatline:migrations";
 export { captureState } from "vatline:restore";

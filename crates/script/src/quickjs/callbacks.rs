@@ -197,6 +197,15 @@ unsafe extern "C" fn define_own_property(
             if flags as u32 & qjs::JS_PROP_HAS_VALUE == 0 {
                 return Err(context.throw_type_error("a persistent field cannot be an accessor or be frozen"));
             }
+            let given_attributes = (flags as u32 >> qjs::JS_PROP_HAS_SHIFT) & qjs::JS_PROP_C_W_E;
+            // An omitted attribute is false in a new property.
+            if flags as u32 & given_attributes != given_attributes
+                || given_attributes != qjs::JS_PROP_C_W_E
+                    && !host.has_property(get_handle(object), Atom::from_raw(key))?
+            {
+                return Err(context
+                    .throw_type_error("a persistent field must be writable, enumerable and configurable: assign it"));
+            }
             host.define_property(get_handle(object), Atom::from_raw(key), Some(context.share(value)))
         })
     };

@@ -73,7 +73,7 @@ struct Runtime {
 
 /// The state to which a resettable context returns.
 pub struct Snapshot {
-    context: Context,
+    pub(super) context: Context,
     heap: Rc<ResettableHeap>,
     handle_count: usize,
 }

@@ -22,6 +22,7 @@ pub mod loader;
 mod race_hooks;
 mod snapshot;
 mod value;
+mod write_barrier;
 
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;

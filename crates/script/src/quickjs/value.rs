@@ -221,6 +221,15 @@ impl Value {
         unsafe { JS_RestoreMapEntry(self.context.as_raw(), self.raw, key.raw, value.raw) }
     }
 
+    /// Returns an array of the objects that this one has captured, or `undefined` if freezing them would leave it mutable.
+    pub fn list_captured_constants(&self) -> JsResult<Self> {
+        unsafe extern "C" {
+            fn JS_ListCapturedConstants(context: *mut qjs::JSContext, object: qjs::JSValue) -> qjs::JSValue;
+        }
+        // SAFETY: the value is live, and the result is owned.
+        unsafe { self.context.adopt(JS_ListCapturedConstants(self.context.as_raw(), self.raw)) }
+    }
+
     /// Reverses `Object.freeze`, `Object.seal` and `Object.preventExtensions`, so that each property can be redefined.
     pub fn unfreeze(&self) -> JsResult<()> {
         unsafe extern "C" {

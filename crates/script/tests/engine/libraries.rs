@@ -24,9 +24,9 @@ fn libraries_give_the_results_of_node() {
     assert_eq!(output.lines().count(), 9);
     // Two engines share the fault handler.
     let mut harnesses = [deploy_libraries(), deploy_libraries()];
-    for index in [0, 1, 0] {
+    for (index, method) in [(0, "run"), (1, "run"), (0, "run"), (0, "runAfterFailure")] {
         for (name, expected) in output.lines().map(|line| line.split_once(' ').unwrap()) {
-            assert_eq!(harnesses[index].call("run", &[name.into()]), Ok(expected.into()), "name={name}");
+            assert_eq!(harnesses[index].call(method, &[name.into()]), Ok(expected.into()), "name={name}");
         }
     }
 }

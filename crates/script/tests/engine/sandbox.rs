@@ -138,3 +138,38 @@ fn bundle_that_does_not_load_leaves_the_previous_deploy() {
     assert_eq!(engine.install_deploy(DeployNumber(2), &"text".into()).unwrap_err().code, ErrorCode::InvalidRequest);
     assert_eq!(engine.get_deploy(), DeployNumber(1));
 }
+
+#[test]
+fn state_that_an_implicit_call_hides_at_load_does_not_outlast_a_transaction() {
+    for (module_code, expression) in [
+        (
+            "const HOLDER: any = { valueOf() { let count = 0; this.next = () => ++count; } }, ZERO = +HOLDER;",
+            "HOLDER.next()",
+        ),
+        ("const [next]: any = { *[Symbol.iterator]() { let count = 0; yield () => ++count; } };", "next()"),
+        ("const [next]: any = { *[Symbol.iterator]() { const list = []; yield () => list.push(0); } };", "next()"),
+        ("const [next]: any = { *[Symbol.iterator]() { yield [].push.bind([], 0); } };", "next()"),
+        ("const [ids]: any = { *[Symbol.iterator]() { yield [1, 2].values(); } };", "ids.next().value"),
+    ] {
+        let mut harness = Harness::new(&format!(
+            "{module_code} export default class Root extends Persistent {{ run() {{ return {expression}; }} }}"
+        ));
+        (0..2).for_each(|_| harness.expect_result("run", "1"));
+    }
+}
+
+#[test]
+fn a_field_cannot_be_defined_with_other_attributes() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent {
+           price = 0;
+           define(name: string, descriptor: any) { return Object.defineProperty(this, name, descriptor)[name]; }
+         }",
+    );
+    let mut define = |name: &str, descriptor| harness.call("define", &[name.into(), parse_json(descriptor)]);
+    for (name, descriptor) in [("price", r#"{"value": 1, "writable": false}"#), ("secret", r#"{"value": 1}"#)] {
+        expect_failure(define(name, descriptor), ErrorCode::ApplicationError, "writable, enumerable and configurable");
+    }
+    expect_json(define("price", r#"{"value": 1}"#), "1");
+    expect_json(define("other", r#"{"value": 1, "writable": true, "enumerable": true, "configurable": true}"#), "1");
+}

@@ -1,5 +1,5 @@
 import { v4 } from "uuid";
-import { Persistent } from "vatline";
+import { Persistent, getRef, tryCall } from "vatline";
 import { z } from "zod";
 
 import { CASES } from "./cases.js";
@@ -12,6 +12,15 @@ export default class Root extends Persistent {
 
   async run(name: string) {
     return JSON.stringify(await CASES[name]());
+  }
+
+  async runAndFail(name: string) {
+    throw new Error(await this.run(name));
+  }
+
+  async runAfterFailure(name: string) {
+    await tryCall(getRef(this as Root)).runAndFail(name);
+    return await this.run(name);
   }
 
   replacePrice(price: unknown) {

@@ -322,12 +322,16 @@ impl Runner<'_> {
 
     /// Calls a `function` of the sandbox whose accesses are not the application's, such as the undoing of a tried call.
     pub(super) fn apply_unrecorded(&self, function: &Value, arguments: &[Value]) -> JsResult<Value> {
+        self.run_unrecorded(|| function.apply(arguments))
+    }
+
+    pub(super) fn run_unrecorded<T>(&self, action: impl FnOnce() -> T) -> T {
         // The reports may be enabled for the execution that a speculation runs ahead of.
         if !self.races.is_recording.get() {
-            return function.apply(arguments);
+            return action();
         }
         self.context.set_access_reports(false);
-        let result = function.apply(arguments);
+        let result = action();
         self.context.set_access_reports(true);
         result
     }
