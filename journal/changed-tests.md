@@ -24,3 +24,6 @@ of two minimal frames, which are now 16 KiB instead of 8. No tester has compared
 `the_parameters_of_a_message_keep_their_order` expected a refusal although no message was pending. The refusal now
 [depends on the messages](bug-pending-message-misread.md), and `pending_messages.rs` has its cases with one. `format_2_is_stable` became
 `format_2_decodes`, and format 3 has the test of the encoding. The programs of `accepted_deploys_give_the_values_of_the_model` have further members.
+
+`an_object_of_an_undone_call_denotes_no_other_object` expected an abort when a listener of an undone call ran. The listener's registration is
+[now undone](bug-state-outlasts-call.md), so the test requires that both accounts keep their totals. No tester has compared that change.
