@@ -129,7 +129,8 @@ fn failing_tests_are_reported_with_their_positions() {
         "the test returned with 1 call(s) in progress",
         "the test awaits a promise that never settles",
         "expected the error read_only, got the result 2",
-        "7 of 7 test(s) failed",
+        "must be declared at the top level",
+        "8 of 8 test(s) failed",
     ] {
         assert!(output.contains(expected), "expected={expected:?}\n{output}");
     }

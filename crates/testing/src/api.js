@@ -4,6 +4,7 @@ const tests = [];
 const tokens = new WeakMap();
 /** The test in progress. Output from outside a test goes to the next one. */
 let state = createState();
+let hasStarted = false;
 
 function createState(commands = []) {
   return { commands, waiters: new Map(), rejections: new Map(), nextCommandId: 0, result: undefined };
@@ -153,6 +154,7 @@ export async function assertRejects(call, code, messagePart = "") {
 
 export function test(name, body, { nodeCount = 3, entryPath } = {}) {
   if (typeof body !== "function") throw new TypeError(`the body of the test ${formatValue(name)} must be a function`);
+  if (hasStarted) throw new Error(`the test ${formatValue(name)} must be declared at the top level, not within a test`);
   tests.push({ name: `${name}`, body, nodeCount, entryPath });
 }
 
@@ -200,6 +202,7 @@ globalThis.__driver = {
   listTests: () => JSON.stringify(tests),
 
   startTest(index, rootToken, timeMs) {
+    hasStarted = true;
     const outputCommands = state.commands.filter(([, command]) => command.type === "print");
     const current = (state = createState(outputCommands));
     current.nextCommandId = (outputCommands.at(-1)?.[0] ?? -1) + 1;

@@ -1,7 +1,7 @@
 //! The commands that `api.js` sends on behalf of one test.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -15,7 +15,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, Location},
-        transaction::{DeadLetter, TransactionRequest},
+        transaction::{DeadLetter, NodeDeadLetters, TransactionRequest},
     },
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
@@ -207,23 +207,53 @@ impl<'a, 'b> Session<'a, 'b> {
     }
 
     fn list_dead_letters(&mut self) -> anyhow::Result<Vec<DeadLetter>> {
+        let (mut letters, mut covered_vats) = (Vec::new(), BTreeSet::new());
+        // A vat that changes its leader during a round is in no answer, or in two.
         self.wait_until("a vat has no leader that could list its dead letters", |session| {
-            let status: ClusterStatus = session.ask_directory(DirectoryRequest::GetStatus)?;
-            Ok((status.leaderless_timeline_count == 0).then_some(()))
-        })?;
-        let mut letters = Vec::new();
-        for node in self.requests.cluster.list_running_nodes() {
-            let mut after_id = None;
-            loop {
-                let request = TransactionRequest::ListDeadLetters { timeline: None, limit: 1000, after_id };
-                let page: Vec<DeadLetter> = self.ask_node(Some(node), &AdminRequest::Transaction(request))?;
-                let Some(last_letter) = page.last() else { break };
-                after_id = Some(last_letter.id.clone());
-                letters.extend(page);
+            let mut vats = BTreeSet::new();
+            for node in session.requests.cluster.list_running_nodes() {
+                vats.extend(session.list_vats(node)?);
+                let part = session.list_node_dead_letters(node)?;
+                let added_vats = &part.timelines - &covered_vats;
+                letters.extend(part.letters.into_iter().filter(|letter| added_vats.contains(&letter.timeline)));
+                covered_vats.extend(added_vats);
             }
-        }
+            Ok((!vats.is_empty() && vats.is_subset(&covered_vats)).then_some(()))
+        })?;
         letters.sort_by_key(|letter| letter.wall_time_ms);
         Ok(letters)
+    }
+
+    /// The result has the timelines that every page has covered.
+    fn list_node_dead_letters(&mut self, node: NodeId) -> anyhow::Result<NodeDeadLetters> {
+        let mut read_page = |after_id| {
+            let request = TransactionRequest::ListNodeDeadLetters { limit: 1000, after_id };
+            self.ask_node::<NodeDeadLetters>(Some(node), &AdminRequest::Transaction(request))
+        };
+        let (mut result, mut previous_count) = (read_page(None)?, 0);
+        while let Some(last_letter) = result.letters[previous_count..].last() {
+            let page = read_page(Some(last_letter.id.clone()))?;
+            previous_count = result.letters.len();
+            result.letters.extend(page.letters);
+            result.timelines.retain(|timeline| page.timelines.contains(timeline));
+        }
+        Ok(result)
+    }
+
+    /// Returns the vats in the cluster map of `node`.
+    fn list_vats(&mut self, node: NodeId) -> anyhow::Result<Vec<TimelineId>> {
+        let mut replicas = Vec::new();
+        loop {
+            let request =
+                RequestBody::Topology { first_timeline: TimelineId(replicas.len() as u32), timeline_count: u32::MAX };
+            match self.requests.perform_request(Some(node), request)? {
+                ResponseBody::Topology(topology) if topology.replicas.is_empty() => break,
+                ResponseBody::Topology(topology) => replicas.extend(topology.replicas),
+                response => bail!("node={node} has not listed its vats: response={response:?}"),
+            }
+        }
+        let timelines = (0..).map(TimelineId).zip(replicas).skip(1);
+        Ok(timelines.filter(|(_, nodes)| !nodes.is_empty()).map(|(timeline, _)| timeline).collect())
     }
 
     fn wait_until<Output>(
