@@ -179,15 +179,16 @@ impl<'a> FieldDescriber<'a, '_> {
     /// Gives the inherited `field` the type with which a `declare` repeats it.
     fn narrow_field(&mut self, field: &mut FieldShape, variable: Variable<'a>) {
         if variable.annotation.is_some() && !matches!(field.content, Content::Counter { .. }) {
-            (field.content, _) = self.describe_content(variable, None);
+            (field.content, _) = self.describe_content(variable, &[]);
             self.details.entry(field.name.clone()).or_default().is_refined = true;
         }
     }
 
     fn describe_field(&mut self, name: String, syntax: FieldSyntax<'a>) -> FieldShape {
-        let assigned_value =
-            self.assignments.iter().rfind(|assignment| assignment.0 == name).map(|assignment| assignment.1);
-        let (content, is_refined) = self.describe_content(syntax.variable, assigned_value);
+        let assignments = self.assignments.iter().filter(|assignment| assignment.0 == name);
+        let assigned_values: Vec<_> = assignments.map(|assignment| assignment.1).collect();
+        let assigned_value = assigned_values.last().copied();
+        let (content, is_refined) = self.describe_content(syntax.variable, &assigned_values);
         let is_asserted = match [syntax.variable.value, assigned_value] {
             [None, None] => !syntax.is_parameter && !syntax.is_definite && !syntax.variable.is_optional,
             values => values.into_iter().flatten().any(asserts_missing_value),
@@ -211,11 +212,8 @@ impl<'a> FieldDescriber<'a, '_> {
     }
 
     /// Also returns [`MemberDetails::is_refined`].
-    fn describe_content(
-        &mut self,
-        variable: Variable<'a>,
-        assigned_value: Option<&'a Expression<'a>>,
-    ) -> (Content, bool) {
+    fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> (Content, bool) {
+        let assigned_value = assigned_values.last().copied();
         let values = [assigned_value, variable.value].into_iter().flatten();
         let creation = values.clone().find_map(|value| self.find_creation(value));
         let [min, max] = ["min", "max"]
@@ -235,6 +233,9 @@ impl<'a> FieldDescriber<'a, '_> {
             },
             Some(list) if list.class_name == "PersistentList" => {
                 Content::List(builder.describe_type_argument(&list, 0))
+            }
+            _ if assigned_values.len() > 1 && variable.annotation.is_none() && variable.value.is_none() => {
+                Content::Value(builder.describe_assigned_values(self.owner, assigned_values, variable.is_optional))
             }
             _ => {
                 let variable = Variable { value: variable.value.or(assigned_value), ..variable };

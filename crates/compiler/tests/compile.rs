@@ -139,6 +139,7 @@ fn fields_have_the_types_of_their_initializers() {
         ("a = this.#make(); b = 1n; #make() { return this.b; }", "bigint"),
         // Deployed bundles have this hash, so a new release of the code generator must not change it.
         ("a!: Parameters<typeof find>;", "(a type whose source has hash 1d16b4a16acbeaa9)"),
+        ("a; constructor(b: Date) { super(); if (!b) this.a = null; else this.a = b; }", "null | Date"),
         ("a = getRef(this);", "Ref<Root>"),
         ("a; constructor(terms: { fee?: number }) { super(); this.a = terms.fee ?? 0; }", "number"),
     ] {

@@ -3,7 +3,7 @@
 //! is an error.
 
 use oxc::ast::ast::*;
-use vatline_bundle::ValueType;
+use vatline_bundle::{Guard, GuardId, ValueType};
 
 use super::{GuardBuilder, Literals, Purpose, Scope, Variable};
 use crate::graph::{Definition, MAX_CHAIN_LENGTH, Meaning};
@@ -22,15 +22,34 @@ impl<'a> GuardBuilder<'a, '_> {
         self.describe_stored_type(field, &self.get_class_scope(owner))
     }
 
+    /// Describes a field that has only the `values` that the constructor of `owner` assigns.
+    pub fn describe_assigned_values(
+        &mut self,
+        owner: &Class<'a>,
+        values: &[&'a Expression<'a>],
+        is_optional: bool,
+    ) -> ValueType {
+        let scope = self.get_class_scope(owner);
+        self.reset_evaluations();
+        let members = values.iter().map(|value| self.defer_alternative(value, Literals::Widened, &scope)).collect();
+        let guard = self.add_guard(Guard::Union(members));
+        let guard = if is_optional { self.make_optional(guard) } else { guard };
+        self.finish_stored_type(guard)
+    }
+
     pub fn describe_type_argument(&mut self, runtime_type: &RuntimeType<'a>, index: usize) -> ValueType {
         let annotation = runtime_type.arguments.and_then(|arguments| arguments.params.get(index));
         self.describe_stored_type(Variable { annotation, ..Variable::default() }, &runtime_type.scope)
     }
 
     fn describe_stored_type(&mut self, variable: Variable<'a>, scope: &Scope<'a>) -> ValueType {
-        self.purpose = Purpose::StoredValues;
         self.reset_evaluations();
         let guard = self.defer_variable(variable, Literals::Widened, scope);
+        self.finish_stored_type(guard)
+    }
+
+    fn finish_stored_type(&mut self, guard: GuardId) -> ValueType {
+        self.purpose = Purpose::StoredValues;
         self.export_slot(guard);
         ValueType { guards: self.finish(), enum_members: std::mem::take(&mut self.enum_members) }
     }
