@@ -166,4 +166,9 @@ pub trait Timelines {
     fn get_wall_time(&self, now: Now) -> Duration {
         now.wall
     }
+
+    /// Returns the first time on which three clocks voted, plus the monotonic time since. No later step of any clock affects it.
+    fn get_steady_wall_time(&self, _now: Now) -> Option<Duration> {
+        None
+    }
 }

@@ -59,6 +59,8 @@ pub(crate) struct ClusterClock {
     peers: FxHashMap<NodeId, PeerClock>,
     /// Bounds of the median clock. `None` until the first sample.
     agreed: Option<OffsetBounds>,
+    /// The first agreed time in which peers could outvote this node.
+    first_agreement: Option<Now>,
     is_outvoted: bool,
 }
 
@@ -73,6 +75,10 @@ impl ClusterClock {
         let get_time = |offset_us| Duration::from_micros(i64::max(convert_to_us(now.monotonic) + offset_us, 0) as u64);
         let agreed_time = now.wall.clamp(get_time(min_us), get_time(max_us));
         if agreed_time.abs_diff(now.wall) > max_error { agreed_time } else { now.wall }
+    }
+
+    pub fn get_steady_wall_time(&self, now: Now) -> Option<Duration> {
+        self.first_agreement.map(|first| first.wall + now.monotonic.saturating_sub(first.monotonic))
     }
 
     pub fn create_sample(&self, recipient: NodeId) -> ClockSample {
@@ -123,7 +129,11 @@ impl ClusterClock {
         let median = OffsetBounds { min_us, max_us };
         self.agreed = Some(self.agreed.map_or(median, |agreed| agreed.clamp_to(median)));
 
-        let error_us = convert_to_us(self.now.wall) - convert_to_us(self.get_wall_time(self.now, max_error));
+        let wall = self.get_wall_time(self.now, max_error);
+        if self.peers.len() >= 2 {
+            self.first_agreement.get_or_insert(Now { wall, ..self.now });
+        }
+        let error_us = convert_to_us(self.now.wall) - convert_to_us(wall);
         let was_outvoted = std::mem::replace(&mut self.is_outvoted, error_us != 0);
         if self.is_outvoted && !was_outvoted {
             tracing::warn!(
@@ -174,6 +184,16 @@ mod tests {
                 }
             }
             max_error
+        }
+    }
+
+    #[test]
+    fn steady_time_ignores_a_wrong_start_and_a_later_step_of_all_clocks() {
+        let mut cluster = Cluster::new(3);
+        cluster.exchange_samples(&[ORIGIN - DAY, ORIGIN, ORIGIN], DELAY);
+        cluster.exchange_samples(&[ORIGIN + DAY; 3], DELAY);
+        for clock in &cluster.clocks {
+            assert!(clock.get_steady_wall_time(clock.now).unwrap().abs_diff(ORIGIN + cluster.time) <= MAX_ERROR);
         }
     }
 

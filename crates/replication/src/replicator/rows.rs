@@ -149,6 +149,10 @@ impl Timelines for Replicator {
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 
+    fn get_steady_wall_time(&self, now: Now) -> Option<Duration> {
+        self.liveness.clock.get_steady_wall_time(now)
+    }
+
     fn get_wall_time(&self, now: Now) -> Duration {
         self.liveness.clock.get_wall_time(now, self.context.config.max_clock_error)
     }

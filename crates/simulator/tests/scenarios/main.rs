@@ -13,6 +13,7 @@ mod contention;
 mod degradation;
 mod deploys;
 mod disks;
+mod expiry;
 mod failures;
 mod founding;
 mod group_commit;

@@ -9,7 +9,13 @@ use super::{
     Leader,
     history::{Change, Difference},
 };
-use crate::{Host, codec::decode_row, outcomes::StoredResult, services::Services, timers::LeaderTimer};
+use crate::{
+    Host,
+    codec::decode_row,
+    outcomes::{StoredResult, get_last_session_key},
+    services::Services,
+    timers::LeaderTimer,
+};
 
 const STEP_ROWS: u32 = 512;
 const STEP_BYTES: usize = 1 << 20;
@@ -73,12 +79,15 @@ impl Leader {
         let space = KeyRange::from_space(KeySpace::Result);
         let scan = Scan::forward(KeyRange { start: start.max(space.start), end: space.end }, STEP_ROWS);
         let page = host.timelines.scan_page(self.timeline, &scan, STEP_BYTES);
-        let next_start = page.get_continuation().map(Key::get_successor);
-        let mut has_expired = false;
+        let last_key = page.get_continuation().cloned();
+        let (mut has_expired, mut next_start) = (false, last_key.as_ref().map(Key::get_successor));
         for (key, row) in page.rows {
             if decode_row::<StoredResult>(&row).is_some_and(|result| result.wall_time_ms < cutoff_ms) {
                 self.open_outcomes(host).expire_result(key);
                 has_expired = true;
+            } else if last_key.as_ref() == Some(&key) {
+                // The session's later results are more recent, and can arrive faster than they are visited.
+                next_start = Some(get_last_session_key(key).get_successor());
             }
         }
         if has_expired {

@@ -33,6 +33,14 @@ pub(crate) enum OutcomeId {
     Keyed(Digest),
 }
 
+/// Returns the highest result key in the session of `result_key`, or `result_key` itself for an idempotency key.
+pub(crate) fn get_last_session_key(result_key: Key) -> Key {
+    match result_key.split_last_chunk::<{ size_of::<u64>() }>() {
+        Some((session, _)) if result_key[1] == NUMBERED_TAG => Key::from(session).with_suffix(&u64::MAX.to_be_bytes()),
+        _ => result_key,
+    }
+}
+
 impl OutcomeId {
     pub fn new(id: &TransactionId, target: &Reference) -> Self {
         match *id {
