@@ -26,3 +26,5 @@ On 7 nodes the same argument leaves one fault: all three nodes of the sequencer 
 **Tests.** `stream_faults::any_three_nodes_that_take_the_hot_timeline_leave_no_lock_elsewhere` tries each such triple on 6, 7 and 8 nodes, and fails without the fix.
 `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` ran on 6, 7 and 9 nodes. It now runs on 7, 8 and 9, and its case of 6 nodes is
 kept unchanged as an expected failure.
+
+**Later,** [quorums that include the participants](bug-hot-object-blocks-without-directory.md) replaced this choice of mirrors, and removed its cost.

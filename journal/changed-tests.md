@@ -4,8 +4,10 @@ Testers, which are models and had written none of the changes, compared each cha
 
 | Test | Change | Now |
 |---|---|---|
-| `failed_relay_is_replaced` | The client's timeout fell by up to 500 ms, and the limit by only 100 ms | The original is back beside it as an expected failure: 1.68 s against 1.5 s. The new form takes 1.17 s, and an equally strict limit would be 1 s. The result depends on the random stream, so any change can flip either test |
-| `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` | Its case of 6 nodes became an expected failure that matched almost any message | It expects only a lack of progress. The [loss of availability](bug-mirrors-on-sequencer-nodes.md) is real |
+| `failed_relay_is_replaced` | The client's timeout fell by up to 500 ms, and the limit by only 100 ms | The original timeout and limits are back. The simulated client now avoids a node that has timed out until it would answer a ping, as the real one does |
+| `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` | Its case of 6 nodes became an expected failure that matched almost any message | [Fixed](bug-hot-object-blocks-without-directory.md), and the case passes again |
+| `one_failed_mirror_costs_no_timeout_and_all_of_them_less_than_a_second` | The mirror is one timeline. The limit of 50 ms applies to its followers, and that of 1 s to its leader | Kept: it is a cost of the durable mirror, like the higher limits of hot calls in `costs.rs` |
+| `mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch` | A closure now has everything that the mirror has, so only a participant is absent | Renamed, with the same assertions and one more |
 | The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the root's leader was killed |
 | `costs.rs` | A query may take 10 trips instead of 6, and a hot one 13 instead of 9 | Kept: it is the cost of ordering queries without clocks |
 | The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept, and not yet replaced by an equally strict rule |

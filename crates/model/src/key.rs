@@ -36,6 +36,10 @@ pub enum KeySpace {
     VatClaim = 0x0b,
     /// One row, with a column for each class that a recent deploy drops.
     RetiredClasses = 0x0c,
+    /// The copies of streams that this timeline mirrors. Backups omit them.
+    Mirror = 0x0d,
+    /// What this timeline has promised and accepted in the recoveries of streams.
+    StreamRecovery = 0x0e,
     /// In a vat, the batches that it has sequenced. In the directory, the closures of streams.
     Stream = 0x0f,
     /// One row per object, with one column per field. This space and those above it belong to the [`crate::Engine`].

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::ControlFlow,
     sync::{Arc, Mutex},
 };
 
@@ -61,7 +62,13 @@ impl ExportJob {
             Some((view, store_id)) => (&**view, *store_id),
             None => (&empty_store as _, self.timeline),
         };
-        let push_row = |key, row| page.push_row(key, row, u32::MAX, PAGE_BYTES);
+        // A salvage may read an outdated replica of a mirror, whose copy would abort acknowledged commits.
+        let push_row = |key: Key, row| {
+            if key.is_in(KeySpace::Mirror) {
+                return ControlFlow::Continue(());
+            }
+            page.push_row(key, row, u32::MAX, PAGE_BYTES)
+        };
         let updates = overlay.rows.range(self.start.clone()..).take_while(|(key, _)| range.contains(key));
         let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();
         let rows = postcard::to_stdvec(&page.rows).expect("rows are serializable").into();

@@ -1,6 +1,9 @@
 //! Simulated clients. They follow the client protocol, retry until they get a final answer, and record a [`History`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use vatline_model::{
@@ -18,6 +21,7 @@ use crate::{
 
 const SESSION_COUNT: u8 = 3;
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const QUERY_TIMEOUT_MS: u32 = 5000;
 
 /// One request, with all its retransmissions.
@@ -77,8 +81,9 @@ pub struct Clients {
     pub leader_search_interval: Duration,
     /// Keep waiting for a slow node that would answer a ping, as the real client does.
     pub are_nodes_pinged: bool,
-    /// Each transmission draws its timeout from 300 ms up to this.
-    pub max_request_timeout: Duration,
+    /// After a timeout, send a node nothing more until it would answer a ping, as the real client does.
+    pub are_silent_nodes_avoided: bool,
+    silent_nodes: BTreeSet<NodeId>,
     /// The time from which the next search for each timeline's leader may start.
     next_searches: BTreeMap<TimelineId, Duration>,
     rng: SmallRng,
@@ -105,7 +110,8 @@ impl Clients {
             stale_route_probability: 0.0,
             leader_search_interval: Duration::ZERO,
             are_nodes_pinged: false,
-            max_request_timeout: Duration::from_secs(1),
+            are_silent_nodes_avoided: false,
+            silent_nodes: BTreeSet::new(),
             next_searches: BTreeMap::new(),
             rng,
             tasks: Vec::new(),
@@ -231,7 +237,9 @@ impl Clients {
                 }
                 if let (Some(request_id), Route::Leader(timeline)) = (request_id, self.tasks[task.0].route) {
                     self.leaders.remove(&timeline);
-                    self.tasks[task.0].silent_nodes.push(self.transmissions[request_id as usize].1);
+                    let node = self.transmissions[request_id as usize].1;
+                    self.tasks[task.0].silent_nodes.push(node);
+                    self.silent_nodes.extend(self.are_silent_nodes_avoided.then_some(node));
                 }
                 self.transmit(cluster, task);
             }
@@ -411,6 +419,13 @@ impl Clients {
                 node = self.choose_node(cluster, self.tasks[task_id.0].route);
             }
         }
+        self.silent_nodes.retain(|&silent_node| !cluster.get_machine(silent_node).is_responsive());
+        if let Route::Leader(timeline) = self.tasks[task_id.0].route
+            && self.silent_nodes.contains(&node)
+        {
+            self.leaders.remove(&timeline);
+            return self.schedule_retry(time, task_id);
+        }
         let task = &mut self.tasks[task_id.0];
         let request = Request { request_id: self.transmissions.len() as u64, body: task.body.clone() };
         task.latest_request_id = Some(request.request_id);
@@ -433,7 +448,7 @@ impl Clients {
             assert!(!state.is_abandoned, "{program:?} was sent after it was abandoned");
             state.effective_transmission_count += 1;
         }
-        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, self.max_request_timeout);
+        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
         self.timers.push(time + timeout, (task_id, task.latest_request_id));
     }
 

@@ -190,15 +190,15 @@ fn query_of_a_hot_row_has_bounded_trips() {
         [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME))
     });
     println!("median={median} p99={p99} purchase_p99={purchase_p99}");
-    assert!(median.round() <= 9.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
+    assert!(median.round() <= 11.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
 }
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 });
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 16.0, frame_count: 18.0, entry_count: 3.9 });
 }
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 23.0, entry_count: 3.5 });
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 23.0, frame_count: 22.0, entry_count: 3.5 });
 }

@@ -31,6 +31,11 @@ pub(crate) fn encode_row(value: &impl Serialize) -> Row {
     Row::from_value(&encode_cell(value))
 }
 
+/// Returns the absent row for `None`.
+pub(crate) fn encode_optional_row(value: Option<impl Serialize>) -> Row {
+    value.as_ref().map(encode_row).unwrap_or_default()
+}
+
 /// Returns `None` for an absent row.
 pub(crate) fn decode_row<T: DeserializeOwned>(row: &Row) -> Option<T> {
     row.get_value().map(decode_cell)

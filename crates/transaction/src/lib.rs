@@ -7,7 +7,7 @@
 //!   Commit and ships messages.
 //! - `executor`: runs the transactions whose root is served here.
 //! - `tallies`: counts the votes of the attempts that have chosen this process as a holder.
-//! - `stream`: the sequencers, the mirror and the witness, through which transactions on hot rows commit.
+//! - `stream`: the sequencers, the mirrors and the witness, through which transactions on hot rows commit.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
 //! The one exception is the common case. A small transaction that stays within its root is executed on the leader's rows
@@ -59,7 +59,7 @@ use crate::{
     leader::{Leader, Leaders},
     prefetch::Inputs,
     services::Services,
-    stream::{Sequencers, StreamMirror, StreamWitness},
+    stream::{Sequencers, StreamMirrors, StreamWitness},
     tallies::Tallies,
     timers::Timer,
     wire::{Body, Request, Routed},
@@ -80,7 +80,7 @@ pub struct Transactions {
     leaders: Leaders,
     sequencers: Sequencers,
     tallies: Tallies,
-    mirror: StreamMirror,
+    mirrors: StreamMirrors,
     /// `None` unless this node leads the directory.
     witness: Option<StreamWitness>,
     executor: Executor,
@@ -105,7 +105,7 @@ impl Transactions {
         Self {
             executor: Executor::new(&services.settings, first_task, random_bytes),
             tallies: Tallies::new(services.process),
-            mirror: StreamMirror::new(services.process),
+            mirrors: StreamMirrors::default(),
             services,
             leaders: Leaders::default(),
             sequencers: Sequencers::default(),
@@ -132,6 +132,7 @@ impl Transactions {
 
     /// Never touches a timeline other than the event's, so several pending events can be delivered in order.
     pub fn handle_timeline_event(&mut self, host: &mut Host, event: TimelineEvent) {
+        self.mirrors.handle_timeline_event(&mut self.services, host, event);
         if event.get_timeline() == TimelineId::DIRECTORY {
             return self.handle_directory_event(host, event);
         }
@@ -333,15 +334,6 @@ impl Transactions {
             Body::Holder { origin, incarnation, message } => {
                 self.tallies.handle_message(&mut self.services, host, origin, incarnation, message)
             }
-            Body::Mirror { origin, message } => self.mirror.handle_message(&mut self.services, host, origin, message),
-            Body::MirrorInvitation { sequencer, leader } => {
-                self.mirror.handle_invitation(&mut self.services, sequencer, leader)
-            }
-            Body::MirrorOffer { sequencer, process } => {
-                if let Some(leader) = self.leaders.get_mut(&sequencer) {
-                    self.sequencers.handle_mirror_offer(leader, &mut self.services, host, process);
-                }
-            }
             Body::Bounce(routed) => self.services.router.park_request(host, routed),
             Body::RetainHistory => self.services.history.extend_retention(host.now),
             Body::Probe { timeline, origin } => {
@@ -364,8 +356,16 @@ impl Transactions {
         let services = &mut self.services;
         if let Some(witness) = self.witness.as_mut().filter(|_| routed.timeline == TimelineId::DIRECTORY) {
             services.router.learn_sender(host, &routed);
-            if let Request::Witness(message) = routed.request {
-                witness.handle_message(services, host, message);
+            match routed.request {
+                Request::Witness(message) => witness.handle_message(services, host, message),
+                Request::Mirror(request) => self.mirrors.handle_request(
+                    services,
+                    host,
+                    (routed.timeline, witness.epoch),
+                    routed.origin,
+                    request,
+                ),
+                _ => {}
             }
             return;
         }
@@ -387,6 +387,9 @@ impl Transactions {
             Request::PrepareBranch(request) => leader.handle_branch_request(services, host, request),
             Request::Branch(message) => leader.handle_branch_message(services, host, message),
             Request::Sequencer(request) => self.sequencers.handle_request(leader, services, host, request),
+            Request::Mirror(request) => {
+                self.mirrors.handle_request(services, host, (routed.timeline, leader.epoch), routed.origin, request)
+            }
             Request::Witness(_) => {}
             Request::Deliver { source, messages } => {
                 if let Some(delivery) = leader.handle_deliver(services, host, source, messages) {
@@ -420,7 +423,7 @@ impl Transactions {
                     self.sequencers.handle_timer(leader, &mut self.services, host);
                 }
             }
-            Timer::Mirror => self.mirror.handle_timer(&mut self.services, host),
+            Timer::Mirror { timeline, epoch } => self.mirrors.handle_timer(&mut self.services, host, timeline, epoch),
             Timer::Witness(epoch) => {
                 if let Some(witness) = self.witness.as_mut().filter(|witness| witness.epoch == epoch) {
                     witness.handle_timer(&mut self.services, host);

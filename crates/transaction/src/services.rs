@@ -3,10 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_commit::{
-    AttemptId,
-    stream::{Envelope, Process},
-};
+use vatline_commit::{AttemptId, Process, stream::Envelope};
 use vatline_model::{NodeId, Now, TimelineId, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
 
 use crate::{

@@ -25,7 +25,10 @@ pub(crate) enum Timer {
         timeline: TimelineId,
         epoch: Epoch,
     },
-    Mirror,
+    Mirror {
+        timeline: TimelineId,
+        epoch: Epoch,
+    },
     Witness(Epoch),
 }
 

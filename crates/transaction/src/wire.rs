@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
-    AttemptId, CommitMessage, Conclusion, Descriptor, HolderMessage, legacy,
-    stream::{LearnerMessage, MirrorMessage, ParticipantMessage, Process, SequencerMessage, Stream, WitnessMessage},
+    AttemptId, CommitMessage, Conclusion, Descriptor, HolderMessage, Process, legacy,
+    stream::{LearnerMessage, MirrorId, MirrorMessage, ParticipantMessage, SequencerMessage, Stream, WitnessMessage},
 };
 use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
@@ -81,32 +81,24 @@ pub(crate) enum Body {
         incarnation: u32,
         message: HolderMessage,
     },
-    Mirror {
-        origin: NodeId,
-        message: MirrorMessage,
-    },
-    MirrorInvitation {
-        sequencer: TimelineId,
-        leader: NodeId,
-    },
-    MirrorOffer {
-        sequencer: TimelineId,
-        process: Process,
-    },
 }
 
 impl Body {
-    /// Returns false if it should never wait for a relay. A sequencer has only three mirrors, so relays would save nothing.
+    /// Returns false if it should never wait for a relay.
     pub fn is_relayable(&self) -> bool {
         match self {
-            Self::Mirror { .. } | Self::MirrorInvitation { .. } | Self::MirrorOffer { .. } => false,
             // A mirror receives few packets. A relay would send as many as it does, one trip later.
-            Self::Reply(Reply::Learner { message: LearnerMessage::Receipt { .. }, .. }) => false,
+            Self::Reply(Reply::Learner { message: LearnerMessage::Receipt(_), .. }) => false,
             // A holder waits for nothing, so it would not notice that its relay to the executor has failed.
             Self::Holder { message: HolderMessage::Vote { holder: None, .. }, .. } => false,
+            // A sequencer has only one mirror, so relays would save nothing.
             Self::Request(routed) => !matches!(
                 routed.request,
-                Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Mirrored { .. }))
+                Request::Mirror(_)
+                    | Request::Sequencer(
+                        SequencerRequest::OfferMirror { .. }
+                            | SequencerRequest::Protocol(SequencerMessage::Mirrored { .. })
+                    )
             ),
             Self::Reply(Reply::Fetched { result: FetchResult::Rows { rows, scans, .. }, .. }) => {
                 let scanned = scans.iter().flatten().map(|(_, row)| row);
@@ -122,7 +114,18 @@ pub(crate) enum SequencerRequest {
     /// A row of the timeline has become hot.
     Open,
     Submit(Arc<Submission>),
+    /// Answers [`MirrorRequest::Invite`].
+    OfferMirror {
+        mirror: MirrorId,
+        search_start: Timestamp,
+    },
     Protocol(SequencerMessage),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum MirrorRequest {
+    Invite { sequencer: TimelineId, search_start: Timestamp },
+    Protocol(MirrorMessage),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +155,7 @@ pub(crate) enum Request {
     PrepareBranch(BranchRequest),
     Branch(ParticipantMessage),
     Sequencer(SequencerRequest),
+    Mirror(MirrorRequest),
     /// Only for the directory timeline.
     Witness(WitnessMessage),
     /// The oldest unacknowledged messages of a channel.

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::TimelineId;
 
-use super::{Commit, Envelope, Inquiry, LearnerMessage, ParticipantMessage, Stream};
+use super::{Ballot, Commit, Envelope, Inquiry, LearnerMessage, ParticipantMessage, Stream, WitnessInquiry};
 use crate::AttemptId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -12,6 +12,18 @@ pub enum Resolution {
     Committed(Commit),
     /// No participant needs the attempt any more. If it was submitted, only the root's log tells whether it committed.
     Discarded,
+    /// The witness has accepted its abort. Only the root's log tells whether it committed.
+    Excluded,
+}
+
+impl From<LearnerMessage> for Resolution {
+    fn from(message: LearnerMessage) -> Self {
+        match message {
+            LearnerMessage::Receipt(commit) | LearnerMessage::Chosen(commit) => Self::Committed(commit),
+            LearnerMessage::Absent => Self::Discarded,
+            LearnerMessage::Excluded => Self::Excluded,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -20,13 +32,12 @@ pub struct Learner {
     stream: Arc<Stream>,
     /// Each with whether it has voted.
     participants: Vec<(TimelineId, bool)>,
-    receipts: Vec<NodeId>,
 }
 
 impl Learner {
     pub fn new(attempt: AttemptId, stream: Arc<Stream>, participants: impl Iterator<Item = TimelineId>) -> Self {
         let participants = participants.map(|timeline| (timeline, false)).collect();
-        Self { attempt, stream, participants, receipts: Vec::new() }
+        Self { attempt, stream, participants }
     }
 
     /// Returns false for a duplicate.
@@ -40,34 +51,20 @@ impl Learner {
         self.participants.iter().filter(|(_, has_voted)| !has_voted).map(|(timeline, _)| *timeline)
     }
 
-    pub fn create_inquiry(&self) -> Inquiry {
-        Inquiry { stream: self.stream.clone(), attempt: self.attempt, participant: None }
-    }
-
-    pub fn handle_message(&mut self, message: LearnerMessage) -> Option<Resolution> {
-        match message {
-            LearnerMessage::Receipt { mirror, commit } => {
-                if !self.receipts.contains(&mirror) {
-                    self.receipts.push(mirror);
-                }
-                (self.receipts.len() >= Stream::get_append_quorum_size(self.stream.mirrors.len()))
-                    .then_some(Resolution::Committed(commit))
-            }
-            LearnerMessage::Chosen(commit) => Some(Resolution::Committed(commit)),
-            LearnerMessage::Absent => Some(Resolution::Discarded),
-        }
+    pub fn create_inquiry(&self) -> WitnessInquiry {
+        let inquiry = Inquiry { stream: self.stream.clone(), attempt: self.attempt, participant: None };
+        WitnessInquiry { inquiry, ballot: Ballot::default(), accepted: None }
     }
 
     /// Returns the message that each participant receives after `resolution`.
     pub fn create_decisions(&self, resolution: &Resolution) -> Vec<Envelope> {
-        match resolution {
+        let message = match resolution {
             Resolution::Committed(commit) => {
-                commit.branches.iter().map(|branch| commit.create_decision(branch)).collect()
+                return commit.branches.iter().map(|branch| commit.create_decision(branch)).collect();
             }
-            Resolution::Discarded => {
-                let abort = ParticipantMessage::Abort { attempt: self.attempt };
-                self.participants.iter().map(|&(timeline, _)| Envelope::Participant(timeline, abort.clone())).collect()
-            }
-        }
+            Resolution::Discarded => ParticipantMessage::Abort { attempt: self.attempt },
+            Resolution::Excluded => ParticipantMessage::Exclude { attempt: self.attempt, ballot: Ballot::default() },
+        };
+        self.participants.iter().map(|&(timeline, _)| Envelope::Participant(timeline, message.clone())).collect()
     }
 }

@@ -1,37 +1,46 @@
 //! The identifiers and messages of streams. [`Stream`], [`Batch`] and [`Closure`] are also part of the disk format.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{NodeId, TimelineId, Timestamp};
+use vatline_model::{TimelineId, Timestamp};
 
+use super::{Ballot, Proposal};
 use crate::AttemptId;
-pub use crate::Process;
 
 /// Drawn like the id of an attempt, by the leader that opens the stream.
 pub type StreamId = AttemptId;
+
+/// A timeline in its role as a mirror.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MirrorId {
+    pub timeline: TimelineId,
+    /// Random, and stored with the copies. A backup has neither, so a restored timeline never answers for an older stream.
+    pub incarnation: u32,
+}
 
 /// What is fixed when a stream opens.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stream {
     pub id: StreamId,
     pub sequencer: TimelineId,
-    /// On distinct nodes. Not empty.
-    pub mirrors: Vec<Process>,
+    /// `None` for a stream of release 0.2.0, whose mirrors ended with their processes.
+    #[serde(with = "super::mirror_format")]
+    pub mirror: Option<MirrorId>,
     /// When the first of the sequencer's consecutive streams opened. An attempt that could join several takes the oldest.
     pub first_opened_at: Timestamp,
 }
 
 impl Stream {
-    /// Returns the number of mirrors that must have a batch for it to be chosen.
-    pub fn get_append_quorum_size(mirror_count: usize) -> usize {
-        mirror_count.div_ceil(2)
+    /// Returns the distinct timelines of the witness and the mirror.
+    pub fn list_acceptors(&self) -> Vec<TimelineId> {
+        let mirror = self.mirror.map(|mirror| mirror.timeline).filter(|&timeline| timeline != TimelineId::DIRECTORY);
+        [TimelineId::DIRECTORY].into_iter().chain(mirror).collect()
     }
 
-    /// Returns the number of mirrors that the witness must fence. They include one of every append quorum.
-    pub fn get_fence_quorum_size(mirror_count: usize) -> usize {
-        mirror_count / 2 + 1
+    pub(super) fn address_mirror(&self, message: MirrorMessage) -> Option<Envelope> {
+        Some(Envelope::Mirror(self.mirror?.timeline, message))
     }
 }
 
@@ -67,8 +76,15 @@ pub struct Batch {
     /// Counts from 0.
     pub number: u64,
     pub commits: Vec<Commit>,
-    /// The numbers of earlier batches that the mirrors may now drop.
+    /// The numbers of earlier batches that the mirror may now drop.
     pub forgotten: Vec<u64>,
+}
+
+impl Batch {
+    /// Iterates over the timeline of each branch.
+    pub(super) fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.commits.iter().flat_map(|commit| &commit.branches).map(|branch| branch.timeline)
+    }
 }
 
 /// A prefix of a stream.
@@ -76,7 +92,7 @@ pub struct Batch {
 pub struct Closure {
     pub stream: Arc<Stream>,
     pub batch_count: u64,
-    /// Those that are not forgotten.
+    /// In ascending order. A missing one is forgotten, or each of its prepared branches has accepted a copy.
     pub batches: Vec<Arc<Batch>>,
 }
 
@@ -113,6 +129,28 @@ impl Inquiry {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessInquiry {
+    pub inquiry: Inquiry,
+    /// What the participant has promised.
+    pub ballot: Ballot,
+    /// The latest proposal with the attempt that it has accepted.
+    pub accepted: Option<Proposal>,
+}
+
+/// Phase 1b or 2b of a participant. Each of its branches in a pending batch is prepared, committed or in `excluded`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    pub stream: StreamId,
+    pub participant: TimelineId,
+    /// That of the proposal, or a higher one because of which it is rejected.
+    pub ballot: Ballot,
+    /// The end of the accepted proposal, or 0.
+    pub accepted_count: u64,
+    /// The attempts that it has aborted with the witness.
+    pub excluded: BTreeSet<AttemptId>,
+}
+
 impl Commit {
     pub(super) fn create_decision(&self, branch: &Branch) -> Envelope {
         let message = ParticipantMessage::Commit { attempt: self.attempt, slot: self.slot, branch: branch.clone() };
@@ -126,20 +164,19 @@ pub enum Envelope {
     Learner(AttemptId, LearnerMessage),
     Participant(TimelineId, ParticipantMessage),
     Sequencer(TimelineId, SequencerMessage),
-    Mirror(NodeId, MirrorMessage),
+    Mirror(TimelineId, MirrorMessage),
     Witness(WitnessMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LearnerMessage {
-    /// `mirror` has the batch of `commit`, and all earlier ones.
-    Receipt {
-        mirror: NodeId,
-        commit: Commit,
-    },
+    /// The mirror has logged the batch of the commit, and all earlier ones.
+    Receipt(Commit),
     Chosen(Commit),
     /// The attempt will never commit, or it has and every participant has applied it.
     Absent,
+    /// The stream's closure lacks the attempt. Its own timelines can still commit it, until one of them has aborted.
+    Excluded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -149,8 +186,19 @@ pub enum ParticipantMessage {
         slot: Slot,
         branch: Branch,
     },
+    /// The attempt is in no pending batch, and never will be.
     Abort {
         attempt: AttemptId,
+    },
+    /// The witness has accepted the abort of `attempt` in `ballot`.
+    Exclude {
+        attempt: AttemptId,
+        ballot: Ballot,
+    },
+    /// Asks for [`SequencerMessage::Answer`].
+    Propose {
+        stream: Arc<Stream>,
+        proposal: Proposal,
     },
     /// Asks for [`SequencerMessage::Applied`], if the chosen `attempt` is no longer prepared.
     Confirm {
@@ -164,7 +212,6 @@ pub enum ParticipantMessage {
 pub enum SequencerMessage {
     Mirrored {
         stream: StreamId,
-        mirror: NodeId,
         batch_count: u64,
     },
     /// `participant` has durably applied all its commits up to `slot`.
@@ -173,13 +220,16 @@ pub enum SequencerMessage {
         participant: TimelineId,
         slot: Slot,
     },
+    Answer(Answer),
     Inquire(Inquiry),
-    /// Ends the stream, and asks for [`WitnessMessage::Complete`], because a majority of its mirrors may be gone.
+    /// Ends the stream, and asks for [`WitnessMessage::Complete`], because its mirror may be lost.
     End(Arc<Stream>),
-    /// The witness has committed the closure. It also asks for [`WitnessMessage::Released`].
+    /// The witness has committed the closure, and has accepted in `ballot` that the later pending batches abort. It also
+    /// asks for [`WitnessMessage::Released`].
     Closed {
         stream: StreamId,
         batch_count: u64,
+        ballot: Ballot,
     },
 }
 
@@ -194,11 +244,13 @@ pub enum MirrorMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WitnessMessage {
     /// Closes the stream without its sequencer, unless it is closed.
-    Inquire(Inquiry),
-    /// The whole log of a sequencer that appends no more.
-    Complete(Closure),
-    /// All that `mirror` has. It accepts no further batch.
-    Fenced { mirror: NodeId, closure: Closure },
+    Inquire(WitnessInquiry),
+    /// The same on behalf of the mirror, which waits for [`MirrorMessage::Closed`].
+    Close(Arc<Stream>),
+    /// The whole log of a sequencer that appends no more, and has promised `ballot`.
+    Complete { log: Closure, chosen_count: u64, ballot: Ballot },
+    /// All that the mirror has. It accepts no further batch.
+    Fenced(Closure),
     /// The sequencer has no batch of the closed stream or of an older one, and will never have one.
     Released(StreamId),
 }

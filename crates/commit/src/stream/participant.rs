@@ -2,6 +2,9 @@
 //!
 //! Branches of one stream may share cells, so their commits apply in stream order. Each names its predecessor here. That
 //! one was prepared before it was sequenced, so it has been applied exactly when it is no longer prepared.
+//!
+//! A participant is also an acceptor of the stream's recoveries. It remembers an abort that it has decided with the witness
+//! until the sequencer knows it, so a branch of a pending batch that has left no record has committed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +15,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{TimelineId, Timestamp};
 
-use super::{Envelope, Inquiry, ParticipantMessage, SequencerMessage, Slot, Stream, StreamId};
+use super::{
+    Answer, Ballot, Envelope, Inquiry, ParticipantMessage, Proposal, Quorum, SequencerMessage, Slot, Stream, StreamId,
+    WitnessInquiry, WitnessMessage,
+};
 use crate::{AttemptId, Gate, closed::ClosedIds};
 
 /// The durable part of a branch's vote.
@@ -22,6 +28,14 @@ pub struct BranchVote {
     pub stream: Arc<Stream>,
     /// Unique in the timeline, and above every commit timestamp that it has applied.
     pub timestamp: Timestamp,
+}
+
+/// The durable state of a participant as an acceptor, for all its prepared branches of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    ballot: Ballot,
+    /// In the order of their acceptance.
+    proposals: Vec<Proposal>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +51,10 @@ pub enum ParticipantEffect {
     Abort {
         attempt: AttemptId,
     },
+    /// `None` deletes.
+    WritePromise(StreamId, Option<Promise>),
+    /// Store the vote of a branch that was aborted with the witness. `None` deletes.
+    WriteExclusion(AttemptId, Option<BranchVote>),
     /// A commit waits for that of `predecessor`, which is chosen and has not arrived.
     AwaitPredecessor {
         predecessor: AttemptId,
@@ -56,6 +74,7 @@ struct StreamState {
     vote_timestamps: BTreeSet<Timestamp>,
     /// The last commit that was applied since this state exists. `None` if an earlier leader may have applied one.
     applied: Option<Slot>,
+    promise: Promise,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -63,20 +82,41 @@ pub struct Participant {
     timeline: TimelineId,
     prepared: BTreeMap<AttemptId, PreparedBranch>,
     streams: BTreeMap<StreamId, StreamState>,
+    /// The branches that were aborted with the witness, and may still be in a pending batch.
+    excluded: BTreeMap<AttemptId, BranchVote>,
     closed: ClosedIds,
 }
 
 impl Participant {
     /// Starts an epoch from the committed log, whose highest clock is `clock`.
-    pub fn new(timeline: TimelineId, clock: Timestamp, votes: impl IntoIterator<Item = BranchVote>) -> Self {
-        let mut participant =
-            Self { timeline, prepared: BTreeMap::new(), streams: BTreeMap::new(), closed: ClosedIds::new(clock) };
+    pub fn new(
+        timeline: TimelineId,
+        clock: Timestamp,
+        votes: impl IntoIterator<Item = BranchVote>,
+        promises: impl IntoIterator<Item = (StreamId, Promise)>,
+        excluded: impl IntoIterator<Item = BranchVote>,
+    ) -> Self {
+        let mut participant = Self {
+            timeline,
+            prepared: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            excluded: excluded.into_iter().map(|vote| (vote.attempt, vote)).collect(),
+            closed: ClosedIds::new(clock),
+        };
         votes.into_iter().for_each(|vote| participant.insert_branch(vote, None));
+        for (stream, promise) in promises {
+            participant.streams.get_mut(&stream).expect("a promise is deleted with the last branch").promise = promise;
+        }
         participant
     }
 
     pub fn get_vote(&self, attempt: AttemptId) -> Option<&BranchVote> {
         self.prepared.get(&attempt).map(|branch| &branch.vote)
+    }
+
+    /// Iterates over the branches that are prepared or excluded.
+    pub fn iter_attempts(&self) -> impl Iterator<Item = AttemptId> {
+        self.prepared.keys().chain(self.excluded.keys()).copied()
     }
 
     /// Closes every attempt that started at or before `horizon`. Any value is safe at any time.
@@ -97,13 +137,34 @@ impl Participant {
         let (attempt, stream) = (vote.attempt, vote.stream.id);
         assert!(self.can_prepare(attempt, stream), "second vote of timeline={} for attempt={attempt:?}", self.timeline);
         self.insert_branch(vote, Some(Slot::default()));
-        let StreamState { vote_timestamps, applied } = &self.streams[&stream];
+        let StreamState { vote_timestamps, applied, .. } = &self.streams[&stream];
         let oldest_vote = vote_timestamps.first().map(|&timestamp| Slot { timestamp, index: 0 });
         oldest_vote.max(*applied).expect("a branch was just inserted")
     }
 
+    /// Returns what to ask the sequencer, if the branch of `attempt` is prepared or excluded.
     pub fn create_inquiry(&self, attempt: AttemptId) -> Option<Inquiry> {
-        Some(Inquiry { stream: self.get_vote(attempt)?.stream.clone(), attempt, participant: Some(self.timeline) })
+        let stream = self.get_vote(attempt).or(self.excluded.get(&attempt))?.stream.clone();
+        Some(Inquiry { stream, attempt, participant: Some(self.timeline) })
+    }
+
+    /// Asks the witness for the decision of `attempt`, if it is prepared. That interrupts a ballot of the sequencer.
+    pub fn inquire_witness(&mut self, attempt: AttemptId, effects: &mut Vec<ParticipantEffect>) {
+        let Some(inquiry) = self.create_inquiry(attempt).filter(|_| self.prepared.contains_key(&attempt)) else {
+            return;
+        };
+        let stream = inquiry.stream.id;
+        let promise = &mut self.streams.get_mut(&stream).expect("a prepared branch has a stream state").promise;
+        let ballot = promise.ballot.raise_to_quorum(Quorum::Witness);
+        if std::mem::replace(&mut promise.ballot, ballot) != ballot {
+            effects.push(ParticipantEffect::WritePromise(stream, Some(promise.clone())));
+        }
+        let accepted = promise.proposals.iter().rfind(|proposal| proposal.contains_attempt(attempt)).cloned();
+        let envelope = Envelope::Witness(WitnessMessage::Inquire(WitnessInquiry { inquiry, ballot, accepted }));
+        effects.push(ParticipantEffect::Send(
+            envelope,
+            if ballot == Ballot::default() { Gate::Open } else { Gate::Commit },
+        ));
     }
 
     pub fn handle_message(&mut self, message: ParticipantMessage, effects: &mut Vec<ParticipantEffect>) {
@@ -123,12 +184,21 @@ impl Participant {
                 }
             }
             ParticipantMessage::Abort { attempt } => {
-                self.closed.insert(attempt);
-                if let Some(branch) = self.prepared.remove(&attempt) {
-                    effects.push(ParticipantEffect::Abort { attempt });
-                    self.finish_branch(&branch.vote, None, effects);
-                }
+                effects
+                    .extend(self.excluded.remove(&attempt).map(|_| ParticipantEffect::WriteExclusion(attempt, None)));
+                self.abort_branch(attempt, effects);
             }
+            ParticipantMessage::Exclude { attempt, ballot } => {
+                if let Some(vote) = self.get_vote(attempt).cloned() {
+                    if ballot < self.streams[&vote.stream.id].promise.ballot {
+                        return;
+                    }
+                    effects.push(ParticipantEffect::WriteExclusion(attempt, Some(vote.clone())));
+                    self.excluded.insert(attempt, vote);
+                }
+                self.abort_branch(attempt, effects);
+            }
+            ParticipantMessage::Propose { stream, proposal } => self.handle_proposal(&stream, proposal, effects),
             ParticipantMessage::Confirm { stream, attempt, slot } => {
                 if !self.prepared.contains_key(&attempt) {
                     effects.push(self.report_applied(&stream, slot));
@@ -137,9 +207,45 @@ impl Participant {
         }
     }
 
+    fn handle_proposal(&mut self, stream: &Stream, proposal: Proposal, effects: &mut Vec<ParticipantEffect>) {
+        let excluded = self.excluded.values().filter(|vote| vote.stream.id == stream.id);
+        let mut answer = Answer {
+            stream: stream.id,
+            participant: self.timeline,
+            ballot: proposal.ballot,
+            accepted_count: proposal.batches.last().map_or(0, |batch| batch.number + 1),
+            excluded: excluded.map(|vote| vote.attempt).collect(),
+        };
+        match self.streams.get_mut(&stream.id).map(|state| &mut state.promise) {
+            Some(promise) if promise.ballot > proposal.ballot => {
+                (answer.ballot, answer.accepted_count) = (promise.ballot, 0);
+            }
+            Some(promise) => {
+                promise.ballot = proposal.ballot;
+                let is_needed = |attempt| self.prepared.contains_key(&attempt) && !proposal.contains_attempt(attempt);
+                promise.proposals.retain(|earlier| {
+                    earlier.batches.iter().flat_map(|batch| &batch.commits).any(|commit| is_needed(commit.attempt))
+                });
+                promise.proposals.extend((!proposal.batches.is_empty()).then_some(proposal));
+                effects.push(ParticipantEffect::WritePromise(stream.id, Some(promise.clone())));
+            }
+            None => {}
+        }
+        let envelope = Envelope::Sequencer(stream.sequencer, SequencerMessage::Answer(answer));
+        effects.push(ParticipantEffect::Send(envelope, Gate::Commit));
+    }
+
+    fn abort_branch(&mut self, attempt: AttemptId, effects: &mut Vec<ParticipantEffect>) {
+        self.closed.insert(attempt);
+        if let Some(branch) = self.prepared.remove(&attempt) {
+            effects.push(ParticipantEffect::Abort { attempt });
+            self.finish_branch(&branch.vote, None, effects);
+        }
+    }
+
     fn insert_branch(&mut self, vote: BranchVote, applied: Option<Slot>) {
-        let state =
-            self.streams.entry(vote.stream.id).or_insert(StreamState { vote_timestamps: BTreeSet::new(), applied });
+        let empty = StreamState { vote_timestamps: BTreeSet::new(), applied, promise: Promise::default() };
+        let state = self.streams.entry(vote.stream.id).or_insert(empty);
         state.vote_timestamps.insert(vote.timestamp);
         self.prepared.insert(vote.attempt, PreparedBranch { vote, successor: None });
     }
@@ -152,6 +258,9 @@ impl Participant {
         state.applied = slot.or(state.applied);
         if state.vote_timestamps.is_empty() {
             let applied = state.applied.filter(|&slot| slot != Slot::default());
+            if state.promise != Promise::default() {
+                effects.push(ParticipantEffect::WritePromise(vote.stream.id, None));
+            }
             self.streams.remove(&vote.stream.id);
             effects.extend(applied.map(|slot| self.report_applied(&vote.stream, slot)));
         }

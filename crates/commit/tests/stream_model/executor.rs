@@ -1,16 +1,10 @@
 //! The executors have no state: each sends whatever some order of its messages leads to. A real one sends less, so this
 //! only adds behaviors.
 
-use std::sync::Arc;
-
-use rustc_hash::FxHashSet;
+use internment::Intern;
 use vatline_commit::stream::{Envelope, Learner, Resolution, WitnessMessage};
 
-use crate::{
-    node::Packet,
-    set::InternSet,
-    topology::{Bug, Topology},
-};
+use crate::{node::Packet, set::InternSet, topology::Topology};
 
 /// Returns what the executor that `packet` is for, if any, can send. `network` includes `packet`.
 pub fn list_responses(topology: &Topology, network: &InternSet<Packet>, packet: &Packet) -> Vec<Packet> {
@@ -18,19 +12,12 @@ pub fn list_responses(topology: &Topology, network: &InternSet<Packet>, packet: 
         return Vec::new();
     };
     let attempt = topology.get_attempt(id);
-    let mut stream = attempt.stream.clone();
-    if topology.has_bug(Bug::AcceptsOneReceipt) {
-        Arc::make_mut(&mut stream).mirrors.truncate(1);
-    }
-    let mut learner = Learner::new(id, stream, attempt.participants.iter().copied());
-    let (mut votes, mut messages) = (Vec::new(), Vec::new());
-    for sent in network.iter() {
-        match sent.as_ref() {
-            Packet::Vote(other, vote) if *other == id && learner.handle_vote(vote.timeline) => votes.push(*vote),
-            Packet::Envelope(Envelope::Learner(other, message)) if *other == id => messages.push(message),
-            _ => {}
-        }
-    }
+    let mut learner = Learner::new(id, attempt.stream.clone(), attempt.participants.iter().copied());
+    let count_vote = |sent: Intern<Packet>| match *sent {
+        Packet::Vote(other, vote) if other == id && learner.handle_vote(vote.timeline) => Some(vote),
+        _ => None,
+    };
+    let mut votes: Vec<_> = network.iter().filter_map(count_vote).collect();
     let resolution = match packet {
         Packet::Vote(..) if learner.iter_missing_votes().next().is_none() => {
             votes.sort_by_key(|vote| vote.timeline);
@@ -38,19 +25,7 @@ pub fn list_responses(topology: &Topology, network: &InternSet<Packet>, packet: 
             return vec![Packet::Submission(id, votes), Packet::Envelope(inquiry)];
         }
         Packet::Refusal(_) => Some(Resolution::Discarded),
-        Packet::Envelope(Envelope::Learner(_, last_message)) => {
-            // Every state in which the learner can still wait, duplicates included.
-            let (mut pending, mut waiting) = (vec![learner.clone()], FxHashSet::default());
-            while let Some(learner) = pending.pop() {
-                if waiting.insert(learner.clone()) {
-                    pending.extend(messages.iter().filter_map(|&message| {
-                        let mut learner = learner.clone();
-                        learner.handle_message(message.clone()).is_none().then_some(learner)
-                    }));
-                }
-            }
-            waiting.into_iter().find_map(|mut learner| learner.handle_message(last_message.clone()))
-        }
+        Packet::Envelope(Envelope::Learner(_, message)) => Some(message.clone().into()),
         _ => None,
     };
     let Some(resolution) = resolution else { return Vec::new() };

@@ -1,47 +1,54 @@
-//! What can still be decided from a state if all messages in flight, all executors and some roles are lost for good.
+//! What can still be decided from a state if all messages in flight, all executors and some timelines are lost for good.
+//!
+//! Each condition holds both if the other leaders keep running, and if all of them restart.
 
 use std::cell::RefCell;
 
 use rustc_hash::FxHashMap;
-use vatline_commit::stream::Stream;
 
 use crate::{
-    node::{Input, MirrorNode, apply_input},
+    node::{Input, apply_input},
     safety::Condition,
     state::{Nodes, State},
-    topology::{Fault, Role},
+    topology::{Fault, MIRROR_ID, Role},
 };
 
 const MAX_ROUND_COUNT: usize = 20;
 
-pub const PROGRESS: [Condition; 4] = [FORGOTTEN, WITHOUT_MIRRORS, WITHOUT_SEQUENCER, WITHOUT_WITNESS];
+pub const PROGRESS: [Condition; 5] = [FORGOTTEN, WITHOUT_MIRROR, WITHOUT_SEQUENCER, WITHOUT_WITNESS, OWN_TIMELINES];
 
 pub const FORGOTTEN: Condition = Condition {
     name: "with all roles, everything is decided, and only one released record remains",
     holds: |state| get_verdicts(state).is_forgotten,
 };
 
-pub const WITHOUT_MIRRORS: Condition = Condition {
-    name: "the sequencer and the witness decide everything",
-    holds: |state| get_verdicts(state).survives_mirrors,
+pub const WITHOUT_MIRROR: Condition = Condition {
+    name: "the sequencer and the witness decide every batch, and the branches of any one participant",
+    holds: |state| get_verdicts(state).survives_mirror,
 };
 
 pub const WITHOUT_SEQUENCER: Condition = Condition {
-    name: "the witness and any majority of mirrors that have not restarted decide every branch",
+    name: "the witness and a mirror that was not restored decide the branches of any one participant",
     holds: |state| get_verdicts(state).survives_sequencer,
 };
 
 pub const WITHOUT_WITNESS: Condition = Condition {
-    name: "the sequencer and any half of the mirrors that can accept its batches decide everything",
+    name: "the sequencer and a mirror that can accept its batches decide them, and the branches of any one participant",
     holds: |state| get_verdicts(state).survives_witness,
+};
+
+pub const OWN_TIMELINES: Condition = Condition {
+    name: "the sequencer and the participants decide everything",
+    holds: |state| get_verdicts(state).survives_mirror_and_witness,
 };
 
 #[derive(Clone, Copy)]
 struct Verdicts {
     is_forgotten: bool,
-    survives_mirrors: bool,
+    survives_mirror: bool,
     survives_sequencer: bool,
     survives_witness: bool,
+    survives_mirror_and_witness: bool,
 }
 
 thread_local! {
@@ -55,65 +62,66 @@ fn get_verdicts(state: &State) -> Verdicts {
 
 impl Nodes {
     fn compute_verdicts(&self) -> Verdicts {
-        let mirrors: Vec<_> = self.get_topology().iter_mirrors().collect();
+        let restarted = Self(self.0.iter().map(|&node| apply_input(node, Input::Fault(Fault::Restart)).0).collect());
+        let check_both = |check: &dyn Fn(&Self) -> bool| check(self) && check(&restarted);
+        let is_legacy = self.get_topology().streams[0].mirror.is_none();
+        let has_mirror = !is_legacy && self.get_mirror().mirror.get_id() == MIRROR_ID;
         Verdicts {
-            is_forgotten: self.run_without(&[]).is_forgotten(),
-            survives_mirrors: self.can_decide_without(&mirrors),
-            survives_sequencer: self.can_decide_with_any_quorum(Role::Sequencer, |_, _| true),
-            survives_witness: self
-                .can_decide_with_any_quorum(Role::Witness, |mirror, stream| self.can_catch_up(mirror, stream)),
+            is_forgotten: check_both(&|nodes| nodes.run_without(&[]).is_forgotten()),
+            survives_mirror: check_both(&|nodes| nodes.can_each_participant_decide(Role::Mirror)),
+            survives_sequencer: !has_mirror || check_both(&|nodes| nodes.can_each_participant_decide(Role::Sequencer)),
+            survives_witness: !has_mirror
+                || check_both(&|nodes| {
+                    !nodes.can_mirror_catch_up() || nodes.can_each_participant_decide(Role::Witness)
+                }),
+            survives_mirror_and_witness: is_legacy
+                || check_both(&|nodes| nodes.can_decide_without(&[Role::Mirror, Role::Witness])),
         }
     }
 
-    /// A mirror that lacks a batch that the sequencer has forgotten accepts no later one.
-    fn can_catch_up(&self, mirror: &MirrorNode, stream: &Stream) -> bool {
-        let batches = &self.get_sequencer().batches;
-        let last_pending = batches.iter().rfind(|((id, _), (_, is_pending))| *id == stream.id && *is_pending);
-        last_pending.is_none_or(|(&(id, last_number), _)| {
+    /// A mirror that lacks a batch that was chosen without it accepts no later one.
+    fn can_mirror_catch_up(&self) -> bool {
+        let (batches, mirror) = (&self.get_sequencer().batches, self.get_mirror());
+        let is_pending = |key: &_| batches.get(key).is_some_and(|&(_, is_pending)| is_pending);
+        batches.keys().filter(|key| is_pending(key)).all(|&(id, last_number)| {
             let mut missing = mirror.get_batch_count(id).unwrap_or(0)..last_number;
-            !mirror.refused_streams.contains(&id) && missing.all(|number| batches.contains_key(&(id, number)))
+            !mirror.refused_streams.contains(&id) && missing.all(|number| is_pending(&(id, number)))
         })
     }
 
-    /// Tries each smallest quorum among the mirrors that have not restarted and that `is_usable` selects.
-    fn can_decide_with_any_quorum(&self, lost_role: Role, is_usable: impl Fn(&MirrorNode, &Stream) -> bool) -> bool {
-        let (streams, mirror_count) = (&self.get_topology().streams, self.iter_mirrors().count() as u32);
-        let lost_count = if lost_role == Role::Witness { mirror_count / 2 } else { (mirror_count - 1) / 2 };
-        (0..1_u32 << mirror_count).filter(|lost_mask| lost_mask.count_ones() == lost_count).all(|lost_mask| {
-            let mut lost_roles = vec![lost_role];
-            for (index, mirror) in self.iter_mirrors().enumerate() {
-                if lost_mask >> index & 1 == 1 {
-                    lost_roles.push(Role::Mirror(mirror.process.node));
-                } else if !streams
-                    .iter()
-                    .all(|stream| stream.mirrors.contains(&mirror.process) && is_usable(mirror, stream))
-                {
-                    return true;
-                }
-            }
-            self.can_decide_without(&lost_roles)
+    /// Tries the loss of `lost_role` together with all participants but one.
+    fn can_each_participant_decide(&self, lost_role: Role) -> bool {
+        let participants: Vec<_> = self.iter_participants().map(|node| Role::Participant(node.timeline)).collect();
+        participants.iter().all(|survivor| {
+            let others = participants.iter().filter(|role| *role != survivor);
+            self.can_decide_without(&others.copied().chain([lost_role]).collect::<Vec<_>>())
         })
     }
 
     fn can_decide_without(&self, lost_roles: &[Role]) -> bool {
         let end = self.run_without(lost_roles);
         let has_pending_batch = end.get_sequencer().batches.values().any(|&(_, is_pending)| is_pending);
-        !end.has_prepared_branch() && (lost_roles.contains(&Role::Sequencer) || !has_pending_batch)
+        !end.has_prepared_branch(lost_roles) && (lost_roles.contains(&Role::Sequencer) || !has_pending_batch)
     }
 
-    fn has_prepared_branch(&self) -> bool {
-        self.iter_participants().flat_map(|node| &node.votes).any(|vote| vote.is_prepared)
+    fn has_prepared_branch(&self, lost_roles: &[Role]) -> bool {
+        let survivors = self.iter_participants().filter(|node| !lost_roles.contains(&Role::Participant(node.timeline)));
+        survivors.flat_map(|node| &node.votes).any(|vote| vote.is_prepared)
     }
 
     fn is_forgotten(&self) -> bool {
-        let (sequencer, witness) = (self.get_sequencer(), self.get_witness());
-        !self.has_prepared_branch()
+        let (sequencer, witness, mirror) = (self.get_sequencer(), self.get_witness(), self.get_mirror());
+        !self.has_prepared_branch(&[])
+            && self.iter_participants().all(|node| node.promises.is_empty() && node.exclusions.is_empty())
             && sequencer.batches.is_empty()
             && sequencer.sequencer.is_empty()
             && witness.witness.is_idle()
+            && witness.aborts.is_empty()
             && witness.records.len() <= 1
             && witness.records.values().all(|record| record.is_released && record.closure.batches.is_empty())
-            && self.iter_mirrors().all(|node| node.mirror.iter_streams().next().is_none())
+            && mirror.mirror.iter_streams().next().is_none()
+            && mirror.records.is_empty()
+            && mirror.batches.is_empty()
     }
 
     /// Runs rounds until one changes nothing.
@@ -133,7 +141,9 @@ impl Nodes {
     fn run_round(&mut self, lost_roles: &[Role]) {
         let get_timer = |role| match role {
             // A mirror's timeout is much longer than the others, and is only needed for forgetting.
-            Role::Mirror(_) if !lost_roles.is_empty() => Input::Timer,
+            Role::Mirror if !lost_roles.is_empty() => Input::Timer,
+            Role::Sequencer if lost_roles.contains(&Role::Witness) => Input::Fault(Fault::Suspicion),
+            Role::Participant(_) if lost_roles.contains(&Role::Sequencer) => Input::Fault(Fault::Suspicion),
             _ => Input::Fault(Fault::Timeout),
         };
         let mut inputs: Vec<_> = self.0.iter().map(|node| (node.role, get_timer(node.role))).collect();

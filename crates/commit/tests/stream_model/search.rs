@@ -18,7 +18,7 @@ use crate::{
 const THREAD_COUNT: usize = 4;
 const ALL_INVARIANTS: &str = "every invariant holds";
 
-struct Protocol {
+pub struct Protocol {
     topology: Intern<Topology>,
     invariants: Vec<Condition>,
 }
@@ -72,12 +72,17 @@ pub fn assert_search_violates(invariant: Condition, topology: Topology) {
 }
 
 pub fn check_exhaustively(topology: Topology) {
+    check_invariants(topology).assert_properties();
+}
+
+/// Like [`check_exhaustively`], without requiring the goals.
+pub fn check_invariants(topology: Topology) -> impl Checker<Protocol> {
     let checker = search_states(topology, [&SAFETY[..], &PROGRESS].concat());
     if let Some(path) = checker.discovery(ALL_INVARIANTS) {
         let name = find_violation(path.last_state()).unwrap();
         panic!("{}violates: {name}", format_trace(&path.into_actions()));
     }
-    checker.assert_properties();
+    checker
 }
 
 /// Takes random actions until none changes the state, or until `is_finished`. Returns the actions and the last state.

@@ -1,6 +1,7 @@
 //! The state of all nodes and of the network, and its transitions.
 
 use internment::Intern;
+use vatline_commit::stream::{Envelope, Resolution};
 
 use crate::{
     executor::list_responses,
@@ -41,8 +42,8 @@ impl Nodes {
             .filter_map(|node| if let Machine::Participant(node) = &node.machine { Some(node) } else { None })
     }
 
-    pub fn iter_mirrors(&self) -> impl Iterator<Item = &MirrorNode> {
-        self.iter_current().filter_map(|node| if let Machine::Mirror(node) = &node.machine { Some(node) } else { None })
+    pub fn get_mirror(&self) -> &MirrorNode {
+        if let Machine::Mirror(node) = &self.0[2].machine { node } else { unreachable!() }
     }
 }
 
@@ -94,12 +95,11 @@ impl State {
     pub fn apply_action(&self, Action { node_index, input }: Action, sent: &mut Vec<Intern<Packet>>) -> Option<Self> {
         let previous = self.nodes.0[node_index];
         let (node, packets) = apply_input(previous, input);
-        if node == previous
-            && input != Input::Fault(Fault::Deposal)
-            && packets.iter().all(|&packet| self.network.contains(packet))
-        {
+        let is_unchanged = node == previous && input != Input::Fault(Fault::Deposal);
+        if is_unchanged && packets.iter().all(|&packet| self.network.contains(packet)) {
             return None;
         }
+        let sent_count = sent.len();
         let mut next = self.clone();
         next.nodes.0[node_index] = node;
         next.opened_stream_count += usize::from(matches!(input, Input::OpenStream { .. }));
@@ -108,12 +108,15 @@ impl State {
             next.nodes.0.push(Intern::new(Node { is_deposed: true, ..Node::clone(&previous) }));
         }
         packets.iter().for_each(|&packet| next.send_packet(packet, sent));
-        Some(next)
+        (!is_unchanged || sent.len() > sent_count).then_some(next)
     }
 
     fn send_packet(&mut self, packet: Intern<Packet>, sent: &mut Vec<Intern<Packet>>) {
-        if self.network.insert(packet) {
-            sent.push(packet);
+        // Only the responses to these matter, so keeping them would multiply equivalent states.
+        let is_transient =
+            matches!(*packet, Packet::Envelope(Envelope::Learner(..)) | Packet::Resolution(_, Resolution::Excluded));
+        if is_transient || self.network.insert(packet) {
+            sent.extend((!is_transient).then_some(packet));
             for response in list_responses(self.nodes.get_topology(), &self.network, &packet) {
                 self.send_packet(Intern::new(response), sent);
             }

@@ -1,6 +1,6 @@
 //! The configurations, and the property that each injected bug must violate.
 
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::TimelineId;
 
 use crate::{
     progress::*,
@@ -14,66 +14,78 @@ use crate::{
 };
 
 const PARTICIPANT: Role = Role::Participant(TimelineId(1));
-const MIRROR: Role = Role::Mirror(NodeId(1));
 const ONE_BRANCH: &[(usize, &[u32])] = &[(0, &[1])];
 const TWO_BRANCHES: &[(usize, &[u32])] = &[(0, &[1, 2])];
 const TWO_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[1])];
 const TWO_STREAMS: &[(usize, &[u32])] = &[(0, &[1]), (1, &[])];
 
+/// The faults that start a ballot.
+const BALLOT_FAULTS: &[(Role, Fault)] = &[
+    (Role::Sequencer, Suspicion),
+    (Role::Sequencer, Timeout),
+    (Role::Sequencer, Restart),
+    (PARTICIPANT, Suspicion),
+    (Role::Participant(TimelineId(2)), Suspicion),
+];
+
 #[test]
-fn mirrors_agree_with_the_witness() {
-    check_exhaustively(Topology::new(2, ONE_BRANCH));
-    check_exhaustively(Topology::new(3, ONE_BRANCH));
+fn ballots_of_one_branch_agree() {
+    check_exhaustively(Topology::new(ONE_BRANCH).with_faults(2, BALLOT_FAULTS));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn ballots_of_two_branches_agree() {
+    check_exhaustively(Topology::new(TWO_BRANCHES).with_faults(2, BALLOT_FAULTS));
+}
+
+#[test]
+fn stream_of_the_previous_release_is_decided_by_the_witness() {
+    check_invariants(Topology::new(ONE_BRANCH).without_mirror().with_faults(2, BALLOT_FAULTS));
 }
 
 #[test]
 fn one_branch_survives_any_fault() {
-    check_exhaustively(Topology::new(1, ONE_BRANCH).with_any_faults(1));
+    check_exhaustively(Topology::new(ONE_BRANCH).with_any_faults(1));
 }
 
 #[test]
 #[ignore = "takes a minute"]
 fn one_branch_survives_any_two_faults() {
-    check_exhaustively(Topology::new(1, ONE_BRANCH).with_any_faults(2));
+    check_exhaustively(Topology::new(ONE_BRANCH).with_any_faults(2));
 }
 
 #[test]
 fn two_branches_survive_any_fault() {
-    check_exhaustively(Topology::new(1, TWO_BRANCHES).with_any_faults(1));
+    check_exhaustively(Topology::new(TWO_BRANCHES).with_any_faults(1));
 }
 
 #[test]
 fn two_attempts_apply_in_order() {
-    check_exhaustively(Topology::new(1, TWO_ATTEMPTS));
+    check_exhaustively(Topology::new(TWO_ATTEMPTS));
 }
 
 #[test]
 fn two_streams_are_released_in_order() {
-    check_exhaustively(Topology::new(1, TWO_STREAMS));
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn three_mirrors_survive_any_fault() {
-    check_exhaustively(Topology::new(3, ONE_BRANCH).with_any_faults(1));
+    check_exhaustively(Topology::new(TWO_STREAMS));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn two_attempts_survive_any_fault() {
-    check_exhaustively(Topology::new(1, TWO_ATTEMPTS).with_any_faults(1));
+    check_exhaustively(Topology::new(TWO_ATTEMPTS).with_any_faults(1));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn two_streams_survive_any_fault() {
-    check_exhaustively(Topology::new(1, TWO_STREAMS).with_any_faults(1));
+    check_exhaustively(Topology::new(TWO_STREAMS).with_any_faults(1));
 }
 
 fn check_large_walks(attempts: &[(usize, &[u32])]) {
     let seed_count = std::env::var("WALK_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
-    for mirror_count in [3, 6] {
-        let topology = Topology::new(mirror_count, attempts).with_any_faults(6);
+    for topology in [Topology::new(attempts).with_any_faults(6), Topology::new(attempts).with_faults(8, BALLOT_FAULTS)]
+    {
         check_walks(Topology { clock_steps: vec![1, 5], ..topology }, 0..seed_count);
     }
 }
@@ -97,25 +109,46 @@ fn check_bug(bug: Bug, invariant: Condition, topology: Topology, faults: &[(Role
 
 #[test]
 fn every_gate_is_necessary() {
-    for (role, invariant) in [(Role::Sequencer, VALIDITY), (PARTICIPANT, VALIDITY), (Role::Witness, AGREEMENT)] {
-        check_bug(Bug::IgnoresGates(role), invariant, Topology::new(1, ONE_BRANCH), &[(role, Deposal)]);
+    for (role, invariant) in [
+        (Role::Sequencer, VALIDITY),
+        (PARTICIPANT, VALIDITY),
+        (Role::Witness, AGREEMENT),
+        (Role::Mirror, TRUE_RESOLUTION),
+    ] {
+        check_bug(Bug::IgnoresGates(role), invariant, Topology::new(ONE_BRANCH), &[(role, Deposal)]);
     }
 }
 
 #[test]
-fn every_rule_of_the_mirrors_is_necessary() {
-    for bug in [Bug::AcceptsOneReceipt, Bug::AcceptsOneCopy, Bug::AppendsAfterFence, Bug::ReusesIncarnation] {
-        check_bug(bug, TRUE_RESOLUTION, Topology::new(3, ONE_BRANCH), &[(MIRROR, Restart)]);
+fn every_rule_of_the_mirror_is_necessary() {
+    for (bug, fault) in
+        [(Bug::AppendsAfterFence, Timeout), (Bug::OmitsClock, Restart), (Bug::ReusesIncarnation, Restore)]
+    {
+        check_bug(bug, TRUE_RESOLUTION, Topology::new(ONE_BRANCH), &[(Role::Mirror, fault)]);
+    }
+}
+
+#[test]
+fn every_rule_of_the_ballots_is_necessary() {
+    let [proposal, inquiry] = [Role::Sequencer, PARTICIPANT].map(|role| (role, Suspicion));
+    for (bug, faults) in [
+        (Bug::HidesExclusions, &[proposal][..]),
+        (Bug::HidesProposal, &[proposal, inquiry]),
+        (Bug::DropsPromises, &[proposal, (PARTICIPANT, Restart)]),
+        (Bug::ReusesBallots, &[proposal, (Role::Sequencer, Restart), inquiry]),
+        (Bug::DropsAborts, &[proposal, (Role::Sequencer, Timeout), (Role::Witness, Restart), inquiry]),
+    ] {
+        check_bug(bug, AGREEMENT, Topology::new(ONE_BRANCH), faults);
     }
 }
 
 #[test]
 fn every_rule_of_forgetting_is_necessary() {
     for bug in [Bug::DropsRecords, Bug::ExpiresReleasedRecords, Bug::ForgetsUnappliedBatch] {
-        check_bug(bug, AGREEMENT, Topology::new(3, ONE_BRANCH), &[(Role::Witness, Restart)]);
+        check_bug(bug, AGREEMENT, Topology::new(ONE_BRANCH), &[(Role::Witness, Restart)]);
     }
-    check_bug(Bug::ReleasesOutOfOrder, AGREEMENT, Topology::new(1, TWO_STREAMS), &[(MIRROR, Timeout)]);
-    check_bug(Bug::ForgetsRefusal, AGREEMENT, Topology::new(1, ONE_BRANCH), &[]);
+    check_bug(Bug::ReleasesOutOfOrder, AGREEMENT, Topology::new(TWO_STREAMS), &[(Role::Mirror, Timeout)]);
+    check_bug(Bug::ForgetsRefusal, AGREEMENT, Topology::new(ONE_BRANCH), &[]);
 }
 
 #[test]
@@ -126,18 +159,19 @@ fn every_rule_of_the_participant_is_necessary() {
         (Bug::IgnoresCommitTimestamp, EXACT_WATERMARK),
         (Bug::OmitsClock, AT_MOST_ONCE),
     ] {
-        check_bug(bug, invariant, Topology::new(1, TWO_ATTEMPTS), &[(PARTICIPANT, Restart)]);
+        check_bug(bug, invariant, Topology::new(TWO_ATTEMPTS), &[(PARTICIPANT, Restart)]);
     }
 }
 
 #[test]
 fn every_repeated_request_is_necessary() {
     for (bug, invariant) in [
-        (Bug::NeverOffersLog, WITHOUT_MIRRORS),
+        (Bug::NeverOffersLog, WITHOUT_MIRROR),
+        (Bug::NeverProposes, OWN_TIMELINES),
         (Bug::NeverRepeatsAppend, WITHOUT_WITNESS),
         (Bug::NeverFences, WITHOUT_SEQUENCER),
         (Bug::NeverConfirms, FORGOTTEN),
     ] {
-        check_bug(bug, invariant, Topology::new(3, ONE_BRANCH), &[]);
+        check_bug(bug, invariant, Topology::new(TWO_BRANCHES), &[]);
     }
 }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use vatline_commit::{
     AttemptId,
-    stream::{Process, Stream},
+    stream::{MirrorId, Stream},
 };
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 const SEQUENCER: TimelineId = TimelineId(100);
+pub const MIRROR_ID: MirrorId = MirrorId { timeline: TimelineId(101), incarnation: 0 };
 /// Above the start of every attempt.
 pub const INITIAL_CLOCK: Timestamp = Timestamp(100);
 
@@ -17,19 +18,24 @@ pub enum Role {
     Sequencer,
     Witness,
     Participant(TimelineId),
-    Mirror(NodeId),
+    Mirror,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Fault {
-    /// A new leader starts from the log, or a new mirror process from nothing.
+    /// A new leader starts from the log.
     Restart,
     /// Like a restart, but the previous leader keeps running.
     Deposal,
     /// The horizon passes every attempt and stream.
     Horizon,
-    /// The sequencer ends its stream, the witness abandons its fencings, or a mirror fences its streams.
+    /// The sequencer ends its stream and turns to the witness, the witness abandons its fencings, or the mirror has its
+    /// streams closed.
     Timeout,
+    /// The sequencer ends its stream and turns to the participants, or a participant turns to the witness.
+    Suspicion,
+    /// The mirror loses its rows, as in a backup.
+    Restore,
 }
 
 /// Each must violate a property. They wrap the production state machines, which have no test switches.
@@ -37,11 +43,7 @@ pub enum Fault {
 pub enum Bug {
     /// Gated messages leave before their entry commits, so a deposed leader sends them too.
     IgnoresGates(Role),
-    /// The executor commits on the receipt of one mirror.
-    AcceptsOneReceipt,
-    /// The witness closes a stream with the copy of one mirror.
-    AcceptsOneCopy,
-    /// A restarted mirror answers for the streams of its previous process.
+    /// A restored mirror answers for the streams whose copies it has lost.
     ReusesIncarnation,
     AppendsAfterFence,
     /// A new leader of the witness restores no record.
@@ -53,16 +55,27 @@ pub enum Bug {
     /// The sequencer forgets a batch as soon as it is chosen.
     ForgetsUnappliedBatch,
     ForgetsRefusal,
+    /// A new leader of a participant restores no promise and no proposal.
+    DropsPromises,
+    /// A new leader of the witness restores no accepted abort.
+    DropsAborts,
+    /// A participant does not show the witness what it has accepted.
+    HidesProposal,
+    /// A participant does not tell the sequencer what it has aborted with the witness.
+    HidesExclusions,
+    /// A new leader of the sequencer starts with the default ballot.
+    ReusesBallots,
     IgnoresPredecessor,
     /// A participant reports the timestamp of the new vote as its watermark.
     OverstatesWatermark,
     /// A participant's clock does not observe the commits that it applies.
     IgnoresCommitTimestamp,
-    /// A participant's entries do not carry a clock that reaches the attempt's start.
+    /// The entries of a participant or a mirror do not carry a clock that reaches the start of the attempt or the stream.
     OmitsClock,
     NeverOffersLog,
     NeverRepeatsAppend,
     NeverFences,
+    NeverProposes,
     NeverConfirms,
 }
 
@@ -87,15 +100,15 @@ pub struct Topology {
 
 impl Topology {
     /// Each of `attempts` is the index of its stream, and its participants.
-    pub fn new(mirror_count: u32, attempts: &[(usize, &[u32])]) -> Self {
+    pub fn new(attempts: &[(usize, &[u32])]) -> Self {
         let create_id = |index: usize, executor| AttemptId {
             start: Timestamp(1 + index as u64),
             executor: NodeId(executor),
             incarnation: 0,
         };
         let create_stream = |index| {
-            let mirrors = (1..=mirror_count).map(|node| Process { node: NodeId(node), incarnation: 0 }).collect();
-            Arc::new(Stream { id: create_id(index, 100), sequencer: SEQUENCER, mirrors, first_opened_at: Timestamp(1) })
+            let mirror = Some(MIRROR_ID);
+            Arc::new(Stream { id: create_id(index, 100), sequencer: SEQUENCER, mirror, first_opened_at: Timestamp(1) })
         };
         let stream_count = attempts.iter().map(|(index, _)| index + 1).max().unwrap();
         let streams: Vec<_> = (0..stream_count).map(create_stream).collect();
@@ -108,15 +121,22 @@ impl Topology {
         Self { streams, attempts, faults: Vec::new(), max_fault_count: 0, clock_steps: vec![3], bug: None }
     }
 
+    /// Makes the streams those of release 0.2.0, after the upgrade.
+    pub fn without_mirror(mut self) -> Self {
+        let streams = self.streams.iter_mut().chain(self.attempts.iter_mut().map(|attempt| &mut attempt.stream));
+        streams.for_each(|stream| Arc::make_mut(stream).mirror = None);
+        self
+    }
+
     /// Allows `max_fault_count` faults of any kind, in any roles.
     pub fn with_any_faults(self, max_fault_count: u8) -> Self {
         use Fault::*;
         let list_faults = |role| {
             let faults: &[Fault] = match role {
-                Role::Sequencer => &[Deposal, Horizon, Timeout],
+                Role::Sequencer => &[Deposal, Horizon, Timeout, Suspicion],
                 Role::Witness => &[Deposal, Timeout],
-                Role::Participant(_) => &[Deposal, Horizon],
-                Role::Mirror(_) => &[Restart, Horizon, Timeout],
+                Role::Participant(_) => &[Deposal, Horizon, Suspicion],
+                Role::Mirror => &[Deposal, Horizon, Timeout, Restore],
             };
             faults.iter().map(move |&fault| (role, fault))
         };
@@ -131,11 +151,7 @@ impl Topology {
     pub fn list_roles(&self) -> Vec<Role> {
         let last = self.attempts.iter().flat_map(|attempt| &attempt.participants).max().map_or(0, |last| last.0);
         let participants = (1..=last).map(|timeline| Role::Participant(TimelineId(timeline)));
-        [Role::Sequencer, Role::Witness].into_iter().chain(participants).chain(self.iter_mirrors()).collect()
-    }
-
-    pub fn iter_mirrors(&self) -> impl Iterator<Item = Role> {
-        self.streams[0].mirrors.iter().map(|process| Role::Mirror(process.node))
+        [Role::Sequencer, Role::Witness, Role::Mirror].into_iter().chain(participants).collect()
     }
 
     pub fn get_attempt(&self, id: AttemptId) -> &Attempt {

@@ -70,7 +70,7 @@ pub enum FaultKind {
     Overload,
     KillMirror,
     PauseMirror,
-    /// Two mirrors are killed or paused, and no timeline loses its majority.
+    /// The leaders of up to two mirrors are killed or paused, and no timeline loses its majority.
     LoseMirrors,
     KillRelay,
     PauseRelay,

@@ -166,6 +166,7 @@ pub fn restore_backup(seed: u64, Backup { cut, catalog, pages, .. }: Backup) -> 
         for timeline in timelines.filter(|&timeline| map.get_replicas(timeline).contains(&node)) {
             let page = pages.get(&timeline);
             let mut rows = page.map(decode_rows).unwrap_or_default();
+            assert!(!rows.iter().any(|(key, _)| key.is_in(KeySpace::Mirror)), "the backup has the copy of a stream");
             if timeline == TimelineId::DIRECTORY {
                 assert!(rows.iter().all(|(key, _)| *key < Key::new(KeySpace::Object)), "the backup has the old map");
                 rows.extend(map.encode_rows(|_| false));

@@ -27,5 +27,6 @@ mod record;
 mod retries;
 mod scans;
 mod stream_faults;
+mod stream_losses;
 mod streams;
 mod support;

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use vatline_model::{
     ErrorCode, NodeId, TimelineId,
-    admin::{AdminRequest, directory::DirectoryRequest, transaction::TransactionReport},
+    admin::{
+        AdminRequest,
+        directory::DirectoryRequest,
+        transaction::{PreparedAttempt, TransactionReport, TransactionRequest},
+    },
     client::ResponseBody,
 };
 use vatline_simulator::{
@@ -21,16 +25,16 @@ use crate::{
     support::*,
 };
 
-const DIRECTORY: TimelineId = TimelineId::DIRECTORY;
-const SECOND: Duration = Duration::from_secs(1);
+pub const DIRECTORY: TimelineId = TimelineId::DIRECTORY;
+pub const SECOND: Duration = Duration::from_secs(1);
 
 /// Submits `count` purchases of different objects, one every `interval`.
-fn submit_purchases(simulation: &mut Simulation, count: u32, interval: Duration) -> Vec<TaskId> {
+pub fn submit_purchases(simulation: &mut Simulation, count: u32, interval: Duration) -> Vec<TaskId> {
     (0..count).map(|index| submit_purchase(simulation, (index % 240) as u8, interval * index, Vec::new())).collect()
 }
 
 /// Submits `count` calls, one every `interval`. `describe_call` returns the root and the steps of each.
-fn submit_calls(
+pub fn submit_calls(
     simulation: &mut Simulation,
     count: u32,
     interval: Duration,
@@ -45,7 +49,7 @@ fn submit_calls(
 }
 
 #[track_caller]
-fn expect_commits_within(simulation: &mut Simulation, tasks: &[TaskId], limit: Duration) -> TestResult {
+pub fn expect_commits_within(simulation: &mut Simulation, tasks: &[TaskId], limit: Duration) -> TestResult {
     let mut max_latency = None;
     for &task in tasks {
         expect_commit(simulation, task)?;
@@ -62,16 +66,16 @@ fn expect_at_most<T: PartialOrd + std::fmt::Debug>(name: &str, actual: T, limit:
     assert!(actual <= limit, "{name}={actual:?} exceeds limit={limit:?}");
 }
 
-fn verify_purchases(simulation: &mut Simulation) -> TestResult {
+pub fn verify_purchases(simulation: &mut Simulation) -> TestResult {
     simulation.verify()?;
     expect_whole_purchases(simulation).map(drop)
 }
 
-fn get_replicas(simulation: &Simulation, timeline: TimelineId) -> Vec<NodeId> {
+pub fn get_replicas(simulation: &Simulation, timeline: TimelineId) -> Vec<NodeId> {
     simulation.clients.placement[timeline.0 as usize].to_vec()
 }
 
-fn has_majority_without(simulation: &Simulation, timeline: TimelineId, nodes: &[NodeId]) -> bool {
+pub fn has_majority_without(simulation: &Simulation, timeline: TimelineId, nodes: &[NodeId]) -> bool {
     let replicas = get_replicas(simulation, timeline);
     2 * replicas.iter().filter(|node| !nodes.contains(node)).count() > replicas.len()
 }
@@ -83,41 +87,58 @@ fn list_nodes_with(simulation: &Simulation, get_count: fn(&TransactionReport) ->
     simulation.cluster.list_nodes().filter(has_count).collect()
 }
 
-fn list_mirrors(simulation: &Simulation) -> Vec<NodeId> {
-    list_nodes_with(simulation, |report| report.mirrored_batches_total)
+/// Returns the nodes of the mirror of [`start_separated_cluster`], with its leader first.
+pub fn list_mirror_nodes(simulation: &Simulation) -> Vec<NodeId> {
+    let others =
+        [DIRECTORY, HOT, get_buyer(0), get_buyer(1)].map(|timeline| get_replicas(simulation, timeline)).concat();
+    simulation.cluster.list_nodes().filter(|node| !others.contains(node)).collect()
 }
 
-fn count_closures(simulation: &Simulation) -> u64 {
+/// Runs purchases, and returns the mirror of their stream.
+fn find_mirror(simulation: &mut Simulation) -> Result<TimelineId, Violation> {
+    let tasks = submit_purchases(simulation, 48, MILLISECOND);
+    wait_for_batch(simulation)?;
+    let request = AdminRequest::Transaction(TransactionRequest::ListPrepared { limit: 100 });
+    let attempts: Vec<PreparedAttempt> =
+        simulation.request_admin(Route::Node(get_first_leader(simulation, HOT)), &request)?;
+    tasks.into_iter().try_for_each(|task| expect_commit(simulation, task))?;
+    Ok(attempts.iter().find(|attempt| attempt.participants == [HOT]).expect("a batch is pending").acceptors[1])
+}
+
+pub fn count_closures(simulation: &Simulation) -> u64 {
     sum_reports(simulation, None, |report| report.closed_streams_total)
 }
 
-fn cut_power(simulation: &mut Simulation, nodes: &[NodeId]) {
+pub fn cut_power(simulation: &mut Simulation, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
 }
 
 /// Runs until the sequencer has formed another batch. Its entry is not committed yet.
-fn wait_for_batch(simulation: &mut Simulation) -> TestResult {
+pub fn wait_for_batch(simulation: &mut Simulation) -> TestResult {
     let initial_count = count_streamed_commits(simulation);
     assert!(simulation.run_until(TIMEOUT, |simulation| count_streamed_commits(simulation) > initial_count)?);
     Ok(())
 }
 
-/// Returns a cluster with an open stream. The directory, `HOT`, the payee of purchase 0, the other buyers and the mirrors
+/// Returns a cluster with an open stream. The directory, `HOT`, the payee of purchase 0, the other buyers and the mirror
 /// each have nodes of their own.
-fn start_separated_cluster() -> Result<Simulation, Violation> {
+pub fn start_separated_cluster() -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(1, ClusterOptions::new(17));
     simulation.deploy(1 + u32::from(BUYER_COUNT))?;
     let directory_nodes = get_replicas(&simulation, DIRECTORY);
     let mut nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !directory_nodes.contains(node)).collect();
     simulation.move_timeline(HOT, nodes.drain(..3).as_slice())?;
+    // On the directory's nodes, no buyer is chosen as the mirror.
+    (0..BUYER_COUNT).try_for_each(|index| simulation.move_timeline(get_buyer(index), &directory_nodes[..3]))?;
+    let mirror = find_mirror(&mut simulation)?;
+    simulation.move_timeline(mirror, nodes.drain(..3).as_slice())?;
     warm_up_stream(&mut simulation)?;
-    let mirrors = list_mirrors(&simulation);
-    nodes.retain(|node| !mirrors.contains(node));
     for index in 0..BUYER_COUNT {
         simulation.move_timeline(get_buyer(index), if index == 1 { &nodes[..3] } else { &nodes[3..6] })?;
         warm_up_stream(&mut simulation)?;
     }
-    assert_eq!((list_mirrors(&simulation).len(), count_prepared(&simulation), count_closures(&simulation)), (3, 0, 0));
+    let stream_count = sum_reports(&simulation, None, |report| report.opened_streams_total);
+    assert_eq!((stream_count, count_prepared(&simulation), count_closures(&simulation)), (1, 0, 0));
     Ok(simulation)
 }
 
@@ -152,15 +173,19 @@ impl NodeFault {
 }
 
 #[test]
-fn one_failed_mirror_costs_no_timeout_and_all_of_them_less_than_a_second() -> TestResult {
-    for (fault, failed_count) in NodeFault::ALL.into_iter().flat_map(|fault| [1, 2, 3].map(|count| (fault, count))) {
-        println!("fault={fault:?} failed_count={failed_count}");
+fn failed_follower_of_the_mirror_costs_no_timeout_and_its_leader_or_all_its_nodes_less_than_a_second() -> TestResult {
+    for (fault, indexes) in
+        NodeFault::ALL.into_iter().flat_map(|fault| [1..2, 2..3, 0..1, 0..2, 0..3].map(|range| (fault, range)))
+    {
+        println!("fault={fault:?} indexes={indexes:?}");
         let mut simulation = start_separated_cluster()?;
-        let tasks = submit_purchases(&mut simulation, 600, CALL_INTERVAL);
+        let (initial_count, tasks) =
+            (count_streamed_commits(&simulation), submit_purchases(&mut simulation, 600, CALL_INTERVAL));
         simulation.run_for(50 * MILLISECOND)?;
-        list_mirrors(&simulation)[..failed_count].iter().for_each(|&node| fault.inject(&mut simulation, node));
-        expect_commits_within(&mut simulation, &tasks, if failed_count == 1 { 50 * MILLISECOND } else { SECOND })?;
-        assert!(list_mirrors(&simulation).len() >= 3 && count_streamed_commits(&simulation) >= 500);
+        let limit = if indexes.contains(&0) { SECOND } else { 50 * MILLISECOND };
+        list_mirror_nodes(&simulation)[indexes].iter().for_each(|&node| fault.inject(&mut simulation, node));
+        expect_commits_within(&mut simulation, &tasks, limit)?;
+        assert!(count_streamed_commits(&simulation) >= initial_count + 500);
         verify_purchases(&mut simulation)?;
     }
     Ok(())
@@ -225,15 +250,7 @@ fn check_losses_of_the_directory(node_count: u32) -> TestResult {
 
 #[test]
 fn hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory() -> TestResult {
-    [7, 8, 9].into_iter().try_for_each(check_losses_of_the_directory)
-}
-
-/// Each of these losses is the other side of a partition in which the next test has the directory decide. No choice of
-/// mirrors lets both sides do that; see `journal/bug-mirrors-on-sequencer-nodes.md`.
-#[test]
-#[should_panic(expected = "the hot timeline commits: Violation { promise: Progress")]
-fn known_issue_hot_object_on_six_nodes_outlives_any_majority_of_the_directory() {
-    check_losses_of_the_directory(6).expect("the hot timeline commits");
+    [6, 7, 8, 9].into_iter().try_for_each(check_losses_of_the_directory)
 }
 
 #[test]
@@ -254,7 +271,7 @@ fn new_leader_lets_no_message_overtake_those_of_a_pending_batch() -> TestResult 
         let handler = simulation.generator.create_program(vec![append(B, 200)]);
         Step::Send { sender: get_field(HOT, sender_index).object, destination: B, delay_ms: 0, handler }
     });
-    list_mirrors(&simulation).into_iter().for_each(|mirror| simulation.cluster.set_paused(mirror, true));
+    list_mirror_nodes(&simulation).into_iter().for_each(|mirror| simulation.cluster.set_paused(mirror, true));
     submit_purchase(&mut simulation, 0, Duration::ZERO, vec![first]);
     wait_for_batch(&mut simulation)?;
     let (_, task) = simulation.submit_call(HOT, vec![second]);
@@ -395,19 +412,17 @@ fn restored_sequencer_discards_a_batch_that_a_closure_has_aborted() -> TestResul
 }
 
 #[test]
-fn mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch() -> TestResult {
+fn participant_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch() -> TestResult {
     let [_, payee] = get_parties(0);
     let mut simulation = start_separated_cluster()?;
-    let (mirrors, length) = (list_mirrors(&simulation), get_length(&mut simulation, payee, 0)?);
-    let absent_nodes = [&mirrors[..1], &list_majority(&simulation, payee)].concat();
-    let hot_nodes = list_majority(&simulation, HOT);
+    let (mirror_nodes, length) = (list_mirror_nodes(&simulation), get_length(&mut simulation, payee, 0)?);
+    let (absent_nodes, hot_nodes) = (list_majority(&simulation, payee), list_majority(&simulation, HOT));
 
-    // The batch reaches one mirror. The witness closes the stream with the other two, and the root aborts.
-    mirrors[1..].iter().for_each(|&mirror| simulation.cluster.network.block_link(hot_nodes[0], mirror));
-    let count_copies = |simulation: &Simulation| sum_reports(simulation, None, |report| report.mirrored_batches_total);
-    let copy_count = count_copies(&simulation);
+    // The batch is logged and does not reach the mirror. The witness closes the stream without it, and the root aborts.
+    mirror_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(hot_nodes[0], node));
     submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
-    assert!(simulation.run_until(TIMEOUT, |simulation| count_copies(simulation) > copy_count)?);
+    wait_for_batch(&mut simulation)?;
+    simulation.run_for(20 * MILLISECOND)?;
     cut_power(&mut simulation, &hot_nodes);
     absent_nodes.iter().for_each(|&node| simulation.cluster.isolate_node(node));
     simulation.run_for(3 * SECOND)?;
@@ -416,6 +431,7 @@ fn mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch()
     // The sequencer discards the batch and releases the stream. The payee then has only the witness to ask.
     hot_nodes.iter().for_each(|&node| simulation.cluster.start_node(node));
     simulation.run_for(400 * SECOND)?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.refused_batches_total), 1);
     cut_power(&mut simulation, &hot_nodes);
     simulation.cluster.network.heal();
     simulation.run_for(TIMEOUT)?;
@@ -553,29 +569,19 @@ fn submit_relayed_calls(simulation: &mut Simulation, count: u32, is_contended: b
 
 #[test]
 fn failed_relay_is_replaced() -> TestResult {
-    check_relay_replacement(500 * MILLISECOND, 1400 * MILLISECOND)
-}
-
-#[test]
-#[should_panic(expected = "exceeds limit=1.5s")]
-fn known_issue_failed_relay_delays_no_call_beyond_1500_ms() {
-    check_relay_replacement(SECOND, 1500 * MILLISECOND).unwrap();
-}
-
-fn check_relay_replacement(max_request_timeout: Duration, max_latency: Duration) -> TestResult {
     for (fault, is_contended) in
         NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
     {
         println!("fault={fault:?} is_contended={is_contended}");
         let (mut simulation, _) = start_relay_cluster()?;
-        // The relay can also lead a root. A client tries it again until it is deposed, so its last timeout adds to the failover.
-        simulation.clients.max_request_timeout = max_request_timeout;
+        // The relay can also lead a root, and each request to it would cost a timeout of the client.
+        simulation.clients.are_silent_nodes_avoided = true;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay = *relays.first().expect("a message was relayed");
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &tasks, max_latency)?;
+        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
         expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
         simulation.verify()?;
     }

@@ -332,12 +332,14 @@ impl Executor {
         attempt: AttemptId,
         message: LearnerMessage,
     ) {
-        let streamed = self.get_streamed_attempt(attempt);
-        let Some(resolution) = streamed.and_then(|streamed| streamed.learner.handle_message(message)) else { return };
+        if self.get_streamed_attempt(attempt).is_none() {
+            return;
+        }
+        let resolution = Resolution::from(message);
         let (transaction, streamed) = self.end_streamed_attempt(context, attempt, &resolution);
         match resolution {
             Resolution::Committed(commit) => self.answer_streamed_commit(context, transaction, *streamed, &commit),
-            Resolution::Discarded => self.restart_in_doubt(context, transaction),
+            Resolution::Discarded | Resolution::Excluded => self.restart_in_doubt(context, transaction),
         }
     }
 
@@ -460,6 +462,11 @@ impl StreamedAttempt {
             if route.is_some_and(|route| services.router.has_better_route(host, sequencer, route))
                 || host.now.monotonic > self.sent_at + interval
             {
+                // Only a probe would find a way around a cut link that loses the receipts.
+                self.submission
+                    .stream
+                    .mirror
+                    .inspect(|mirror| _ = services.router.probe_timeline(host, mirror.timeline));
                 self.submit_if_prepared(services, host);
             }
         } else if age > timeouts.recovery && host.now.monotonic > self.sent_at + timeouts.witness_interval {

@@ -1,15 +1,15 @@
 //! Connects the stream [`vatline_commit::stream::Participant`] of a timeline to its rows, locks and timers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
     AttemptId,
     stream::{
-        BranchVote, Envelope, ParticipantEffect, ParticipantMessage, SequencerMessage, Stream, StreamId, WitnessMessage,
+        BranchVote, Envelope, Participant, ParticipantEffect, ParticipantMessage, SequencerMessage, Stream, StreamId,
     },
 };
-use vatline_model::{Key, KeyRange, KeySpace, Now, Row, Scan, TimelineId};
+use vatline_model::{Key, KeyRange, KeySpace, Now, Row, Scan, TimelineId, Timestamp, Urgency};
 
 use super::{
     Gated, Leader, LockRequest, Obstacle,
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Host,
     cells::{Footprint, RowFootprint},
-    codec::{encode_row, get_attempt_key},
+    codec::{decode_row, encode_optional_row, encode_row, get_attempt_key, get_attempt_tag},
     router::Health,
     services::Services,
     stream::{Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES},
@@ -28,6 +28,9 @@ use crate::{
 
 /// Follows the id in the key of a [`BranchRecord`], in [`KeySpace::Prepared`].
 pub(super) const BRANCH_TAG: u8 = 1;
+/// Follow the id of a stream and of an attempt, in [`KeySpace::StreamRecovery`].
+const PROMISE_TAG: u8 = 1;
+const EXCLUSION_TAG: u8 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BranchRecord {
@@ -40,7 +43,32 @@ fn get_branch_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[BRANCH_TAG])
 }
 
+pub(super) fn restore_participant(
+    host: &mut Host,
+    timeline: TimelineId,
+    clock: Timestamp,
+    records: &[BranchRecord],
+) -> Participant {
+    let scan = Scan::forward(KeyRange::from_space(KeySpace::StreamRecovery), u32::MAX);
+    let rows = host.timelines.scan_rows(timeline, &scan);
+    let select = |tag| rows.iter().filter(move |(key, _)| get_attempt_tag(key) == Some(tag)).map(|(_, row)| row);
+    let votes = records.iter().map(|record| record.vote.clone());
+    let (promises, excluded) =
+        (select(PROMISE_TAG).filter_map(decode_row), select(EXCLUSION_TAG).filter_map(decode_row));
+    Participant::new(timeline, clock, votes, promises, excluded)
+}
+
 impl Leader {
+    pub(super) fn restore_branches(&mut self, services: &mut Services, host: &mut Host, records: Vec<BranchRecord>) {
+        for record in records {
+            let attempt = record.vote.attempt;
+            self.lock_branch(host, record, attempt);
+        }
+        for attempt in self.branches.iter_attempts() {
+            self.schedule(services, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
+        }
+    }
+
     pub fn handle_branch_request(&mut self, services: &mut Services, host: &mut Host, request: BranchRequest) {
         let (attempt, timeline) = (request.attempt, self.timeline);
         if self.branches.get_vote(attempt).is_some() {
@@ -151,12 +179,30 @@ impl Leader {
     pub fn handle_branch_message(&mut self, services: &mut Services, host: &mut Host, message: ParticipantMessage) {
         let mut effects = Vec::new();
         self.branches.handle_message(message, &mut effects);
+        self.execute_branch_effects(services, host, effects);
+    }
+
+    fn execute_branch_effects(&mut self, services: &mut Services, host: &mut Host, effects: Vec<ParticipantEffect>) {
+        let mut has_recovery_write = false;
+        let mut write_recovery_row = |host: &mut Host, timeline, id, tag, row| {
+            has_recovery_write = true;
+            host.timelines.write_row(timeline, get_attempt_key(KeySpace::StreamRecovery, id).with_suffix(&[tag]), row);
+        };
         for effect in effects {
             let (attempt, timestamp, amendment) = match effect {
                 ParticipantEffect::Commit { attempt, slot, amendment } => (attempt, Some(slot.timestamp), amendment),
                 ParticipantEffect::Abort { attempt } => (attempt, None, None),
                 ParticipantEffect::Send(envelope, gate) => {
                     self.send_envelope(services, host, envelope, gate);
+                    continue;
+                }
+                ParticipantEffect::WritePromise(stream, promise) => {
+                    let row = encode_optional_row(promise.map(|promise| (stream, promise)));
+                    write_recovery_row(host, self.timeline, stream, PROMISE_TAG, row);
+                    continue;
+                }
+                ParticipantEffect::WriteExclusion(attempt, vote) => {
+                    write_recovery_row(host, self.timeline, attempt, EXCLUSION_TAG, encode_optional_row(vote));
                     continue;
                 }
                 ParticipantEffect::AwaitPredecessor { predecessor } => {
@@ -171,6 +217,9 @@ impl Leader {
                 Amendment::apply(&amendment?, footprint)
             });
         }
+        if has_recovery_write {
+            self.request_commit(services, host, Urgency::Deferred);
+        }
         self.wake_overtaken_reads(services, host);
     }
 
@@ -183,17 +232,24 @@ impl Leader {
         is_repeated: bool,
     ) {
         let Some(inquiry) = self.branches.create_inquiry(attempt) else { return };
-        let sequencer = inquiry.stream.sequencer;
-        services.counters.recoveries_total += 1;
+        let (sequencer, is_prepared) = (inquiry.stream.sequencer, self.branches.get_vote(attempt).is_some());
+        services.counters.recoveries_total += u64::from(is_prepared);
         if services.router.probe_timeline(host, sequencer) == Health::Healthy {
             services.send_envelope(host, Envelope::Sequencer(sequencer, SequencerMessage::Inquire(inquiry)));
-        } else {
+        } else if is_prepared {
             self.contention.forget_sequencer(sequencer);
             services.router.probe_timeline(host, TimelineId::DIRECTORY);
-            services.send_envelope(host, Envelope::Witness(WitnessMessage::Inquire(inquiry)));
+            let mut effects = Vec::new();
+            self.branches.inquire_witness(attempt, &mut effects);
+            self.execute_branch_effects(services, host, effects);
         }
         if is_repeated {
-            let interval = self.compute_recovery_interval(services, host, attempt);
+            // An excluded branch has no locks, and only waits for the deletion of its record.
+            let interval = if is_prepared {
+                self.compute_recovery_interval(services, host, attempt)
+            } else {
+                services.timeouts().inquiry
+            };
             self.schedule(services, host, interval, LeaderTimer::InquireBranch { attempt, is_repeated });
         }
     }

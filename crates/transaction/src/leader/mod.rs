@@ -44,7 +44,7 @@ use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{
     AttemptId, Gate, Outgoing, Process, ResourceManager,
-    stream::{Envelope, MirrorMessage, Participant, SequencerMessage},
+    stream::{Envelope, Participant, SequencerMessage},
 };
 use vatline_model::{
     Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
@@ -58,7 +58,7 @@ use crate::{
     outcomes::Outcomes,
     services::Services,
     timers::{LeaderTimer, Timer},
-    wire::{Body, Priority, Reply, Request, SequencerRequest},
+    wire::{Body, MirrorRequest, Priority, Reply, Request, SequencerRequest},
 };
 
 /// The timelines that this node serves.
@@ -71,7 +71,6 @@ pub(crate) enum Gated {
     RespondJointly(std::sync::Arc<JointResponse>),
     Reply(NodeId, Reply),
     Body(NodeId, Body),
-    Mirror(NodeId, MirrorMessage),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
@@ -152,7 +151,7 @@ impl Leader {
             start_clock: services.clock.tick(host.now),
             manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),
             legacy_manager: None,
-            branches: Participant::new(timeline, clock, branches.iter().map(|record| record.vote.clone())),
+            branches: branches::restore_participant(host, timeline, clock, &branches),
             locks: Locks::new(services.settings.max_step_cost / 4),
             large_footprints: None,
             recovery_deadlines: BTreeMap::new(),
@@ -180,11 +179,7 @@ impl Leader {
             leader.locks.insert(locks::Owner::Prepared(attempt), locks::LockGrant { stored_part_count, ..grant });
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Recover(attempt));
         }
-        for record in branches {
-            let attempt = record.vote.attempt;
-            leader.lock_branch(host, record, attempt);
-            leader.schedule(services, host, Duration::ZERO, LeaderTimer::InquireBranch { attempt, is_repeated: true });
-        }
+        leader.restore_branches(services, host, branches);
         for record in records {
             // The last leader may not have sent the decision.
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
@@ -350,9 +345,6 @@ impl Gated {
             Self::RespondJointly(response) => response.release(services),
             Self::Reply(node, reply) => services.router.reply(node, reply),
             Self::Body(node, body) => services.router.send(node, body, false),
-            Self::Mirror(node, message) => {
-                services.router.send(node, Body::Mirror { origin: services.node, message }, false)
-            }
             Self::Send { timeline, request, is_deferrable } => {
                 _ = services.router.send_request(host, timeline, request, is_deferrable)
             }
@@ -367,7 +359,7 @@ impl From<Envelope> for Gated {
             Envelope::Learner(attempt, message) => {
                 return Self::Reply(attempt.executor, Reply::Learner { attempt, message });
             }
-            Envelope::Mirror(node, message) => return Self::Mirror(node, message),
+            Envelope::Mirror(timeline, message) => (timeline, Request::Mirror(MirrorRequest::Protocol(message))),
             Envelope::Participant(timeline, message) => (timeline, Request::Branch(message)),
             Envelope::Sequencer(timeline, message) => {
                 (timeline, Request::Sequencer(SequencerRequest::Protocol(message)))

@@ -185,8 +185,8 @@ impl Leader {
     ) -> Option<Vec<TimelineId>> {
         let grant = self.locks.get_grant(owner)?;
         if let Some(lock) = &grant.stream {
-            // Nothing watches mirrors, so their failure shows only in the age of the lock.
-            let mut lost = vec![lock.stream.sequencer, TimelineId::DIRECTORY];
+            let mut lost = lock.stream.list_acceptors();
+            lost.extend(Some(lock.stream.sequencer).filter(|sequencer| !lost.contains(sequencer)));
             lost.retain(|&timeline| services.router.get_health(timeline) == Health::Unavailable);
             let is_overdue = now.monotonic > grant.time + services.timeouts().unavailability * 2;
             return (is_overdue && !lost.is_empty()).then_some(lost);
@@ -221,7 +221,7 @@ impl Leader {
             let (participants, acceptors) = match &grant.stream {
                 Some(lock) => (
                     BTreeSet::from([self.timeline, lock.stream.sequencer]).into_iter().collect(),
-                    vec![TimelineId::DIRECTORY],
+                    lock.stream.list_acceptors(),
                 ),
                 None => self.list_timelines(attempt)?,
             };

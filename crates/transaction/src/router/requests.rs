@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use vatline_commit::{
     CommitMessage,
-    stream::{Inquiry, ParticipantMessage, SequencerMessage, WitnessMessage},
+    stream::{Inquiry, MirrorMessage, ParticipantMessage, SequencerMessage, WitnessMessage},
 };
 use vatline_model::{LeaderStatus, NodeId, TimelineId};
 
 use super::{Router, probes::Probe};
 use crate::{
     Host,
-    wire::{Body, Request, Routed, SequencerRequest},
+    wire::{Body, MirrorRequest, Request, Routed, SequencerRequest},
 };
 
 const MAX_FORWARD_COUNT: u8 = 2;
@@ -85,15 +85,10 @@ impl Router {
                 | CommitMessage::RequestPermit { participant: sender, .. },
             ) => sender,
             Request::Deliver { source, .. } => source,
-            Request::Branch(ParticipantMessage::Confirm { ref stream, .. }) => stream.sequencer,
-            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Closed { .. })) => TimelineId::DIRECTORY,
-            Request::Witness(WitnessMessage::Complete(ref closure)) => closure.stream.sequencer,
-            Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Inquire(Inquiry {
-                participant: Some(timeline),
-                ..
-            })))
-            | Request::Witness(WitnessMessage::Inquire(Inquiry { participant: Some(timeline), .. })) => timeline,
-            _ => return,
+            ref request => match find_stream_sender(request) {
+                Some(timeline) => timeline,
+                None => return,
+            },
         };
         host.timelines.get_failure_detector_mut().set_silent(routed.origin, false);
         self.suggest_leader(timeline, routed.origin);
@@ -129,5 +124,24 @@ impl Router {
             Some(relay) => host.timelines.get_failure_detector().is_silent(relay),
             None => !route.is_detoured && self.detours.get_relay(route.node).is_some(),
         }
+    }
+}
+
+/// Returns the timeline whose leader sent `request`, if it is a message of a stream that is answered to that timeline.
+fn find_stream_sender(request: &Request) -> Option<TimelineId> {
+    match request {
+        Request::Branch(ParticipantMessage::Confirm { stream, .. } | ParticipantMessage::Propose { stream, .. })
+        | Request::Mirror(MirrorRequest::Protocol(MirrorMessage::Append { stream, .. })) => Some(stream.sequencer),
+        Request::Witness(WitnessMessage::Complete { log, .. }) => Some(log.stream.sequencer),
+        Request::Mirror(MirrorRequest::Invite { sequencer, .. }) => Some(*sequencer),
+        Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Closed { .. }))
+        | Request::Mirror(MirrorRequest::Protocol(MirrorMessage::Fence(_))) => Some(TimelineId::DIRECTORY),
+        Request::Sequencer(SequencerRequest::OfferMirror { mirror, .. }) => Some(mirror.timeline),
+        Request::Witness(WitnessMessage::Close(stream)) => Some(stream.mirror?.timeline),
+        Request::Sequencer(SequencerRequest::Protocol(SequencerMessage::Inquire(Inquiry { participant, .. }))) => {
+            *participant
+        }
+        Request::Witness(WitnessMessage::Inquire(request)) => request.inquiry.participant,
+        _ => None,
     }
 }

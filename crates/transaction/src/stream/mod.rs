@@ -7,10 +7,11 @@
 //! 3. The sequencer executes the transaction again (`sequencing`): on its own rows as the pending batches leave them, and
 //!    on the voted rows plus the stream's later writes to them (`overlay`). If the result stays within the locks
 //!    (`coverage`), it joins the next batch with an `amendment` for each branch.
-//! 4. The mirrors tell the root, which answers its client and passes the decision to the branches.
+//! 4. The mirror logs the batch and tells the root, which answers its client and passes the decision to the branches.
 
 mod amendment;
 mod coverage;
+mod gated;
 mod hints;
 mod mirror;
 mod overlay;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 pub(crate) use amendment::Amendment;
 pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
-pub(crate) use mirror::StreamMirror;
+pub(crate) use mirror::StreamMirrors;
 pub(crate) use sequencing::Sequencers;
 use serde::{Deserialize, Serialize};
 use vatline_commit::{

@@ -1,11 +1,11 @@
-//! One leader or mirror process: a production state machine, and the log that its effects write.
+//! One leader: a production state machine, and the log that its effects write.
 
 mod mirror;
 mod participant;
 mod sequencer;
 mod witness;
 
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use internment::Intern;
 pub use mirror::MirrorNode;
@@ -19,7 +19,7 @@ use vatline_commit::{
 use vatline_model::{TimelineId, Timestamp};
 pub use witness::WitnessNode;
 
-use crate::topology::{Bug, Fault, Role, Topology};
+use crate::topology::{Bug, Fault, MIRROR_ID, Role, Topology};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Vote {
@@ -48,7 +48,7 @@ impl Packet {
                 Some(Role::Participant(timeline))
             }
             Self::Envelope(Envelope::Sequencer(..)) => Some(Role::Sequencer),
-            Self::Envelope(Envelope::Mirror(node, _)) => Some(Role::Mirror(node)),
+            Self::Envelope(Envelope::Mirror(..)) => Some(Role::Mirror),
             Self::Envelope(Envelope::Witness(_)) => Some(Role::Witness),
             _ => None,
         }
@@ -121,14 +121,28 @@ impl Outbox {
         }
     }
 
-    pub fn send_envelope(&mut self, envelope: Envelope, gate: Gate) {
+    pub fn send_envelope(&mut self, mut envelope: Envelope, gate: Gate) {
+        match (self.topology.bug, &mut envelope) {
+            (Some(Bug::HidesProposal), Envelope::Witness(WitnessMessage::Inquire(request))) => request.accepted = None,
+            (Some(Bug::HidesExclusions), Envelope::Sequencer(_, SequencerMessage::Answer(answer))) => {
+                answer.excluded.clear()
+            }
+            _ => {}
+        }
         match (self.topology.bug, &envelope) {
-            (Some(Bug::NeverOffersLog), Envelope::Witness(WitnessMessage::Complete(_)))
+            (Some(Bug::NeverOffersLog), Envelope::Witness(WitnessMessage::Complete { .. }))
             | (Some(Bug::NeverFences), Envelope::Mirror(_, MirrorMessage::Fence(_)))
+            | (Some(Bug::NeverProposes), Envelope::Participant(_, ParticipantMessage::Propose { .. }))
             | (Some(Bug::NeverConfirms), Envelope::Participant(_, ParticipantMessage::Confirm { .. })) => {}
             _ => self.send_packet(Packet::Envelope(envelope), gate),
         }
     }
+}
+
+/// `None` deletes.
+fn write_row<K: Ord, V>(rows: &mut BTreeMap<K, V>, key: K, row: Option<V>) {
+    rows.remove(&key);
+    rows.extend(row.map(|row| (key, row)));
 }
 
 pub type Transition = (Intern<Node>, Rc<[Intern<Packet>]>);
@@ -150,7 +164,7 @@ impl Node {
             Role::Sequencer => Machine::Sequencer(SequencerNode::default()),
             Role::Witness => Machine::Witness(WitnessNode::default()),
             Role::Participant(timeline) => Machine::Participant(ParticipantNode::new(timeline)),
-            Role::Mirror(node) => Machine::Mirror(MirrorNode::new(node)),
+            Role::Mirror => Machine::Mirror(MirrorNode::new(MIRROR_ID)),
         };
         Self { topology, role, is_deposed: false, machine }
     }

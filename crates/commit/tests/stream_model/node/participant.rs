@@ -1,16 +1,18 @@
 //! A leader of a timeline with branches.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use vatline_commit::{
     AttemptId, Gate,
     stream::{
-        BranchVote, Envelope, Participant, ParticipantEffect, ParticipantMessage, SequencerMessage, Slot,
-        WitnessMessage,
+        BranchVote, Envelope, Participant, ParticipantEffect, ParticipantMessage, Promise, SequencerMessage, Slot,
+        StreamId,
     },
 };
 use vatline_model::{TimelineId, Timestamp};
 
-use super::{Input, Outbox, Packet, Vote};
+use super::{Input, Outbox, Packet, Vote, write_row};
 use crate::topology::{Bug, Fault, INITIAL_CLOCK};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,12 +32,15 @@ pub struct ParticipantNode {
     pub timeline: TimelineId,
     pub votes: Vec<LoggedVote>,
     pub applied: Vec<(AttemptId, Slot, Option<Bytes>)>,
+    pub promises: BTreeMap<StreamId, Promise>,
+    pub exclusions: BTreeMap<AttemptId, BranchVote>,
 }
 
 impl ParticipantNode {
     pub fn new(timeline: TimelineId) -> Self {
-        let participant = Participant::new(timeline, Timestamp(0), None);
-        Self { participant, clock: INITIAL_CLOCK, timeline, votes: Vec::new(), applied: Vec::new() }
+        let participant = Participant::new(timeline, Timestamp(0), None, None, None);
+        let (votes, applied, promises, exclusions) = Default::default();
+        Self { participant, clock: INITIAL_CLOCK, timeline, votes, applied, promises, exclusions }
     }
 
     pub fn find_vote(&self, attempt: AttemptId) -> Option<&LoggedVote> {
@@ -58,15 +63,26 @@ impl ParticipantNode {
                 let starts = self.votes.iter().map(|logged| logged.vote.attempt.start);
                 let clock = starts.max().filter(|_| !outbox.topology.has_bug(Bug::OmitsClock)).unwrap_or_default();
                 let prepared = self.votes.iter().filter(|logged| logged.is_prepared).map(|logged| logged.vote.clone());
-                self.participant = Participant::new(self.timeline, clock, prepared);
+                self.promises.retain(|_, _| !outbox.topology.has_bug(Bug::DropsPromises));
+                let (promises, excluded) = (self.promises.clone(), self.exclusions.values().cloned());
+                self.participant = Participant::new(self.timeline, clock, prepared, promises, excluded);
             }
             Input::Fault(Fault::Horizon) => self.participant.raise_horizon(INITIAL_CLOCK),
             _ => {}
         }
-        for inquiry in self.votes.iter().filter_map(|logged| self.participant.create_inquiry(logged.vote.attempt)) {
-            let message = SequencerMessage::Inquire(inquiry.clone());
-            outbox.send_envelope(Envelope::Sequencer(inquiry.stream.sequencer, message), Gate::Open);
-            outbox.send_envelope(Envelope::Witness(WitnessMessage::Inquire(inquiry)), Gate::Open);
+        for attempt in self.participant.iter_attempts().collect::<Vec<_>>() {
+            let inquiry = self.participant.create_inquiry(attempt).unwrap();
+            outbox.send_envelope(
+                Envelope::Sequencer(inquiry.stream.sequencer, SequencerMessage::Inquire(inquiry)),
+                Gate::Open,
+            );
+            // Only a fault raises a ballot, so that their number is bounded.
+            let (mut participant, mut effects) = (self.participant.clone(), Vec::new());
+            participant.inquire_witness(attempt, &mut effects);
+            if participant == self.participant || input == Input::Fault(Fault::Suspicion) {
+                self.participant = participant;
+                self.execute_effects(effects, outbox);
+            }
         }
     }
 
@@ -92,17 +108,23 @@ impl ParticipantNode {
             branch.predecessor.take_if(|_| topology.has_bug(Bug::IgnoresPredecessor));
         }
         self.participant.handle_message(message, &mut effects);
+        self.execute_effects(effects, outbox);
+    }
+
+    fn execute_effects(&mut self, effects: Vec<ParticipantEffect>, outbox: &mut Outbox) {
         for effect in effects {
             match effect {
                 ParticipantEffect::Send(envelope, gate) => outbox.send_envelope(envelope, gate),
                 ParticipantEffect::Commit { attempt, slot, amendment } => {
                     self.finish_branch(attempt, false);
                     self.applied.push((attempt, slot, amendment));
-                    if !topology.has_bug(Bug::IgnoresCommitTimestamp) {
+                    if !outbox.topology.has_bug(Bug::IgnoresCommitTimestamp) {
                         self.clock = self.clock.max(slot.timestamp);
                     }
                 }
                 ParticipantEffect::Abort { attempt } => self.finish_branch(attempt, true),
+                ParticipantEffect::WritePromise(stream, promise) => write_row(&mut self.promises, stream, promise),
+                ParticipantEffect::WriteExclusion(attempt, vote) => write_row(&mut self.exclusions, attempt, vote),
                 // Every prepared branch inquires after every input.
                 ParticipantEffect::AwaitPredecessor { .. } => {}
             }

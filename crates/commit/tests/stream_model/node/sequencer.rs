@@ -6,7 +6,8 @@ use internment::Intern;
 use vatline_commit::{
     AttemptId, Gate,
     stream::{
-        Commit, Envelope, Executed, Sequencer, SequencerEffect, SequencerMessage, StoredBatch, StreamId, WitnessMessage,
+        Commit, Envelope, Executed, Quorum, Sequencer, SequencerEffect, SequencerMessage, StoredBatch, StreamId,
+        WitnessMessage,
     },
 };
 use vatline_model::Timestamp;
@@ -18,6 +19,7 @@ use crate::topology::{Bug, Fault, INITIAL_CLOCK, Topology};
 pub struct SequencerNode {
     pub sequencer: Sequencer,
     clock: Timestamp,
+    leader_start: Timestamp,
     /// Each with whether it is pending.
     pub batches: BTreeMap<(StreamId, u64), (StoredBatch, bool)>,
     /// All that the log has ever held, in order.
@@ -61,11 +63,15 @@ impl SequencerNode {
                 }
             }
             Input::Fault(Fault::Restart | Fault::Deposal) => {
-                self.sequencer = Sequencer::new(self.batches.values().cloned());
+                self.leader_start.0 += u64::from(!topology.has_bug(Bug::ReusesBallots));
+                self.sequencer = Sequencer::new(self.leader_start, self.batches.values().cloned());
             }
             Input::Fault(Fault::Horizon) => self.sequencer.raise_horizon(INITIAL_CLOCK),
-            Input::Fault(Fault::Timeout) => self.sequencer.end_stream(effects),
-            Input::Timer => {}
+            Input::Fault(fault @ (Fault::Timeout | Fault::Suspicion)) => {
+                self.sequencer.end_stream(effects);
+                self.sequencer.set_quorum(if fault == Fault::Timeout { Quorum::Witness } else { Quorum::Participants });
+            }
+            Input::Fault(Fault::Restore) | Input::Timer => {}
         }
         self.sequencer.repeat_requests(effects);
         self.sequencer.request_confirmations(Timestamp(u64::MAX), effects);

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use vatline_commit::stream::{ClosureRecord, Envelope, StreamId, Witness, WitnessEffect, WitnessMessage};
-use vatline_model::NodeId;
+use vatline_commit::{
+    AttemptId,
+    stream::{AbortRecord, ClosureRecord, Envelope, StreamId, Witness, WitnessEffect},
+};
 
 use super::{Input, Outbox, Packet};
 use crate::topology::{Bug, Fault};
@@ -12,6 +14,7 @@ use crate::topology::{Bug, Fault};
 pub struct WitnessNode {
     pub witness: Witness,
     pub records: BTreeMap<StreamId, ClosureRecord>,
+    pub aborts: BTreeMap<AttemptId, AbortRecord>,
 }
 
 impl WitnessNode {
@@ -21,16 +24,14 @@ impl WitnessNode {
             Input::Packet(packet) => {
                 let Packet::Envelope(Envelope::Witness(message)) = &*packet else { unreachable!() };
                 self.witness.handle_message(message.clone(), &mut effects);
-                if let (Some(Bug::AcceptsOneCopy), WitnessMessage::Fenced { closure, .. }) = (bug, message.clone()) {
-                    self.witness.handle_message(WitnessMessage::Fenced { mirror: NodeId(0), closure }, &mut effects);
-                }
             }
             Input::Fault(Fault::Restart | Fault::Deposal) => {
                 self.records.retain(|_, record| match bug {
                     Some(Bug::ExpiresReleasedRecords) => !record.is_released,
                     _ => bug != Some(Bug::DropsRecords),
                 });
-                self.witness = Witness::new(self.records.values().cloned());
+                self.aborts.retain(|_, _| bug != Some(Bug::DropsAborts));
+                self.witness = Witness::new(self.records.values().cloned(), self.aborts.values().copied());
             }
             Input::Fault(Fault::Timeout) => self.witness.abandon_fencings(),
             _ => {}
@@ -41,6 +42,8 @@ impl WitnessNode {
                 WitnessEffect::Send(envelope, gate) => outbox.send_envelope(envelope, gate),
                 WitnessEffect::StoreRecord(record) => drop(self.records.insert(record.closure.stream.id, record)),
                 WitnessEffect::DeleteRecord(stream) => drop(self.records.remove(&stream)),
+                WitnessEffect::StoreAbort(record) => drop(self.aborts.insert(record.attempt, record)),
+                WitnessEffect::DeleteAbort(attempt) => drop(self.aborts.remove(&attempt)),
             }
         }
     }

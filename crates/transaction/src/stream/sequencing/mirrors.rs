@@ -1,131 +1,122 @@
-//! Chooses the mirrors of a stream: the first nodes that answer, among those that fail neither with its sequencer nor with
-//! the witness.
+//! Chooses the mirror of a stream: the first timeline that commits an answer, among those that fail neither with its sequencer
+//! nor with the witness.
+
+use std::collections::BTreeSet;
 
 use rand::seq::SliceRandom;
-use vatline_commit::stream::{Process, Stream};
-use vatline_model::{NodeId, TimelineId};
+use vatline_commit::stream::Stream;
+use vatline_model::{NodeId, TimelineId, Timestamp};
 
-use crate::{Host, services::Services, wire::Body};
+use crate::{
+    Host,
+    services::Services,
+    wire::{MirrorRequest, Request},
+};
 
-const MIRROR_COUNT: usize = 3;
-const MAX_INVITATION_COUNT: usize = 5;
-/// Wherever they are, six can accept a batch without three of them, and be fenced without two. Seven do both without three.
-const WIDE_MIRROR_COUNTS: [usize; 2] = [6, 7];
+const MAX_INVITATION_COUNT: usize = 4;
 
-/// The greater is the better. On 6 or 7 nodes the sequencer and the witness can be on the two sides of a partition, of which
-/// only one may decide, so no choice has all these properties.
+/// Which failures of the sequencer's nodes a mirror survives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Independence {
+    None,
+    /// Those of any smallest majority.
+    Majority,
+    /// It fails only with the witness, without which nothing replaces the sequencer. One timeline could not mirror all the
+    /// streams of a large cluster, where some vat is always better.
+    Directory,
+    /// Those of all, and of one more node.
+    Full,
+}
+
+/// The greater is the better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    /// They can be fenced after the loss of all the sequencer's nodes.
-    survives_sequencer: bool,
-    /// They can be fenced after the loss of any smallest majority of the sequencer's nodes, and of one more process.
-    survives_majority_and_process: bool,
-    /// They can accept a batch after the loss of any smallest majority of the witness's nodes.
+    independence: Independence,
+    /// It keeps its majority after the loss of any smallest majority of the witness's nodes.
     survives_witness: bool,
-    /// They can be fenced after the loss of all the sequencer's nodes, and of one more process.
-    survives_sequencer_and_process: bool,
-    /// Those without a replica of the sequencer, up to [`MIRROR_COUNT`].
-    remote_count: usize,
-    has_no_degraded_node: bool,
 }
 
-fn rank_mirrors(host: &Host, sequencer: TimelineId, nodes: impl Iterator<Item = NodeId> + Clone) -> Rank {
+fn rank_mirror(host: &Host, sequencer: TimelineId, mirror: TimelineId) -> Rank {
+    let nodes = host.placement.get_replicas(mirror);
     let [sequencer, witness] = [sequencer, TimelineId::DIRECTORY].map(|timeline| host.placement.get_replicas(timeline));
-    let count = nodes.clone().count();
-    let count_shared = |replicas: &[NodeId]| nodes.clone().filter(|node| replicas.contains(node)).count();
+    let count_shared = |replicas: &[NodeId]| nodes.iter().filter(|node| replicas.contains(node)).count();
     let count_in_majority = |replicas: &[NodeId]| count_shared(replicas).min(replicas.len() / 2 + 1);
-    let can_fence_without = |lost_count: usize| count >= lost_count + Stream::get_fence_quorum_size(count);
-    Rank {
-        survives_sequencer: can_fence_without(count_shared(sequencer)),
-        survives_majority_and_process: can_fence_without(count_in_majority(sequencer) + 1),
-        survives_witness: count >= count_in_majority(witness) + Stream::get_append_quorum_size(count),
-        survives_sequencer_and_process: can_fence_without(count_shared(sequencer) + 1),
-        remote_count: (count - count_shared(sequencer)).min(MIRROR_COUNT),
-        has_no_degraded_node: !nodes.clone().any(|node| host.timelines.get_failure_detector().is_degraded(node)),
-    }
+    let can_commit_without = |lost_count: usize| 2 * lost_count < nodes.len();
+    let independence = if mirror == TimelineId::DIRECTORY {
+        Independence::Directory
+    } else if can_commit_without(count_shared(sequencer) + 1) {
+        Independence::Full
+    } else if can_commit_without(count_in_majority(sequencer)) {
+        Independence::Majority
+    } else {
+        Independence::None
+    };
+    Rank { independence, survives_witness: can_commit_without(count_in_majority(witness)) }
 }
 
-/// With 0 or 2 other nodes, the sequencer's own is a mirror too.
-fn needs_own_node(other_count: usize) -> bool {
-    matches!(other_count, 0 | 2)
-}
+/// Returns some timelines of the best rank among those that seem healthy, and that rank. Their preferred leaders differ.
+fn choose_candidates(services: &mut Services, host: &Host, sequencer: TimelineId) -> (Vec<TimelineId>, Option<Rank>) {
+    let (router, placement) = (&services.router, &*host.placement);
+    let mut timelines: Vec<_> = (0..=placement.get_witness_count()).map(TimelineId).collect();
+    timelines.retain(|&id| router.is_presumed_healthy(host, id) && !placement.get_replicas(id).is_empty());
+    let best_rank = timelines.iter().map(|&id| rank_mirror(host, sequencer, id)).max();
+    timelines.retain(|&id| Some(rank_mirror(host, sequencer, id)) == best_rank);
+    timelines.shuffle(&mut services.random);
 
-/// Returns the best of `nodes` in order of preference, how many of them are needed, and the rank of the result.
-fn plan_mirrors(
-    services: &Services,
-    host: &Host,
-    sequencer: TimelineId,
-    mut nodes: Vec<NodeId>,
-) -> (Vec<NodeId>, usize, Rank) {
-    let is_replica = |node: &NodeId| *node == services.node || host.placement.get_replicas(sequencer).contains(node);
-    let is_witness = |node: &NodeId| host.placement.get_replicas(TimelineId::DIRECTORY).contains(node);
-    let is_fast = host.timelines.get_failure_detector().create_speed_filter(&nodes);
-    nodes.sort_by_key(|node| (is_replica(node), *node != services.node, is_witness(node), !is_fast(*node)));
-    let mut count = nodes.partition_point(|node| !is_replica(node)).min(MIRROR_COUNT);
-    let own_node = needs_own_node(count).then_some(services.node);
-    let mut rank = rank_mirrors(host, sequencer, nodes[..count].iter().copied().chain(own_node));
-    for wide_nodes in WIDE_MIRROR_COUNTS.into_iter().filter_map(|count| nodes.get(..count)) {
-        let wide_rank = rank_mirrors(host, sequencer, wide_nodes.iter().copied());
-        if wide_rank > rank {
-            (count, rank) = (wide_nodes.len(), wide_rank);
-        }
-    }
-    let independent_count = nodes.partition_point(|node| !is_replica(node) && !is_witness(node));
-    nodes.truncate(independent_count.min(MAX_INVITATION_COUNT).max(count));
-    (nodes, count, rank)
+    let leaders: Vec<_> = timelines.iter().map(|&id| placement.get_replicas(id)[0]).collect();
+    let is_fast = host.timelines.get_failure_detector().create_speed_filter(&leaders);
+    timelines.sort_by_cached_key(|&id| {
+        let nodes = placement.get_replicas(id);
+        let is_intact = nodes.iter().all(|&node| router.detours.is_usable(host, node));
+        (placement.get_replicas(TimelineId::DIRECTORY).contains(&nodes[0]), !is_intact, !is_fast(nodes[0]))
+    });
+    let mut chosen_leaders = BTreeSet::new();
+    timelines.retain(|&id| {
+        chosen_leaders.len() < MAX_INVITATION_COUNT && chosen_leaders.insert(placement.get_replicas(id)[0])
+    });
+    (timelines, best_rank)
 }
 
 #[derive(Debug)]
 pub(super) struct MirrorSearch {
-    current_rank: Option<Rank>,
-    required_count: usize,
-    offers: Vec<Process>,
-    /// A timer has fired since the invitations, so the next one ends the search.
-    pub is_late: bool,
+    /// Tells its offers from those of an earlier search.
+    pub start: Timestamp,
+    /// The open stream has a mirror that works.
+    pub is_optional: bool,
 }
 
 impl MirrorSearch {
-    /// Sends the invitations, unless they could find no better mirrors than those of the `current` stream.
+    /// Sends the invitations, unless they could find no better mirror than that of the `current` stream.
     pub fn start(
         services: &mut Services,
-        host: &Host,
+        host: &mut Host,
         sequencer: TimelineId,
         current: Option<&Stream>,
     ) -> Option<Self> {
-        let current_rank =
-            current.map(|stream| rank_mirrors(host, sequencer, stream.mirrors.iter().map(|mirror| mirror.node)));
-        let mut nodes = host.placement.list_nodes();
-        nodes.retain(|&node| node == services.node || services.router.detours.is_usable(host, node));
-        nodes.shuffle(&mut services.random);
-        let (candidates, required_count, rank) = plan_mirrors(services, host, sequencer, nodes);
-        (Some(rank) > current_rank).then_some(())?;
-        for node in candidates {
-            services.router.send(node, Body::MirrorInvitation { sequencer, leader: services.node }, false);
+        let (candidates, rank) = choose_candidates(services, host, sequencer);
+        if let Some(mirror) = current.and_then(|stream| stream.mirror) {
+            (rank > Some(rank_mirror(host, sequencer, mirror.timeline))).then_some(())?;
         }
-        Some(Self { current_rank, required_count, offers: Vec::new(), is_late: false })
+        let search = Self { start: services.clock.tick(host.now), is_optional: current.is_some() };
+        candidates.into_iter().for_each(|timeline| search.invite_timeline(services, host, sequencer, timeline));
+        Some(search)
     }
 
-    pub fn add_offer(&mut self, process: Process) {
-        self.offers.retain(|other| other.node != process.node);
-        self.offers.push(process);
+    /// Invites further timelines. The last resort is `sequencer`.
+    pub fn handle_timer(&mut self, services: &mut Services, host: &mut Host, sequencer: TimelineId) {
+        if self.is_optional {
+            return;
+        }
+        let (candidates, _) = choose_candidates(services, host, sequencer);
+        for timeline in if candidates.is_empty() { vec![sequencer] } else { candidates } {
+            self.invite_timeline(services, host, sequencer, timeline);
+        }
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.offers.len() >= self.required_count
-    }
-
-    /// Returns `None` if the current mirrors are as good.
-    pub fn into_mirrors(mut self, services: &Services, host: &Host, sequencer: TimelineId) -> Option<Vec<Process>> {
-        if !self.is_complete() {
-            // A part of a wide set can have more of the sequencer's nodes than a fence can spare.
-            let offered_nodes = self.offers.iter().map(|offer| offer.node).collect();
-            let (nodes, count, _) = plan_mirrors(services, host, sequencer, offered_nodes);
-            self.offers.retain(|offer| nodes[..count].contains(&offer.node));
-        }
-        if needs_own_node(self.offers.len()) {
-            self.add_offer(services.process);
-        }
-        let rank = rank_mirrors(host, sequencer, self.offers.iter().map(|offer| offer.node));
-        (Some(rank) > self.current_rank).then_some(self.offers)
+    /// The probe excludes a lost timeline from later choices.
+    fn invite_timeline(&self, services: &mut Services, host: &mut Host, sequencer: TimelineId, timeline: TimelineId) {
+        let request = Request::Mirror(MirrorRequest::Invite { sequencer, search_start: self.start });
+        services.router.send_request(host, timeline, request, false);
+        services.router.probe_timeline(host, timeline);
     }
 }

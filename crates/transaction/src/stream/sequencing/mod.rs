@@ -7,7 +7,6 @@ mod timeline;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use vatline_commit::stream::Process;
 use vatline_model::{KeyRange, KeySpace, Scan, TimelineId};
 
 use self::timeline::SequencingTimeline;
@@ -50,19 +49,6 @@ impl Sequencers {
     ) {
         self.get_or_insert(leader, services, host).handle_request(leader, services, host, request);
         self.schedule_if_ready(leader);
-    }
-
-    pub fn handle_mirror_offer(
-        &mut self,
-        leader: &mut Leader,
-        services: &mut Services,
-        host: &mut Host,
-        process: Process,
-    ) {
-        if let Some(sequencing) = self.timelines.get_mut(&leader.timeline) {
-            sequencing.handle_mirror_offer(leader, services, host, process);
-            self.schedule_if_ready(leader);
-        }
     }
 
     pub fn handle_timer(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {

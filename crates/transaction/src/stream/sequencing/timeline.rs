@@ -5,8 +5,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use vatline_commit::{
     AttemptId, Gate,
     stream::{
-        Commit, Envelope, Executed, LearnerMessage, Process, Sequencer, SequencerEffect, SequencerMessage, Slot,
-        StoredBatch, Stream, StreamId,
+        Commit, Envelope, Executed, LearnerMessage, MirrorId, Quorum, Sequencer, SequencerEffect, SequencerMessage,
+        Slot, StoredBatch, Stream, StreamId,
     },
 };
 use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp, Urgency};
@@ -20,6 +20,7 @@ use crate::{
     cells::Footprint,
     codec::{decode_row, encode_row, get_attempt_key},
     leader::{Leader, Obstacle},
+    router::Health,
     services::Services,
     stream::Submission,
     wire::{Body, Reply, Request, Routed, SequencerRequest},
@@ -36,7 +37,7 @@ const MAX_RETAINED_BYTES: usize = 6 << 20;
 const WRITES_PER_EXECUTION: u64 = 21;
 /// The number of timers after which a mirror that lacks a committed batch has failed.
 const MAX_MIRROR_LAG: u32 = 3;
-/// The number of timers between searches for missing mirrors.
+/// The number of timers between searches for a better mirror.
 const SEARCH_INTERVAL: u32 = 10;
 
 fn get_batch_key(stream: StreamId, number: u64) -> Key {
@@ -52,18 +53,27 @@ fn get_pending_key(grant: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, grant).with_suffix(&[PENDING_BATCH_TAG])
 }
 
+/// Checks the leaders to which `effects` repeat a request.
+fn probe_recipients(services: &mut Services, host: &mut Host, effects: &[SequencerEffect]) {
+    for effect in effects {
+        if let SequencerEffect::Send(Envelope::Participant(timeline, _) | Envelope::Mirror(timeline, _), _) = effect {
+            services.router.probe_timeline(host, *timeline);
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 struct OpenStream {
     remote: RemoteWrites,
     pending_count: usize,
     retained_bytes: usize,
-    /// The number of batches that every mirror should have at the next timer.
+    /// The number of batches that the mirror should have at the next timer.
     expected_count: u64,
-    /// The timestamp of the last of those batches, which the mirrors get only after its commit.
+    /// The timestamp of the last of those batches, which the mirror gets only after its commit.
     expected_timestamp: Timestamp,
     last_batch_timestamp: Timestamp,
-    /// What each mirror had acknowledged at the previous timer.
-    mirrored_counts: Vec<u64>,
+    /// What the mirror had acknowledged at the previous timer.
+    mirrored_count: u64,
     lagging_timer_count: u32,
     /// The time of the last batch, or else of the opening.
     appended_at: Duration,
@@ -88,6 +98,7 @@ impl SequencingTimeline {
         host: &mut Host,
         rows: &[(Key, Row)],
     ) {
+        let leader_start = services.clock.tick(host.now);
         let restore_batch = |stored: StoredBatch| {
             let grant = get_grant_id(&stored);
             let footprint: Option<Arc<Footprint>> =
@@ -97,8 +108,11 @@ impl SequencingTimeline {
             self.first_opened_at = Some(stored.stream.first_opened_at);
             (stored, is_pending)
         };
-        self.sequencer = Sequencer::new(rows.iter().filter_map(|(_, row)| decode_row(row)).map(restore_batch));
-        self.call_sequencer(leader, services, host, |sequencer, effects| sequencer.repeat_requests(effects));
+        self.sequencer =
+            Sequencer::new(leader_start, rows.iter().filter_map(|(_, row)| decode_row(row)).map(restore_batch));
+        let mut effects = Vec::new();
+        self.repeat_requests(services, host, &mut effects);
+        self.execute_effects(leader, services, host, effects);
     }
 
     /// Returns the queued submissions to their roots, which send them to the next leader.
@@ -135,6 +149,11 @@ impl SequencingTimeline {
                 self.queue.push_back(submission);
                 self.require_stream(leader, services, host);
             }
+            SequencerRequest::OfferMirror { mirror, search_start } => {
+                if self.search.take_if(|search| search.start == search_start).is_some() {
+                    self.open_stream(leader, services, host, mirror);
+                }
+            }
             // An answer would abort the attempt, so a backlog would discard its own oldest entries.
             SequencerRequest::Protocol(SequencerMessage::Inquire(inquiry))
                 if self.queue.iter().any(|submission| submission.attempt == inquiry.attempt) => {}
@@ -144,17 +163,6 @@ impl SequencingTimeline {
                 });
             }
         }
-    }
-
-    pub fn handle_mirror_offer(
-        &mut self,
-        leader: &mut Leader,
-        services: &mut Services,
-        host: &mut Host,
-        process: Process,
-    ) {
-        self.search.iter_mut().for_each(|search| search.add_offer(process));
-        self.finish_search(leader, services, host, MirrorSearch::is_complete);
     }
 
     pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
@@ -212,61 +220,64 @@ impl SequencingTimeline {
         self.timer_count = self.timer_count.wrapping_add(1);
         self.sequencer.raise_horizon(horizon);
         self.open.remote.trim(horizon);
-        self.finish_search(leader, services, host, |search| search.is_late);
-        self.search.iter_mut().for_each(|search| search.is_late = true);
 
-        // The mirrors fence a stream that is idle for `inquiry_timeout`. Only the witness could decide a later batch.
+        // The mirror has a stream closed that is idle for `inquiry_timeout`.
         if host.now.monotonic > self.open.appended_at + services.timeouts().inquiry / 2 {
             self.sequencer.end_stream(&mut effects);
         }
-        let is_lagging = self.check_mirrors(leader);
-        if is_lagging || self.sequencer.has_undecided_stream() {
-            self.sequencer.repeat_requests(&mut effects);
-        }
-        if self.sequencer.has_undecided_stream() {
-            services.router.probe_timeline(host, TimelineId::DIRECTORY);
+        if self.check_mirror(leader) || self.sequencer.has_undecided_stream() {
+            self.repeat_requests(services, host, &mut effects);
         }
         if host.now.monotonic >= self.confirmation_time {
             self.confirmation_time = host.now.monotonic + services.timeouts().inquiry / 2;
             let cutoff = horizon.0.saturating_sub(services.timeouts().inquiry.as_nanos() as u64 / 2);
             self.sequencer.request_confirmations(Timestamp(cutoff), &mut effects);
-            for effect in &effects {
-                if let SequencerEffect::Send(Envelope::Participant(timeline, _), _) = effect {
-                    services.router.probe_timeline(host, *timeline);
-                }
-            }
         }
+        probe_recipients(services, host, &effects);
         self.execute_effects(leader, services, host, effects);
 
-        let Some(stream) = self.sequencer.get_open_stream() else { return };
+        self.search.iter_mut().for_each(|search| search.handle_timer(services, host, leader.timeline));
+        let Some(stream) = self.sequencer.get_open_stream() else {
+            self.search.take_if(|search| search.is_optional);
+            return;
+        };
         if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
-            tracing::debug!(?stream, counts = ?self.sequencer.get_mirrored_counts(), "a mirror has failed");
-            self.start_search(leader, services, host, None);
+            tracing::debug!(?stream, counts = ?self.sequencer.get_batch_counts(), "the mirror has failed");
+            self.require_mirror(leader, services, host);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
-            self.start_search(leader, services, host, Some(&stream.clone()));
+            self.search = MirrorSearch::start(services, host, leader.timeline, Some(stream));
         }
     }
 
-    /// Returns true if a mirror lacks a committed batch from before the previous timer, and has accepted none since. One
-    /// that is only slow must not cost the stream its attempts in flight.
-    fn check_mirrors(&mut self, leader: &Leader) -> bool {
+    fn repeat_requests(&mut self, services: &mut Services, host: &mut Host, effects: &mut Vec<SequencerEffect>) {
+        if self.sequencer.has_undecided_stream() {
+            services.router.probe_timeline(host, TimelineId::DIRECTORY);
+            let has_witness = services.router.check_health(host, TimelineId::DIRECTORY) == Health::Healthy;
+            self.sequencer.set_quorum(if has_witness { Quorum::Witness } else { Quorum::Participants });
+        }
+        self.sequencer.repeat_requests(effects);
+    }
+
+    /// Returns true if the mirror lacks a committed batch from before the previous timer, and has accepted none since. One
+    /// that is only slow must not cost the stream its attempts in flight, so its progress ends the search for another.
+    fn check_mirror(&mut self, leader: &Leader) -> bool {
         if !leader.has_committed_writes(self.open.expected_timestamp) {
             return false;
         }
-        let Some((batch_count, mirrored_counts)) = self.sequencer.get_mirrored_counts() else { return false };
-        let previous_counts = std::mem::replace(&mut self.open.mirrored_counts, mirrored_counts.to_vec());
-        let mut counts = mirrored_counts.iter().zip(previous_counts);
-        let is_lagging = counts.any(|(&count, previous)| count < self.open.expected_count && count == previous);
+        let Some((batch_count, mirrored_count)) = self.sequencer.get_batch_counts() else { return false };
+        let previous_count = std::mem::replace(&mut self.open.mirrored_count, mirrored_count);
+        let is_lagging = mirrored_count < self.open.expected_count && mirrored_count == previous_count;
         if is_lagging {
             self.open.lagging_timer_count += 1;
         } else {
             (self.open.expected_count, self.open.lagging_timer_count) = (batch_count, 0);
             self.open.expected_timestamp = self.open.last_batch_timestamp;
+            self.search.take_if(|search| !search.is_optional);
         }
         is_lagging
     }
 
-    /// Under load, several batches share a log entry, and therefore their packets to followers and mirrors.
+    /// Under load, several batches share a log entry, and therefore their packets to the followers and the mirror.
     fn log_batch(
         &mut self,
         leader: &mut Leader,
@@ -306,38 +317,20 @@ impl SequencingTimeline {
 
     fn require_stream(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         if self.sequencer.get_open_stream().is_none() {
-            self.start_search(leader, services, host, None);
+            self.require_mirror(leader, services, host);
         }
     }
 
-    fn start_search(
-        &mut self,
-        leader: &mut Leader,
-        services: &mut Services,
-        host: &mut Host,
-        current: Option<&Stream>,
-    ) {
-        if self.search.is_none() {
-            self.search = MirrorSearch::start(services, host, leader.timeline, current);
-            self.finish_search(leader, services, host, MirrorSearch::is_complete);
+    fn require_mirror(&mut self, leader: &Leader, services: &mut Services, host: &mut Host) {
+        if self.search.as_ref().is_none_or(|search| search.is_optional) {
+            self.search = MirrorSearch::start(services, host, leader.timeline, None);
         }
     }
 
-    /// Opens a stream with the mirrors that have answered, if the search `is_finished`.
-    fn finish_search(
-        &mut self,
-        leader: &mut Leader,
-        services: &mut Services,
-        host: &mut Host,
-        is_finished: impl Fn(&MirrorSearch) -> bool,
-    ) {
-        let search = self.search.take_if(|search| is_finished(search));
-        let Some(mirrors) = search.and_then(|search| search.into_mirrors(services, host, leader.timeline)) else {
-            return;
-        };
+    fn open_stream(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host, mirror: MirrorId) {
         let id = services.create_attempt_id(host.now);
         let first_opened_at = *self.first_opened_at.get_or_insert(id.start);
-        let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirrors, first_opened_at });
+        let stream = Arc::new(Stream { id, sequencer: leader.timeline, mirror: Some(mirror), first_opened_at });
         tracing::debug!(?stream, "opened a stream");
         services.counters.opened_streams_total += 1;
         self.open = OpenStream { appended_at: host.now.monotonic, ..OpenStream::default() };

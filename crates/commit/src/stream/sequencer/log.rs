@@ -1,0 +1,147 @@
+//! The retained batches of one stream, and the branches that have not applied them.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+use vatline_model::{NodeId, TimelineId};
+
+use super::{SequencerEffect, StoredBatch, recovery::Recovery};
+use crate::{
+    AttemptId, Gate,
+    stream::{Batch, Closure, Envelope, LearnerMessage, MirrorMessage, Slot, Stream, WitnessMessage},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct RetainedBatch {
+    batch: Arc<Batch>,
+    unapplied_branch_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct UnappliedBranch {
+    pub attempt: AttemptId,
+    pub slot: Slot,
+    pub batch_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct StreamLog {
+    pub stream: Arc<Stream>,
+    pub batches: BTreeMap<u64, RetainedBatch>,
+    /// The batches from `chosen_count` up to this number are pending.
+    pub batch_count: u64,
+    pub chosen_count: u64,
+    pub recovery: Recovery,
+    /// For each participant, in stream order.
+    pub unapplied: BTreeMap<TimelineId, VecDeque<UnappliedBranch>>,
+    /// The batches that were deleted since the last was appended.
+    pub forgotten: Vec<u64>,
+}
+
+impl StreamLog {
+    pub fn new(stream: Arc<Stream>) -> Self {
+        Self {
+            recovery: Recovery::default(),
+            stream,
+            batches: BTreeMap::new(),
+            batch_count: 0,
+            chosen_count: 0,
+            unapplied: BTreeMap::new(),
+            forgotten: Vec::new(),
+        }
+    }
+
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.values().map(|retained| &retained.batch)
+    }
+
+    /// Iterates over the pending batches whose number is below `end`.
+    pub fn iter_pending(&self, end: u64) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.range(self.chosen_count.min(end)..end).map(|(_, retained)| &retained.batch)
+    }
+
+    pub fn get_stored_batch(&self, number: u64) -> StoredBatch {
+        StoredBatch { stream: self.stream.clone(), batch: self.batches[&number].batch.clone() }
+    }
+
+    /// Returns the predecessor of `branch`.
+    pub fn insert_branch(&mut self, timeline: TimelineId, branch: UnappliedBranch) -> Option<AttemptId> {
+        let unapplied = self.unapplied.entry(timeline).or_default();
+        let predecessor = unapplied.back().map(|previous| previous.attempt);
+        unapplied.push_back(branch);
+        predecessor
+    }
+
+    pub fn insert_batch(&mut self, batch: Arc<Batch>) {
+        self.batch_count = batch.number + 1;
+        let unapplied_branch_count = batch.commits.iter().map(|commit| commit.branches.len()).sum();
+        self.batches.insert(batch.number, RetainedBatch { batch, unapplied_branch_count });
+    }
+
+    pub fn create_append(&self, batch: &Arc<Batch>) -> Option<SequencerEffect> {
+        let message = MirrorMessage::Append { stream: self.stream.clone(), batch: batch.clone() };
+        Some(SequencerEffect::Send(self.stream.address_mirror(message)?, Gate::Commit))
+    }
+
+    pub fn create_offer(&self) -> SequencerEffect {
+        let batches = self.iter_batches().cloned().collect();
+        let log = Closure { stream: self.stream.clone(), batch_count: self.batch_count, batches };
+        let message = WitnessMessage::Complete { log, chosen_count: self.chosen_count, ballot: self.recovery.ballot };
+        SequencerEffect::Send(Envelope::Witness(message), Gate::Commit)
+    }
+
+    /// Also sends the decision through `gate` to each executor that `lacks_receipts` from the mirror.
+    pub fn choose_batches(
+        &mut self,
+        batch_count: u64,
+        lacks_receipts: impl Fn(NodeId) -> bool,
+        gate: Gate,
+        effects: &mut Vec<SequencerEffect>,
+    ) {
+        for number in self.chosen_count..batch_count.min(self.batch_count) {
+            effects.push(SequencerEffect::ApplyBatch(self.get_stored_batch(number)));
+            let commits = self.batches[&number].batch.commits.iter();
+            effects.extend(commits.filter(|commit| lacks_receipts(commit.attempt.executor)).map(|commit| {
+                SequencerEffect::Send(Envelope::Learner(commit.attempt, LearnerMessage::Chosen(commit.clone())), gate)
+            }));
+            self.chosen_count += 1;
+            self.forget_if_applied(number, effects);
+        }
+    }
+
+    /// Discards the batches from `first_number` on, which are pending.
+    pub fn discard_batches(&mut self, first_number: u64, effects: &mut Vec<SequencerEffect>) {
+        for number in (first_number..self.batch_count).rev() {
+            effects.push(SequencerEffect::DiscardBatch(self.get_stored_batch(number)));
+            effects.push(SequencerEffect::DeleteBatch { stream: self.stream.id, number });
+            self.batches.remove(&number);
+        }
+        self.batch_count = first_number;
+        self.unapplied.retain(|_, branches| {
+            branches.retain(|branch| branch.batch_number < first_number);
+            !branches.is_empty()
+        });
+    }
+
+    pub fn record_applied(&mut self, participant: TimelineId, slot: Slot, effects: &mut Vec<SequencerEffect>) {
+        while let Some(branches) = self.unapplied.get_mut(&participant)
+            && let Some(UnappliedBranch { batch_number, .. }) = branches.pop_front_if(|branch| branch.slot <= slot)
+        {
+            if branches.is_empty() {
+                self.unapplied.remove(&participant);
+            }
+            self.batches.get_mut(&batch_number).expect("an unapplied batch is retained").unapplied_branch_count -= 1;
+            self.forget_if_applied(batch_number, effects);
+        }
+    }
+
+    fn forget_if_applied(&mut self, number: u64, effects: &mut Vec<SequencerEffect>) {
+        if number < self.chosen_count && self.batches[&number].unapplied_branch_count == 0 {
+            self.batches.remove(&number);
+            self.forgotten.push(number);
+            effects.push(SequencerEffect::DeleteBatch { stream: self.stream.id, number });
+        }
+    }
+}
