@@ -53,7 +53,6 @@ impl Answerer {
         get_transaction_report: impl FnOnce() -> TransactionReport,
         decode_message: MessageDecoder,
     ) {
-        self.retirement.remove_expired_classes(context, replicator);
         // An installation is confirmed only after the node has taken the event.
         if !context.events.is_empty() && !self.questions.is_empty() {
             return context.wake_now();
@@ -78,12 +77,12 @@ impl Answerer {
                     is_serving: context.led_timelines.contains(&timeline),
                 },
                 Question::StoredClasses(classes) => find_stored_classes(replicator, list_led_vats(context), &classes),
-                Question::ReinstateClasses { nonce, classes } => {
-                    self.retirement.reinstate_classes(context, replicator, nonce, &classes);
+                Question::ReinstateClasses { requester, classes } => {
+                    self.retirement.reinstate_classes(context, replicator, requester, &classes);
                     find_stored_classes(replicator, Vec::new(), &[])
                 }
-                Question::RetireClasses { nonce, classes } => {
-                    self.retirement.retire_classes(context, nonce, &classes);
+                Question::RetireClasses { requester, classes } => {
+                    self.retirement.retire_classes(context, requester, &classes);
                     let mut vats = list_led_vats(context);
                     vats.retain(|&vat| self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)

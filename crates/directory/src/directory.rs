@@ -321,6 +321,7 @@ impl Directory {
         self.run_leader(replicator);
         self.run_deploy_check();
         let Self { context, exchanges, .. } = self;
+        self.answerer.retirement.tick(context, exchanges, replicator);
         self.answerer.tick(context, replicator, &self.hosting, get_transaction_report, decode_message);
         self.operations.tick(context, exchanges, replicator);
         self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
@@ -516,7 +517,7 @@ impl Placement for Directory {
     }
 
     fn is_class_retired(&self, class_name: &[u8]) -> bool {
-        self.answerer.retirement.contains(&self.context, class_name)
+        self.answerer.retirement.contains(class_name)
     }
 
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId> {

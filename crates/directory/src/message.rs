@@ -104,11 +104,11 @@ pub enum Command {
         requested_replica_count: u8,
         count: u32,
     },
-    /// Takes effect only if `previous` is still the latest deploy, and no timeline has escaped the search.
+    /// Takes effect only if `previous` is still the latest deploy, and the result of the search still holds.
     Deploy {
         previous: DeployNumber,
-        /// The number of timelines that were searched for objects of dropped classes. `None` if it drops none.
-        searched_timeline_count: Option<u32>,
+        /// `None` if the new code can read all objects and messages.
+        search: Option<DeploySearch>,
         nonce: u64,
         root_object: ObjectId,
         application: Application,
@@ -141,6 +141,19 @@ pub enum Command {
     FinishRecovery(Incarnation),
     /// Replaces that of the sender.
     SetProfile(NodeProfile),
+    /// Like `Synchronize`, with the reply [`Reply::SearchEpoch`].
+    GetSearchEpoch,
+    /// Like `Synchronize`, and no deploy is stored afterwards that relies on an earlier search.
+    AdvanceSearchEpoch,
+}
+
+/// A search that found nothing that the code of a deploy cannot read.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeploySearch {
+    /// The directory's, from before the search started.
+    pub epoch: i64,
+    /// The number of timelines that were searched.
+    pub timeline_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -148,8 +161,9 @@ pub enum Reply {
     Done,
     Spares(Vec<TimelineId>),
     Progress(Progress),
-    /// Another deploy came first, or timelines were added after the search.
+    /// Another deploy came first, or timelines were added or a retirement has ended after the search.
     DeployConflict,
+    SearchEpoch(i64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,12 +176,12 @@ pub enum Question {
     Load,
     /// Like `StoredClasses`, and the receiver stops creating objects of these classes.
     RetireClasses {
-        nonce: u64,
+        requester: ExchangeId,
         classes: Vec<String>,
     },
-    /// Reverts `RetireClasses` for the deploy with `nonce`.
+    /// Reverts `RetireClasses` for `requester`.
     ReinstateClasses {
-        nonce: u64,
+        requester: ExchangeId,
         classes: Vec<String>,
     },
     /// Which of `filters` match a pending message of the timelines that the receiver leads? Each repetition gets the

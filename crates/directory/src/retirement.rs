@@ -5,6 +5,11 @@
 //! A search for such objects is out of date as soon as it ends. So the deploy repeats it while every leader refuses to
 //! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
 //! retirement is committed as a row of that timeline. Every later leader reads the row, also after a restart.
+//!
+//! # Invariants
+//! - A retirement ends only if no deploy that relies on it can be stored: each requester has failed, or the directory
+//!   has executed [`Command::AdvanceSearchEpoch`].
+//! - Once a later deploy is stored, a class stays retired until a deploy has it again. Any node may still run old code.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,9 +22,13 @@ use vatline_model::{
     Timestamp, Urgency, decode_counter, encode_counter,
 };
 
-use crate::context::Context;
+use crate::{
+    context::Context,
+    exchanges::{CALL_TIMEOUT, Exchanges},
+    message::{Command, ExchangeId},
+};
 
-/// Outlasts the deploy and every execution of the old code. It also ends the retirement if the deploying node fails.
+/// After this time without a deploy, the deploying node counts as failed.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a timeline must finish before its class counts can be trusted.
@@ -34,50 +43,58 @@ struct Search {
 pub struct Retirement {
     /// Each class name, with the last deploy that has the class.
     classes: BTreeMap<Vec<u8>, DeployNumber>,
-    /// Each class name, with the nonces of the deploys that have asked this node to retire it.
-    requesters: BTreeMap<String, BTreeSet<u64>>,
+    /// The highest deploy that `classes` has had.
+    max_deploy: DeployNumber,
+    /// Each class name, with the operations that have asked this node to retire it. `None` stands for those that asked
+    /// an earlier leader.
+    requesters: BTreeMap<Vec<u8>, BTreeSet<Option<ExchangeId>>>,
+    /// When to end the retirements that no deploy has followed.
     expiry_time: Duration,
+    /// The call of [`Command::AdvanceSearchEpoch`].
+    epoch_call: Option<ExchangeId>,
+    /// Whether a retirement has been requested since the start of that call.
+    is_call_outdated: bool,
+    /// The deploy whose classes have been removed from the retirements of earlier ones.
+    compared_deploy: DeployNumber,
     /// The led timelines that have the row.
     timelines: BTreeMap<TimelineId, Option<Search>>,
 }
 
 impl Retirement {
-    pub fn retire_classes(&mut self, context: &Context, nonce: u64, classes: &[String]) {
+    pub fn retire_classes(&mut self, context: &Context, requester: ExchangeId, classes: &[String]) {
         for class in classes {
-            self.add_class(context, class.as_bytes(), context.map.deploy_number());
-            self.requesters.entry(class.clone()).or_default().insert(nonce);
+            self.add_class(context, class.as_bytes(), context.map.deploy_number(), Some(requester));
         }
     }
 
-    /// Reinstates those of `classes` that the current deploy has, unless a deploy other than `nonce` retires them too.
+    /// Reinstates those of `classes` that the current deploy has, unless another operation retires them too.
     pub fn reinstate_classes(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         timelines: &mut impl Timelines,
-        nonce: u64,
+        requester: ExchangeId,
         classes: &[String],
     ) {
-        for class in classes {
-            let requesters = self.requesters.entry(class.clone()).or_default();
-            requesters.remove(&nonce);
-            if requesters.is_empty() && self.classes.get(class.as_bytes()) >= Some(&context.map.deploy_number()) {
-                self.classes.remove(class.as_bytes());
+        for class in classes.iter().map(String::as_bytes) {
+            let Some(requesters) = self.requesters.get_mut(class) else { continue };
+            requesters.remove(&Some(requester));
+            if requesters.is_empty() && self.classes.get(class) >= Some(&context.map.deploy_number()) {
+                self.classes.remove(class);
             }
+        }
+        if self.requesters.values().flatten().all(Option::is_none) {
+            self.expiry_time = context.now;
+            context.wake_now();
         }
         self.rewrite_rows(timelines);
     }
 
-    pub fn contains(&self, context: &Context, class_name: &[u8]) -> bool {
-        self.classes.get(class_name).is_some_and(|&last_deploy| {
-            let later_deploy = context.map.deploy().filter(|deploy| deploy.number > last_deploy);
-            let mut later_classes =
-                later_deploy.into_iter().flat_map(|deploy| list_current_count_columns(&deploy.application));
-            !later_classes.any(|class| class.as_bytes() == class_name)
-        })
+    pub fn contains(&self, class_name: &[u8]) -> bool {
+        self.classes.contains_key(class_name)
     }
 
     pub fn contains_message(&self, Message { target, method, deploy, .. }: &Message) -> bool {
-        if self.classes.is_empty() {
+        if *deploy > self.max_deploy {
             return false;
         }
         let prefix = format_method_prefix(target.class, method);
@@ -113,7 +130,7 @@ impl Retirement {
     /// Takes over the retirement that `timeline` stores, for a whole [`RETIREMENT_TIMEOUT`].
     pub fn handle_leadership_gain(&mut self, context: &Context, timelines: &mut impl Timelines, timeline: TimelineId) {
         for (class, last_deploy) in timelines.read_row(timeline, &get_key()).columns() {
-            self.add_class(context, class, DeployNumber(decode_counter(Some(last_deploy)) as u32));
+            self.add_class(context, class, DeployNumber(decode_counter(Some(last_deploy)) as u32), None);
             self.timelines.insert(timeline, None);
         }
     }
@@ -122,18 +139,44 @@ impl Retirement {
         self.timelines.remove(&timeline);
     }
 
-    pub fn remove_expired_classes(&mut self, context: &Context, timelines: &mut impl Timelines) {
-        if !self.classes.is_empty() && context.now >= self.expiry_time {
-            self.classes.clear();
+    /// Ends the retirements of classes that a deploy has again, and those that no deploy has followed in time.
+    pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges, timelines: &mut impl Timelines) {
+        let (deploy_number, class_count) = (context.map.deploy_number(), self.classes.len());
+        let is_expired = context.now >= self.expiry_time && self.classes.values().any(|&last| last >= deploy_number);
+        let has_advanced = exchanges.poll_call(context, &mut self.epoch_call).is_some_and(|reply| reply.is_ok());
+        if has_advanced && !self.is_call_outdated {
+            self.classes.retain(|_, last_deploy| *last_deploy < deploy_number);
             self.requesters.clear();
+        } else if is_expired && self.epoch_call.is_none() {
+            self.is_call_outdated = false;
+            self.epoch_call = Some(exchanges.start_call(context, Command::AdvanceSearchEpoch, CALL_TIMEOUT));
+        }
+        if let Some(deploy) = context.map.deploy()
+            && std::mem::replace(&mut self.compared_deploy, deploy_number) != deploy_number
+            && self.classes.values().any(|&last_deploy| last_deploy < deploy_number)
+        {
+            let columns = list_current_count_columns(&deploy.application);
+            self.classes.retain(|class, last_deploy| {
+                *last_deploy >= deploy_number || columns.iter().all(|column| column.as_bytes() != class)
+            });
+            self.requesters.retain(|class, _| self.classes.get(class) >= Some(&deploy_number));
+        }
+        if self.classes.len() < class_count {
             self.rewrite_rows(timelines);
         }
     }
 
-    fn add_class(&mut self, context: &Context, class_name: &[u8], deploy: DeployNumber) {
+    fn add_class(&mut self, context: &Context, class_name: &[u8], deploy: DeployNumber, requester: Option<ExchangeId>) {
+        if deploy >= context.map.deploy_number() {
+            self.requesters.entry(class_name.to_vec()).or_default().insert(requester);
+            self.expiry_time = context.now + RETIREMENT_TIMEOUT;
+            self.is_call_outdated = true;
+        } else if !self.contains(class_name) {
+            self.compared_deploy = DeployNumber(0);
+        }
         let last_deploy = self.classes.entry(class_name.to_vec()).or_default();
         *last_deploy = deploy.max(*last_deploy);
-        self.expiry_time = context.now + RETIREMENT_TIMEOUT;
+        self.max_deploy = deploy.max(self.max_deploy);
     }
 
     /// Follows the removal of classes, which also invalidates every search.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines,
+    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, Row, TimelineId, Timelines,
     admin::directory::{Application, Member, MemberState, Membership, Progress},
+    decode_counter, encode_counter,
 };
 
 use super::{
@@ -15,7 +16,7 @@ use crate::{
     config::check_node_id,
     context::Context,
     map::{Deploy, Generation, is_same_set},
-    message::{Command, Reply},
+    message::{Command, DeploySearch, Reply},
     operations::{check_application, refuse_request},
     planning::{
         Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node,
@@ -29,8 +30,14 @@ use crate::{
 const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 /// How long a deploy that must repeat its search keeps further timelines from being added.
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
+/// That of the row with the counter that [`Command::AdvanceSearchEpoch`] raises.
+const SEARCH_EPOCH_KEY: &[u8] = b"e";
 const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack replicas; repeat \
                                            this when `vatline status` lists no lost or under-replicated timelines";
+
+fn read_search_epoch(timelines: &mut impl Timelines) -> i64 {
+    decode_counter(timelines.read_row(TimelineId::DIRECTORY, &SEARCH_EPOCH_KEY.into()).get_value())
+}
 
 impl Leader {
     pub(super) fn execute_command(
@@ -56,8 +63,16 @@ impl Leader {
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }
-            Command::Deploy { previous, searched_timeline_count, nonce, root_object, application } => {
-                return self.store_deploy(context, previous, searched_timeline_count, nonce, root_object, application);
+            Command::GetSearchEpoch => return Ok(Reply::SearchEpoch(read_search_epoch(timelines))),
+            Command::AdvanceSearchEpoch => {
+                let row = Row::from_value(&encode_counter(read_search_epoch(timelines) + 1));
+                timelines.write_row(TimelineId::DIRECTORY, SEARCH_EPOCH_KEY.into(), row);
+            }
+            Command::Deploy { search: Some(search), .. } if search.epoch != read_search_epoch(timelines) => {
+                return Ok(Reply::DeployConflict);
+            }
+            Command::Deploy { previous, search, nonce, root_object, application } => {
+                return self.store_deploy(context, previous, search, nonce, root_object, application);
             }
             Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timeline, &replicas),
             Command::FinishMoves(moves) => self.finish_moves(&moves),
@@ -129,7 +144,7 @@ impl Leader {
         &mut self,
         context: &Context,
         previous: DeployNumber,
-        searched_timeline_count: Option<u32>,
+        search: Option<DeploySearch>,
         nonce: u64,
         root_object: ObjectId,
         application: Application,
@@ -140,7 +155,7 @@ impl Leader {
         if self.map.deploy_number() != previous {
             return Ok(Reply::DeployConflict);
         }
-        if searched_timeline_count.is_some_and(|count| count < self.map.timeline_count()) {
+        if search.is_some_and(|search| search.timeline_count < self.map.timeline_count()) {
             self.grants_paused_until = context.now + MAX_GRANT_PAUSE;
             return Ok(Reply::DeployConflict);
         }

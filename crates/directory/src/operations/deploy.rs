@@ -18,7 +18,7 @@ use crate::{
     context::Context,
     exchanges::{Answers, CALL_TIMEOUT, Exchanges},
     map::Deploy,
-    message::{Answer, Command, ExchangeId, Question, Reply},
+    message::{Answer, Command, DeploySearch, ExchangeId, Question, Reply},
     retirement::format_message_name,
 };
 
@@ -61,7 +61,7 @@ enum Step {
         survey: ExchangeId,
         failure: Failure,
     },
-    /// Verifies the result, since a retirement ends after a timeout.
+    /// Verifies that the retirement has held.
     RecheckClasses {
         survey: ExchangeId,
         unreachable_nodes: Vec<NodeId>,
@@ -77,8 +77,11 @@ pub struct Deployment {
     previous: DeployNumber,
     /// For replacing `previous`.
     plan: DeployPlan,
-    /// The number of timelines at the start of the last search for objects that the new code cannot read.
-    searched_timeline_count: Option<u32>,
+    /// Identifies this operation in retirements. A repeat of the request on another node has the same nonce.
+    requester: ExchangeId,
+    search_epoch: i64,
+    /// The last search for objects that the new code cannot read.
+    search: Option<DeploySearch>,
     is_retiring: bool,
     step: Step,
 }
@@ -111,7 +114,7 @@ impl Deployment {
         application: Application,
         root_object: ObjectId,
     ) -> Self {
-        let step = Step::Synchronize(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
+        let call = exchanges.start_call(context, Command::GetSearchEpoch, CALL_TIMEOUT);
         Self {
             plan: DeployPlan {
                 application: application.clone(),
@@ -123,9 +126,11 @@ impl Deployment {
             root_object,
             nonce,
             previous: DeployNumber(0),
-            searched_timeline_count: None,
+            requester: call,
+            search_epoch: 0,
+            search: None,
             is_retiring: false,
-            step,
+            step: Step::Synchronize(call),
         }
     }
 
@@ -141,7 +146,7 @@ impl Deployment {
             // After a timeout the deploy can still take effect.
             Err(failure) if failure.code != ErrorCode::Timeout && std::mem::take(&mut self.is_retiring) => {
                 let question =
-                    Question::ReinstateClasses { nonce: self.nonce?, classes: list_count_columns(&self.plan) };
+                    Question::ReinstateClasses { requester: self.requester, classes: list_count_columns(&self.plan) };
                 let survey = start_class_survey(context, exchanges, question);
                 self.step = Step::Reinstate { survey, failure };
                 return None;
@@ -180,7 +185,8 @@ impl Deployment {
     ) -> Result<Option<(Vec<NodeId>, Vec<String>)>, Failure> {
         match &mut self.step {
             Step::Synchronize(id) => {
-                if exchanges.take_reply(context, *id).transpose()?.is_some() {
+                if let Some(Reply::SearchEpoch(epoch)) = exchanges.take_reply(context, *id).transpose()? {
+                    self.search_epoch = epoch;
                     self.compare_with_previous(context, exchanges);
                 }
             }
@@ -194,9 +200,9 @@ impl Deployment {
             Step::CheckClasses { survey: survey @ None, next_round, .. } => {
                 if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
                     let classes = list_count_columns(&self.plan);
-                    let question = match self.nonce.filter(|_| self.is_retiring) {
-                        Some(nonce) => Question::RetireClasses { nonce, classes },
-                        None => Question::StoredClasses(classes),
+                    let question = match self.is_retiring {
+                        true => Question::RetireClasses { requester: self.requester, classes },
+                        false => Question::StoredClasses(classes),
                     };
                     *survey = Some(start_class_survey(context, exchanges, question));
                 }
@@ -260,7 +266,9 @@ impl Deployment {
             Step::Accepted => return Ok(Some(Default::default())),
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
-                Some(Ok(Reply::DeployConflict)) => self.compare_with_previous(context, exchanges),
+                Some(Ok(Reply::DeployConflict)) => {
+                    self.step = Step::Synchronize(exchanges.start_call(context, Command::GetSearchEpoch, CALL_TIMEOUT));
+                }
                 Some(Ok(_)) => self.start_installation(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
@@ -310,7 +318,7 @@ impl Deployment {
     fn start_planned_deploy(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
         check_application(&self.plan.application, context.map.deploy())?;
         if self.plan.unreadable_generations.is_empty() && self.plan.unreadable_messages.is_empty() {
-            self.searched_timeline_count = None;
+            self.search = None;
             self.start_storing(context, exchanges);
         } else {
             self.start_class_check(context);
@@ -320,7 +328,7 @@ impl Deployment {
 
     fn start_class_check(&mut self, context: &mut Context) {
         let unchecked = list_vats(context);
-        self.searched_timeline_count = Some(context.map.timeline_count());
+        self.search = Some(DeploySearch { epoch: self.search_epoch, timeline_count: context.map.timeline_count() });
         let deadline = context.now + CLASS_CHECK_TIMEOUT;
         self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
         context.wake_now();
@@ -351,14 +359,9 @@ impl Deployment {
             self.step = Step::Accepted;
             return context.wake_now();
         };
-        let Self { previous, searched_timeline_count, root_object, .. } = *self;
-        let command = Command::Deploy {
-            previous,
-            searched_timeline_count,
-            nonce,
-            root_object,
-            application: self.plan.application.clone(),
-        };
+        let Self { previous, search, root_object, .. } = *self;
+        let command =
+            Command::Deploy { previous, search, nonce, root_object, application: self.plan.application.clone() };
         self.step = Step::Store(exchanges.start_call(context, command, CALL_TIMEOUT + self.get_transfer_time()));
     }
 }

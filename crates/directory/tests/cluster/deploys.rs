@@ -308,6 +308,53 @@ fn a_retirement_survives_a_restart_of_every_node_and_then_expires() {
 }
 
 #[test]
+fn a_retirement_ends_only_if_the_directory_confirms_that_no_deploy_has_followed() {
+    let mut cluster = Cluster::start(5, 10);
+    start_blocked_deploy(&mut cluster);
+    cluster.partition(&[NodeId(5)]);
+    cluster.run_for(90 * SECOND);
+    assert!(cluster.get_process(NodeId(5)).directory.is_class_retired(b"Account"));
+    cluster.partition(&[]);
+    cluster.wait_until(90 * SECOND, |cluster| count_retirements(cluster, "Account") == 0);
+}
+
+#[test]
+fn a_dropped_class_stays_retired() {
+    let mut cluster = Cluster::start(5, 10);
+    deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+    deploy(&mut cluster, "two", &["Root"]).unwrap();
+    cluster.run_for(90 * SECOND);
+    (1..=5).for_each(|id| cluster.crash_node(NodeId(id)));
+    (1..=5).for_each(|id| cluster.start_node(NodeId(id)));
+    assert!((1..=5).all(|vat| is_retired_at_leader(&mut cluster, TimelineId(vat))));
+}
+
+/// Pauses the deploying node around the end of its search, until the other nodes have ended their retirements.
+#[test]
+fn a_deploy_searches_again_if_a_retirement_has_ended_after_its_search() {
+    for (index, delay) in (195..230).map(|delay_ms| SECOND / 1000 * delay_ms).enumerate() {
+        let mut cluster = Cluster::start(5, 11);
+        deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+        let request = cluster.send_request(NodeId(5), build_request(1, "two", &["Root"]));
+        cluster.run_for(delay);
+        cluster.get_process(NodeId(5)).is_paused = true;
+        cluster.run_for(SECOND / 10);
+        if cluster.get_process(NodeId(1)).directory.get_report().deploy == 2 {
+            assert!(index > 0, "the sweep starts after the end of the search");
+            return;
+        }
+        cluster.wait_until(300 * SECOND, |cluster| {
+            (1..=4).all(|id| !cluster.get_process(NodeId(id)).directory.is_class_retired(b"Account"))
+        });
+        set_class_count(&mut cluster, TimelineId(1), "Account", 1);
+        cluster.get_process(NodeId(5)).is_paused = false;
+        cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+        assert_installed(&mut cluster, 1, "one");
+    }
+    panic!("the sweep missed the end of the search");
+}
+
+#[test]
 fn a_deploy_that_drops_a_class_ends_while_vats_are_being_added() {
     let mut cluster = Cluster::start(5, 12);
     deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
