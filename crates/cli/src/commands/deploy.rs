@@ -1,11 +1,12 @@
 //! `vatline deploy`.
 
 use std::{
+    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use vatline_client::{Client, Token, format_token};
 use vatline_compiler::Bundle;
@@ -14,7 +15,7 @@ use vatline_model::{
     admin::directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
 };
 use vatline_script::ScriptEngine;
-use vatline_server::{ClusterDirectory, replace_secret_file};
+use vatline_server::{ClusterDirectory, read_text_file, replace_secret_file};
 
 use crate::{
     options::{ClusterOptions, ROOT_TOKEN_FILE, ask_directory, explain_error},
@@ -92,6 +93,7 @@ pub async fn deploy_application(
     cluster_directory: &Path,
 ) -> anyhow::Result<DeployReply> {
     check_earlier_deploy_exists(client, &application, cluster_directory).await?;
+    let earlier_token = read_root_token(cluster_directory);
     let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(explain_error)?;
     if !reply.unreachable_nodes.is_empty() {
         eprintln!("warning: these nodes install it when they return: {}", format_list(&reply.unreachable_nodes, 20));
@@ -109,7 +111,8 @@ pub async fn deploy_application(
         );
     }
     // The deploy has succeeded, and the next one can print the token.
-    write_root_token(cluster_directory, &reply.root).unwrap_or_else(|error| eprintln!("warning: {error:#}"));
+    update_root_token(cluster_directory, earlier_token, &reply.root)
+        .unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     if let Ok(directory) = ClusterDirectory::open(cluster_directory) {
         directory.delete_founding_permits().unwrap_or_else(|error| eprintln!("warning: {error:#}"));
     }
@@ -137,6 +140,57 @@ async fn check_earlier_deploy_exists(
     Ok(())
 }
 
+fn read_root_token(cluster_directory: &Path) -> Option<String> {
+    Some(read_text_file(&cluster_directory.join(ROOT_TOKEN_FILE)).ok()?.trim().to_owned())
+}
+
+/// Replaces `earlier_token` with `root`. A token that another command has written since can be newer than `root`.
+fn update_root_token(cluster_directory: &Path, earlier_token: Option<String>, root: &Token) -> anyhow::Result<()> {
+    if earlier_token == Some(format_token(root)) {
+        return Ok(());
+    }
+    let _lock = (File::open(cluster_directory).and_then(|directory| directory.lock().map(|()| directory)))
+        .with_context(|| format!("cannot write {}", cluster_directory.join(ROOT_TOKEN_FILE).display()))?;
+    if read_root_token(cluster_directory) == earlier_token { write_root_token(cluster_directory, root) } else { Ok(()) }
+}
+
 pub fn write_root_token(cluster_directory: &Path, root: &Token) -> anyhow::Result<()> {
     replace_secret_file(&cluster_directory.join(ROOT_TOKEN_FILE), &(format_token(root) + "\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ClassId, ObjectId, Reference, TimelineId};
+    use vatline_value::ClusterKey;
+
+    use super::*;
+
+    fn issue_token(secret_byte: u8) -> Token {
+        let root = Reference { timeline: TimelineId(1), object: ObjectId([1; 12]), class: ClassId(1), facet: None };
+        ClusterKey::new([secret_byte; 32]).issue_token(root)
+    }
+
+    #[test]
+    fn a_deploy_keeps_the_token_of_a_concurrent_rotation() {
+        let (directory, rotated) = (tempfile::tempdir().unwrap(), issue_token(2));
+        write_root_token(directory.path(), &rotated).unwrap();
+        for earlier_token in [None, Some(format_token(&issue_token(1)))] {
+            update_root_token(directory.path(), earlier_token, &issue_token(1)).unwrap();
+            assert_eq!(read_root_token(directory.path()), Some(format_token(&rotated)));
+        }
+    }
+
+    #[test]
+    fn concurrent_deploys_write_the_token() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
+        std::thread::scope(|scope| {
+            for _ in 0..8 {
+                scope.spawn(|| {
+                    barrier.wait();
+                    update_root_token(directory.path(), None, &issue_token(1)).unwrap();
+                });
+            }
+        });
+        assert_eq!(read_root_token(directory.path()), Some(format_token(&issue_token(1))));
+    }
 }
