@@ -29,3 +29,6 @@ of two minimal frames, which are now 16 KiB instead of 8. No tester has compared
 
 `an_object_of_an_undone_call_denotes_no_other_object` expected an abort when a listener of an undone call ran. The listener's registration is
 [now undone](bug-state-outlasts-call.md), so the test requires that both accounts keep their totals. No tester has compared that change.
+
+`a_migration_can_be_removed_once_no_object_needs_it` expects the same refusal with [its new wording](bug-idle-object-skips-step.md). The fixture of the
+unreleased bundle format 3 was generated again, with the added fields.

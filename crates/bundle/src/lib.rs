@@ -148,7 +148,15 @@ impl Bundle {
         let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
         let Schema { members, messages, has_earlier_format, .. } = &self.schema;
         postcard::to_extend(
-            &(self, &self.schema, self.has_library_state, members, messages, has_earlier_format),
+            &(
+                self,
+                &self.schema,
+                self.has_library_state,
+                members,
+                messages,
+                has_earlier_format,
+                self.schema.collect_upgrade_details(),
+            ),
             header,
         )
         .expect("writing to a vector cannot fail")
@@ -166,10 +174,11 @@ impl Bundle {
             1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
             2 => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
             _ => {
-                let (members, messages, has_earlier_format);
-                (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format) =
+                let (members, messages, has_earlier_format, upgrade_details);
+                (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format, upgrade_details) =
                     postcard::from_bytes(schema)?;
                 bundle.schema = Schema { members, messages, has_earlier_format, ..bundle.schema };
+                bundle.schema.set_upgrade_details(upgrade_details);
             }
         }
         bundle.schema.has_earlier_format |= format_version < 3;

@@ -119,6 +119,36 @@ fn format_2_decodes() {
     assert_eq!(Bundle::decode(FORMAT_2).unwrap(), create_bundle());
 }
 
+/// Adds every variant of their enums.
+fn add_upgrade_details(schema: &mut Schema) {
+    let uses = [NameUse::Read, NameUse::Mutation, NameUse::Assignment, NameUse::Deletion];
+    let effects =
+        [FieldEffect::SelfAssignment, FieldEffect::Overwrite, FieldEffect::NestedOverwrite, FieldEffect::Deletion];
+    let statements = uses.into_iter().zip(effects).map(|(name_use, effect)| MigrationStatement {
+        hash: hash_sources(["this.total++;"]),
+        versions: vec![1..=2],
+        uses: [("total".into(), name_use)].into(),
+        effect: Some((effect, "total".into())),
+    });
+    schema.declarations[0].migration.as_mut().unwrap().flow =
+        Some(Flow { statements: statements.collect(), has_unevaluated_condition: true });
+    let computed = Initializer::Computed { hash: [1; 8], dependency_hash: [2; 8], used_fields: ["fee".into()].into() };
+    schema.initializers.insert("Root".into(), [("total".into(), computed)].into());
+    let initializer = Initializer::Constant("250".into());
+    let generation = &mut schema.histories[0].generations[0];
+    generation.shapes[0].migrations[0].1.flow = Some(Flow::default());
+    generation.details = GenerationDetails {
+        earlier_initializers: vec![EarlierInitializer {
+            field_name: "fee".into(),
+            last_deploy: DeployNumber(3),
+            initializer,
+        }],
+        reinitialized_fields: [("rate".into(), GenerationId(7))].into(),
+        stale_fields: ["stale".into()].into(),
+        filled_fields: ["filled".into()].into(),
+    };
+}
+
 #[test]
 fn format_3_is_stable() {
     let mut bundle = create_bundle();
@@ -137,6 +167,7 @@ fn format_3_is_stable() {
         misreading: Some("moves".into()),
     };
     bundle.schema.messages = MessageHistory { has_senders: true, signatures: vec![signature] };
+    add_upgrade_details(&mut bundle.schema);
     assert_eq!(bundle.encode(), FORMAT_3);
     assert_eq!(Bundle::decode(FORMAT_3).unwrap(), bundle);
 }

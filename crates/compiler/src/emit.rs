@@ -20,16 +20,14 @@ use vatline_bundle::{Module, Position, SourceMap, format_reader_name};
 
 use crate::{
     CompileError, blocking,
-    classes::{
-        ClassTable, format_initializer_name, format_private_name, get_class_name, get_literal_default, get_member_name,
-        is_stored_field,
-    },
+    classes::{ClassTable, format_initializer_name, format_private_name, get_class_name, is_stored_field},
     corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
+    initializers::list_initializers,
     libraries::{holds_library_value, list_own_containers},
     migrations::{CallRemover, find_repeated_migrations},
-    syntax::{SpanEraser, instantiate_template, list_fields, list_methods},
+    syntax::{SpanEraser, instantiate_template, list_fields},
 };
 
 /// Returns the modules that have code, in the order of `graph`. Without `class_table`, they are not for the engine.
@@ -247,16 +245,7 @@ impl<'a> ClassRewriter<'a> {
 
     fn add_initializers(&self, class: &mut Class<'a>) {
         let class_name = get_class_name(class);
-        let parameters = list_methods(class)
-            .flat_map(|method| &method.value.params.items)
-            .filter(|parameter| parameter.has_modifier());
-        let parameters = parameters.filter_map(|parameter| {
-            Some((parameter.pattern.get_identifier_name()?.to_string(), get_literal_default(parameter)?))
-        });
-        let fields = list_fields(class).filter(|field| is_stored_field(field));
-        let fields = fields.filter_map(|field| Some((get_member_name(class_name, &field.key)?, field.value.as_ref()?)));
-        let initializers = parameters
-            .chain(fields)
+        let initializers = list_initializers(class)
             .map(|(name, value)| self.make_method(&format_initializer_name(class_name, &name), value));
         let initializers: Vec<_> = initializers.collect();
         class.body.body.extend(initializers);

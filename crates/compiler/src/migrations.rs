@@ -1,6 +1,6 @@
 //! Describes each class's `migrate`, and disables the calls of `super.migrate` that the engine makes itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use oxc::{
     allocator::{Allocator, CloneIn},
@@ -9,12 +9,16 @@ use oxc::{
     span::{GetSpan, Span},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{BASE_MIGRATION_PROPERTY, Migration, UpgradeMembers, find_migration_owner};
+use vatline_bundle::{
+    BASE_MIGRATION_PROPERTY, FieldEffect, Flow, Migration, MigrationStatement, NameUse, UpgradeMembers,
+    find_migration_owner, hash_sources,
+};
 
 use crate::{
-    classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
+    classes::{PersistentClass, get_class_name, get_property_name},
     diagnostics::Report,
-    graph::{Definition, Graph},
+    graph::Graph,
+    name_uses::{Code, NameCollector, Names},
     syntax::{instantiate_template, list_methods},
     version_conditions::evaluate_flow,
 };
@@ -36,194 +40,149 @@ pub(crate) fn describe_migration<'a>(graph: &Graph<'a>, class: &PersistentClass<
         has_version: declares_version(class),
         has_migrate: find_migrate(class).is_some(),
     });
-    let (module_index, owner) = class.lineage[find_migration_owner(&members.collect::<Vec<_>>())?];
-    let function = find_migrate(owner)?;
-    let version_parameter = function.params.items.first().and_then(|parameter| parameter.pattern.get_identifier_name());
-    let location = Location { module_index, class_name: get_class_name(owner), max_from_version: u32::MAX };
-    let version_parameter = version_parameter.map_or("", |name| name.as_str());
-    let collect_names = |unreachable_spans: Vec<Span>| {
-        let mut collector = NameCollector {
-            graph,
-            class,
-            location,
-            pending_code: vec![(location, Code::Function(function))],
-            version_parameter,
-            unreachable_code: unreachable_spans.into_iter().map(|span| (module_index, span)).collect(),
-            used_names: BTreeMap::new(),
-            assigned_names: BTreeSet::new(),
-        };
-        collector.visit_pending_code();
-        collector
+    let owner = class.lineage[find_migration_owner(&members.collect::<Vec<_>>())?];
+    let function = find_migrate(owner.1)?;
+    let mut describer = FlowDescriber { graph, class, owner, locals: Locals::default() };
+    describer.locals.visit_function(function, ScopeFlags::Function);
+    let flow = describer.describe_flow(function)?;
+    let names = NameCollector::new(graph, class, owner).collect_names(Code::Function(function));
+    let find_max_version = |name: &String| {
+        let statements = flow.statements.iter().filter(|statement| statement.uses_name(name));
+        (
+            name.clone(),
+            statements.flat_map(|statement| &statement.versions).map(|range| *range.end()).max().unwrap_or(0),
+        )
     };
-    let (mut collector, ignored_calls) = (collect_names(Vec::new()), find_repeated_migrations(class));
-    let (mut markers, mut next_version) = (Vec::new(), Some(1));
-    while let Some(version) = next_version {
-        let flow = evaluate_flow(function.body.as_ref()?, version_parameter, version, &ignored_calls);
-        if flow.has_unevaluated_condition || function.params.rest.is_some() {
-            markers = vec![Migration::UNEVALUATED_CONDITION.into()];
-            break;
+    let assignments = names.uses.iter().filter(|(_, name_use)| **name_use >= NameUse::Assignment);
+    let migration = Migration::new(
+        names.sources[0],
+        names.uses.keys().map(find_max_version).collect(),
+        assignments.map(|(name, _)| name.clone()).collect(),
+    );
+    Some(Migration { flow: Some(flow), ..migration })
+}
+
+/// The local variables of a `migrate`.
+#[derive(Default)]
+struct Locals<'a> {
+    /// See [`NameCollector::local_functions`].
+    functions: Vec<(&'a str, Code<'a>)>,
+    /// Those that hold `this`.
+    aliases: Vec<&'a str>,
+}
+
+impl<'a> Locals<'a> {
+    fn add_functions(&mut self, name: &'a str, value: &'a Expression<'a>) {
+        match value.get_inner_expression() {
+            value if value.is_function() => self.functions.push((name, Code::Expression(value))),
+            Expression::ArrayExpression(array) => (array.elements.iter().filter_map(|element| element.as_expression()))
+                .for_each(|element| self.add_functions(name, element)),
+            Expression::ObjectExpression(object) => (object.properties.iter().filter_map(|kind| kind.as_property()))
+                .for_each(|property| self.add_functions(name, &property.value)),
+            _ => {}
         }
-        let reachable_names = collect_names(flow.unreachable_spans).used_names;
-        for (name, &max_version) in &collector.used_names {
-            if version <= max_version && !reachable_names.contains_key(name) {
-                markers.push(Migration::format_skipped_name(name, version..=flow.last_version));
+    }
+}
+
+impl<'a> Visit<'a> for Locals<'a> {
+    fn visit_declaration(&mut self, declaration: &Declaration<'a>) {
+        if let Declaration::FunctionDeclaration(function) = self.alloc(declaration) {
+            self.functions.extend(function.id.as_ref().map(|id| (id.name.as_str(), Code::Function(function))));
+        }
+        walk::walk_declaration(self, declaration);
+    }
+
+    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
+        if let Some((name, value)) = declarator.id.get_identifier_name().zip(self.alloc(declarator).init.as_ref()) {
+            match value.get_inner_expression() {
+                Expression::ThisExpression(_) => self.aliases.push(name.as_str()),
+                value => self.add_functions(name.as_str(), value),
             }
         }
-        next_version = flow.last_version.checked_add(1);
+        walk::walk_variable_declarator(self, declarator);
     }
-    collector.assigned_names.extend(markers);
-    let source = function.span.source_text(graph.modules[module_index].file.text);
-    Some(Migration::new(source, collector.used_names, collector.assigned_names))
 }
 
-#[derive(Clone, Copy)]
-struct Location<'a> {
-    module_index: usize,
-    /// The class that declares the private names.
-    class_name: &'a str,
-    /// The highest `fromVersion` with which the migration can get here.
-    max_from_version: u32,
-}
-
-#[derive(Clone, Copy)]
-enum Code<'a> {
-    Function(&'a Function<'a>),
-    Expression(&'a Expression<'a>),
-}
-
-/// Collects the names in a method, and in the methods and module-level definitions that it can reach.
-struct NameCollector<'a, 'b> {
+struct FlowDescriber<'a, 'b> {
     graph: &'b Graph<'a>,
     class: &'b PersistentClass<'a>,
-    location: Location<'a>,
-    pending_code: Vec<(Location<'a>, Code<'a>)>,
-    /// The name of the parameter of `migrate`.
-    version_parameter: &'a str,
-    /// The statements and expressions to omit, each with the index of its module.
-    unreachable_code: Vec<(usize, Span)>,
-    used_names: BTreeMap<String, u32>,
-    assigned_names: BTreeSet<String>,
+    /// The class that declares the `migrate`, with the index of its module.
+    owner: (usize, &'a Class<'a>),
+    locals: Locals<'a>,
 }
 
-impl<'a> NameCollector<'a, '_> {
-    fn visit_pending_code(&mut self) {
-        let mut visited_positions = BTreeSet::new();
-        while let Some((location, code)) = self.pending_code.pop() {
-            self.location = location;
-            let mut is_new =
-                |span: Span| visited_positions.insert((location.module_index, span.start, location.max_from_version));
-            match code {
-                Code::Function(function) if is_new(function.span) => {
-                    self.visit_function(function, ScopeFlags::Function)
-                }
-                Code::Expression(value) if is_new(value.span()) => self.visit_expression(value),
-                _ => {}
+impl<'a> FlowDescriber<'a, '_> {
+    fn describe_flow(&self, function: &'a Function<'a>) -> Option<Flow> {
+        let parameter = function.params.items.first().and_then(|parameter| parameter.pattern.get_identifier_name());
+        let (parameter, ignored_calls) =
+            (parameter.map_or("", |name| name.as_str()), find_repeated_migrations(self.class));
+        let (mut statements, mut next_version) = (BTreeMap::new(), Some(1));
+        let mut has_unevaluated_condition = function.params.rest.is_some();
+        while let Some(version) = next_version {
+            let flow = evaluate_flow(function.body.as_ref()?, parameter, version, &ignored_calls);
+            has_unevaluated_condition |= flow.has_unevaluated_condition;
+            for &(code, is_unconditional) in &flow.reachable_code {
+                let Names { uses, sources, .. } = self.collect_names(code, &flow.unreachable_spans);
+                let (hash, effect) = (hash_sources(sources), self.find_effect(code, is_unconditional));
+                let key = (code.span(), hash, uses.clone(), effect.is_some());
+                let statement = MigrationStatement { hash, versions: Vec::new(), uses, effect };
+                let versions = &mut statements.entry(key).or_insert(statement).versions;
+                let adjacent = versions.pop_if(|range| *range.end() == version - 1);
+                versions.push(adjacent.map_or(version, |range| *range.start())..=flow.last_version);
             }
+            next_version = flow.last_version.checked_add(1);
         }
+        let mut statements: Vec<_> = statements.into_values().filter(|statement| !statement.uses.is_empty()).collect();
+        for statement in statements.iter_mut().filter(|_| has_unevaluated_condition) {
+            (statement.versions, statement.effect) = (vec![1..=*statement.versions.last()?.end()], None);
+        }
+        Some(Flow { statements, has_unevaluated_condition })
     }
 
-    fn queue_methods(&mut self, module_index: usize, class: &'a Class<'a>, name: &str) {
-        let location = Location { module_index, class_name: get_class_name(class), ..self.location };
-        let methods = list_methods(class)
-            .filter(|method| get_member_name(location.class_name, &method.key).as_deref() == Some(name));
-        self.pending_code.extend(methods.map(|method| (location, Code::Function(&method.value))));
+    fn collect_names(&self, code: Code<'a>, unreachable_spans: &[Span]) -> Names<'a> {
+        let mut collector = NameCollector::new(self.graph, self.class, self.owner);
+        (collector.local_functions, collector.unreachable_spans) = (&self.locals.functions, unreachable_spans);
+        collector.collect_names(code)
     }
 
-    fn add_name(&mut self, name: &str) {
-        // The engine calls the `migrate` of an ancestor with a version, and only when that version rises.
-        let is_reachable = name != "constructor" && (name != "migrate" || !has_versioned_ancestor(self.class));
-        if self.used_names.get(name) >= Some(&self.location.max_from_version) {
-            return;
-        }
-        self.used_names.insert(name.to_owned(), self.location.max_from_version);
-        if is_reachable {
-            self.class.lineage.iter().for_each(|&(module_index, class)| self.queue_methods(module_index, class, name));
-        }
+    /// Returns the name of `member`, and whether its object is `this`.
+    fn resolve_member(&self, member: &MemberExpression) -> Option<(String, bool)> {
+        let is_field = match member.object().get_inner_expression() {
+            Expression::Identifier(identifier) => self.locals.aliases.contains(&identifier.name.as_str()),
+            object => matches!(object, Expression::ThisExpression(_)),
+        };
+        Some((get_property_name(get_class_name(self.owner.1), member)?, is_field))
     }
 
-    /// Returns the highest version that satisfies a condition such as `fromVersion < 3`.
-    fn find_max_version(&self, condition: &Expression<'a>) -> Option<u32> {
-        let Expression::BinaryExpression(comparison) = condition else { return None };
-        let Expression::NumericLiteral(limit) = &comparison.right else { return None };
-        match comparison.operator {
-            _ if !comparison.left.is_specific_id(self.version_parameter) => None,
-            BinaryOperator::LessThan => Some((limit.value.ceil() - 1.0) as u32),
-            BinaryOperator::LessEqualThan | BinaryOperator::Equality | BinaryOperator::StrictEquality => {
-                Some(limit.value as u32)
+    fn find_effect(&self, code: Code<'a>, is_unconditional: bool) -> Option<(FieldEffect, String)> {
+        let Code::Statement(Statement::ExpressionStatement(statement)) = code else { return None };
+        match statement.expression.get_inner_expression() {
+            Expression::UnaryExpression(unary) if unary.operator == UnaryOperator::Delete => {
+                let (name, is_field) = self.resolve_member(unary.argument.get_member_expr()?)?;
+                (is_field && is_unconditional).then_some((FieldEffect::Deletion, name))
+            }
+            Expression::AssignmentExpression(assignment) if assignment.operator == AssignmentOperator::Assign => {
+                let target = self.resolve_member(assignment.left.as_member_expression()?)?;
+                let source = assignment.right.get_member_expr().and_then(|source| self.resolve_member(source));
+                let effect = match &target {
+                    (_, true) if source.as_ref() == Some(&target) => FieldEffect::SelfAssignment,
+                    _ if !is_unconditional => return None,
+                    (name, _)
+                        if self.collect_names(Code::Expression(&assignment.right), &[]).uses.contains_key(name) =>
+                    {
+                        return None;
+                    }
+                    (_, true) => FieldEffect::Overwrite,
+                    (_, false) => FieldEffect::NestedOverwrite,
+                };
+                Some((effect, target.0))
             }
             _ => None,
         }
     }
-
-    fn add_assigned_name(&mut self, member: Option<&MemberExpression<'a>>) {
-        self.assigned_names.extend(member.and_then(|member| get_property_name(self.location.class_name, member)));
-    }
 }
 
-impl<'a> Visit<'a> for NameCollector<'a, '_> {
-    fn visit_ts_type(&mut self, _: &TSType<'a>) {}
-
-    fn visit_statement(&mut self, statement: &Statement<'a>) {
-        if !self.unreachable_code.contains(&(self.location.module_index, statement.span())) {
-            walk::walk_statement(self, statement);
-        }
-    }
-
-    fn visit_if_statement(&mut self, statement: &IfStatement<'a>) {
-        self.visit_expression(&statement.test);
-        let outer = self.location;
-        self.location.max_from_version =
-            outer.max_from_version.min(self.find_max_version(&statement.test).unwrap_or(u32::MAX));
-        self.visit_statement(&statement.consequent);
-        self.location = outer;
-        statement.alternate.iter().for_each(|alternate| self.visit_statement(alternate));
-    }
-
-    fn visit_identifier_name(&mut self, identifier: &IdentifierName<'a>) {
-        self.add_name(&identifier.name);
-    }
-
-    fn visit_string_literal(&mut self, literal: &StringLiteral<'a>) {
-        self.add_name(&literal.value);
-    }
-
-    fn visit_private_identifier(&mut self, identifier: &PrivateIdentifier<'a>) {
-        self.add_name(&format_private_name(self.location.class_name, &identifier.name));
-    }
-
-    fn visit_simple_assignment_target(&mut self, target: &SimpleAssignmentTarget<'a>) {
-        self.add_assigned_name(target.as_member_expression());
-        walk::walk_simple_assignment_target(self, target);
-    }
-
-    fn visit_expression(&mut self, expression: &Expression<'a>) {
-        if self.unreachable_code.contains(&(self.location.module_index, expression.span())) {
-            return;
-        }
-        let resolve = |expression| self.graph.resolve_expression(self.location.module_index, expression);
-        let locate = |module_index| Location { module_index, class_name: "", ..self.location };
-        match (resolve(expression), expression) {
-            (Some(Definition::Function(index, function)), _) => {
-                self.pending_code.push((locate(index), Code::Function(function)))
-            }
-            (Some(Definition::Constant(index, _, Some(value))), _) => {
-                self.pending_code.push((locate(index), Code::Expression(value)))
-            }
-            (_, Expression::StaticMemberExpression(member)) => {
-                if let Some(Definition::Class(index, class)) = resolve(&member.object) {
-                    self.queue_methods(index, class, &member.property.name);
-                }
-            }
-            (_, Expression::UnaryExpression(unary)) if unary.operator == UnaryOperator::Delete => {
-                self.add_assigned_name(unary.argument.get_inner_expression().as_member_expression());
-            }
-            _ => {}
-        }
-        walk::walk_expression(self, expression);
-    }
-}
-
-fn has_versioned_ancestor(class: &PersistentClass) -> bool {
+pub(crate) fn has_versioned_ancestor(class: &PersistentClass) -> bool {
     class.lineage[1..].iter().any(|(_, ancestor)| declares_version(ancestor))
 }
 

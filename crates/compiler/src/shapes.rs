@@ -17,6 +17,7 @@ use crate::{
     diagnostics::Report,
     graph::{Definition, Graph},
     guards::{GuardBuilder, Variable},
+    initializers::describe_initializers,
     migrations::{declares_version, describe_migration},
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
@@ -42,7 +43,9 @@ pub(crate) fn describe_schema<'a>(graph: &Graph<'a>, table: &ClassTable<'a>, rep
                 },
             );
         }
-        schema.declarations.push(describe_class(graph, table, class, &mut details, report));
+        let declaration = describe_class(graph, table, class, &mut details, report);
+        schema.initializers.insert(class.name.to_owned(), describe_initializers(graph, class, &declaration.fields));
+        schema.declarations.push(declaration);
         details.retain(|_, details| *details != MemberDetails::default());
         schema.members.extend(details.into_iter().map(|(name, details)| ((class.name.to_owned(), name), details)));
     }
@@ -278,37 +281,43 @@ impl<'a> FieldDescriber<'a, '_> {
                 return Bound::Unknown;
             };
             if property.key.is_specific_static_name(name) {
-                return self.evaluate_number(index, &property.value, 0).map_or(Bound::Computed, Bound::from_number);
+                return evaluate_number(self.graph, index, &property.value, 0)
+                    .map_or(Bound::Computed, Bound::from_number);
             }
         }
         Bound::Absent
     }
+}
 
-    /// Evaluates arithmetic on constants. `undefined` is NaN.
-    fn evaluate_number(&self, index: usize, value: &'a Expression<'a>, depth: usize) -> Option<f64> {
-        let (index, value) = self.graph.find_initializer(index, value);
-        let evaluate = |operand| self.evaluate_number(index, operand, depth + 1);
-        match value {
-            _ if depth > MAX_BOUND_DEPTH => None,
-            _ if value.is_specific_id("Infinity") => Some(f64::INFINITY),
-            _ if value.is_undefined() => Some(f64::NAN),
-            Expression::NumericLiteral(literal) => Some(literal.value),
-            Expression::UnaryExpression(unary) if unary.operator == UnaryOperator::UnaryNegation => {
-                Some(-evaluate(&unary.argument)?)
-            }
-            Expression::BinaryExpression(binary) => {
-                let (left, right) = (evaluate(&binary.left)?, evaluate(&binary.right)?);
-                match binary.operator {
-                    BinaryOperator::Addition => Some(left + right),
-                    BinaryOperator::Subtraction => Some(left - right),
-                    BinaryOperator::Multiplication => Some(left * right),
-                    BinaryOperator::Division => Some(left / right),
-                    BinaryOperator::Exponential => Some(left.powf(right)),
-                    _ => None,
-                }
-            }
-            _ => None,
+/// Evaluates arithmetic on constants. `undefined` is NaN.
+pub(crate) fn evaluate_number<'a>(
+    graph: &Graph<'a>,
+    index: usize,
+    value: &'a Expression<'a>,
+    depth: usize,
+) -> Option<f64> {
+    let (index, value) = graph.find_initializer(index, value);
+    let evaluate = |operand| evaluate_number(graph, index, operand, depth + 1);
+    match value {
+        _ if depth > MAX_BOUND_DEPTH => None,
+        _ if value.is_specific_id("Infinity") => Some(f64::INFINITY),
+        _ if value.is_undefined() => Some(f64::NAN),
+        Expression::NumericLiteral(literal) => Some(literal.value),
+        Expression::UnaryExpression(unary) if unary.operator == UnaryOperator::UnaryNegation => {
+            Some(-evaluate(&unary.argument)?)
         }
+        Expression::BinaryExpression(binary) => {
+            let (left, right) = (evaluate(&binary.left)?, evaluate(&binary.right)?);
+            match binary.operator {
+                BinaryOperator::Addition => Some(left + right),
+                BinaryOperator::Subtraction => Some(left - right),
+                BinaryOperator::Multiplication => Some(left * right),
+                BinaryOperator::Division => Some(left / right),
+                BinaryOperator::Exponential => Some(left.powf(right)),
+                _ => None,
+            }
+        }
+        _ => None,
     }
 }
 

@@ -1,4 +1,4 @@
-//! Evaluates the conditions on `fromVersion` in a `migrate`, to find the code that one version cannot reach.
+//! Evaluates the conditions on `fromVersion` in a `migrate`, to find the code that one version can reach.
 
 use oxc::{
     ast::ast::*,
@@ -6,23 +6,35 @@ use oxc::{
     span::{GetSpan, Span},
 };
 
+use crate::name_uses::Code;
+
 /// The control flow of a `migrate` for the versions up to `last_version`.
-pub(crate) struct VersionFlow {
+#[derive(Default)]
+pub(crate) struct VersionFlow<'a> {
     pub last_version: u32,
+    /// The conditions and the simple statements, each with whether it runs whatever the data. A loop or a `try` is one.
+    pub reachable_code: Vec<(Code<'a>, bool)>,
     pub unreachable_spans: Vec<Span>,
     /// Whether the parameter has an effect that was not evaluated, so that `unreachable_spans` is unreliable.
     pub has_unevaluated_condition: bool,
 }
 
 /// Follows `body` with `parameter` set to `version`. The calls at `ignored_calls` do not run.
-pub(crate) fn evaluate_flow(body: &FunctionBody, parameter: &str, version: u32, ignored_calls: &[Span]) -> VersionFlow {
-    let flow = VersionFlow { last_version: u32::MAX, unreachable_spans: Vec::new(), has_unevaluated_condition: false };
+pub(crate) fn evaluate_flow<'a>(
+    body: &FunctionBody<'a>,
+    parameter: &str,
+    version: u32,
+    ignored_calls: &[Span],
+) -> VersionFlow<'a> {
+    let flow = VersionFlow { last_version: u32::MAX, ..VersionFlow::default() };
     let mut evaluator = Evaluator {
         parameter,
         version,
         ignored_calls,
         flow,
         is_reachable: true,
+        is_conditional: false,
+        has_conditional_jump: false,
         has_break: false,
         jumps: Jumps::Followed,
     };
@@ -40,12 +52,16 @@ enum Jumps {
     Unevaluated,
 }
 
-struct Evaluator<'b> {
+struct Evaluator<'a, 'b> {
     parameter: &'b str,
     version: u32,
     ignored_calls: &'b [Span],
-    flow: VersionFlow,
+    flow: VersionFlow<'a>,
     is_reachable: bool,
+    /// Whether the current statement is under a condition on the data.
+    is_conditional: bool,
+    /// Whether such a condition may have skipped the remaining statements.
+    has_conditional_jump: bool,
     /// Whether a `break` of the innermost `switch` is reachable.
     has_break: bool,
     jumps: Jumps,
@@ -55,7 +71,13 @@ fn get_number(expression: &Expression) -> Option<f64> {
     if let Expression::NumericLiteral(literal) = expression.get_inner_expression() { Some(literal.value) } else { None }
 }
 
-impl Evaluator<'_> {
+impl<'a> Evaluator<'a, '_> {
+    fn add_code(&mut self, code: Code<'a>) {
+        if self.jumps == Jumps::Followed {
+            self.flow.reachable_code.push((code, !self.is_conditional && !self.has_conditional_jump));
+        }
+    }
+
     /// Returns the version minus `limit`, and ends the range of versions where the sign of that changes.
     fn subtract_limit(&mut self, limit: f64) -> f64 {
         let difference = f64::from(self.version) - limit;
@@ -83,7 +105,7 @@ impl Evaluator<'_> {
     }
 
     /// Returns `None` if the version alone does not decide `condition`.
-    fn evaluate_condition(&mut self, condition: &Expression) -> Option<bool> {
+    fn evaluate_condition(&mut self, condition: &Expression<'a>) -> Option<bool> {
         let result = match condition.get_inner_expression() {
             Expression::BinaryExpression(comparison) => self.evaluate_comparison(comparison),
             Expression::UnaryExpression(unary) if unary.operator.is_not() => {
@@ -106,17 +128,20 @@ impl Evaluator<'_> {
         result
     }
 
-    fn follow_if(&mut self, statement: &IfStatement) {
+    fn follow_if(&mut self, statement: &IfStatement<'a>) {
+        self.add_code(Code::Expression(self.alloc(&statement.test)));
         let (result, outer_jumps) = (self.evaluate_condition(&statement.test), self.jumps);
         if result.is_some() && outer_jumps == Jumps::Ignored {
             self.jumps = Jumps::Unevaluated;
         }
+        let was_conditional = self.is_conditional;
+        self.is_conditional |= result.is_none();
         self.is_reachable = result != Some(false);
         self.visit_statement(&statement.consequent);
         let completes = std::mem::replace(&mut self.is_reachable, result != Some(true));
         statement.alternate.iter().for_each(|alternate| self.visit_statement(alternate));
         self.is_reachable |= completes;
-        self.jumps = outer_jumps;
+        (self.jumps, self.is_conditional) = (outer_jumps, was_conditional);
     }
 
     fn is_version_switch(&self, statement: &SwitchStatement) -> bool {
@@ -124,7 +149,7 @@ impl Evaluator<'_> {
             && statement.cases.iter().flat_map(|case| &case.test).all(|test| get_number(test).is_some())
     }
 
-    fn follow_switch(&mut self, cases: &[SwitchCase]) {
+    fn follow_switch(&mut self, cases: &[SwitchCase<'a>]) {
         let limits: Vec<_> = cases.iter().map(|case| case.test.as_ref().and_then(get_number)).collect();
         let first_index =
             (limits.iter().position(|limit| limit.is_some_and(|limit| self.subtract_limit(limit) == 0.0)))
@@ -148,7 +173,7 @@ impl Evaluator<'_> {
     }
 }
 
-impl<'a> Visit<'a> for Evaluator<'_> {
+impl<'a> Visit<'a> for Evaluator<'a, '_> {
     fn visit_statement(&mut self, statement: &Statement<'a>) {
         match statement {
             // It is hoisted.
@@ -160,21 +185,29 @@ impl<'a> Visit<'a> for Evaluator<'_> {
                 self.follow_switch(&switch.cases)
             }
             Statement::ReturnStatement(_) | Statement::BreakStatement(_) | Statement::ContinueStatement(_) => {
+                self.add_code(Code::Statement(self.alloc(statement)));
                 walk::walk_statement(self, statement);
+                self.has_conditional_jump |= match self.jumps {
+                    Jumps::Followed => self.is_conditional,
+                    _ => matches!(statement, Statement::ReturnStatement(_)),
+                };
                 self.flow.has_unevaluated_condition |= self.jumps == Jumps::Unevaluated;
                 if self.jumps == Jumps::Followed {
                     self.has_break |= matches!(statement, Statement::BreakStatement(_));
                     self.is_reachable = false;
                 }
             }
-            _ => self.ignore_jumps(|evaluator| walk::walk_statement(evaluator, statement)),
+            _ => {
+                self.add_code(Code::Statement(self.alloc(statement)));
+                self.ignore_jumps(|evaluator| walk::walk_statement(evaluator, statement))
+            }
         }
     }
 
     fn visit_function_body(&mut self, body: &FunctionBody<'a>) {
-        let was_reachable = std::mem::replace(&mut self.is_reachable, true);
+        let outer = (std::mem::replace(&mut self.is_reachable, true), self.has_conditional_jump);
         self.ignore_jumps(|evaluator| walk::walk_function_body(evaluator, body));
-        self.is_reachable = was_reachable;
+        (self.is_reachable, self.has_conditional_jump) = outer;
     }
 
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {

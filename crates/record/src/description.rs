@@ -17,7 +17,7 @@ use vatline_model::{
     decode_counter,
 };
 use vatline_replication::{HistoryRun, compute_turn_digest};
-use vatline_script::layout::{CollectionId, Descriptor, EntryKey, get_counter_field};
+use vatline_script::layout::{CollectionId, Descriptor, EntryKey, get_counter_field, is_tombstone_column};
 use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
 
 use crate::run::{IndexedTurn, TurnRun};
@@ -272,6 +272,7 @@ impl<'a> TurnBuilder<'a> {
             TurnEffect::Addition { column, previous, delta } => {
                 self.add_count(column, previous.wrapping_add(delta), previous);
             }
+            TurnEffect::Cell { column, .. } if is_tombstone_column(column) => {}
             TurnEffect::Cell { column, value, previous } if get_counter_field(column).is_some() => {
                 self.add_count(column, decode_counter(Some(value)), decode_counter(Some(previous)));
             }

@@ -1,6 +1,6 @@
 //! A deploy, loaded into a frozen QuickJS context. It is immutable once loaded.
 
-use std::{fmt::Write, rc::Rc, time::Instant};
+use std::{ffi::CString, fmt::Write, rc::Rc, time::Instant};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{self as bundle, Bundle, RUNTIME_MODULE};
@@ -142,6 +142,8 @@ pub struct Class {
     pub generations: Generations,
     /// The method to call when the version of this class rises.
     pub migrate: Option<Value>,
+    /// The function of each [`bundle::Initializer::Constant`] of earlier code, by its source.
+    pub earlier_initializers: FxHashMap<String, Value>,
     /// The declared fields, in initialization order.
     pub fields: Vec<Rc<FieldName>>,
     /// By atom. Any other string is the name of an undeclared field.
@@ -403,6 +405,7 @@ fn index_class(
             generation,
         },
         static_version,
+        earlier_initializers: load_earlier_initializers(context, helpers, bundle, &class.name)?,
         generations,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
@@ -411,6 +414,30 @@ fn index_class(
         members,
         methods,
     })
+}
+
+fn load_earlier_initializers(
+    context: &Context,
+    helpers: &Helpers,
+    bundle: &Bundle,
+    class_name: &str,
+) -> JsResult<FxHashMap<String, Value>> {
+    let histories = bundle.schema.histories.iter().filter(|history| history.class_name == class_name);
+    let generations = histories.flat_map(|history| &history.generations);
+    let mut functions = FxHashMap::default();
+    for earlier in generations.flat_map(|generation| &generation.details.earlier_initializers) {
+        if let bundle::Initializer::Constant(source) = &earlier.initializer
+            && !functions.contains_key(source)
+        {
+            let name = format!("vatline:initializer {class_name} {}", functions.len());
+            let imports = format!("import {{ Counter, PersistentList, PersistentMap }} from {RUNTIME_MODULE:?};");
+            context.add_module(&name, format!("{imports} export default () => ({source});"));
+            let name = CString::new(name).map_err(|error| context.throw_type_error(&error.to_string()))?;
+            let function = context.evaluate_module(&name)?.get_named("default")?;
+            functions.insert(source.clone(), helpers.harden.apply(&[function])?);
+        }
+    }
+    Ok(functions)
 }
 
 /// Returns the key with which code accesses a declared field. That of a `#private` field is a private name, which only

@@ -5,6 +5,7 @@
 //! | `Object`, object id | empty | [`Header`] |
 //! | | field name | An encoded value or a [`Descriptor`] |
 //! | | field name, 0xff | A counter cell: the value of a `Counter`, or the size of a collection |
+//! | | field name, 0xfe | [`TOMBSTONE`]: the object had deleted the field when the class lost its initializer |
 //! | `Entry`, object id, collection id, entry key | empty | An encoded value |
 //! | `Facet`, object id, facet id | empty | [`FacetRecord`] |
 //! | `ClassCount` | [`GenerationId::format_count_column`] | A counter cell: the number of such objects in the timeline |
@@ -33,6 +34,9 @@ pub const ROOT_DESTRUCTION_COLUMN: &[u8] = b"#destroyed";
 pub const VALUE_COLUMN: &[u8] = b"";
 /// Never occurs in UTF-8.
 const COUNTER_SUFFIX: u8 = 0xff;
+/// Never occurs in UTF-8.
+const TOMBSTONE_SUFFIX: u8 = 0xfe;
+pub const TOMBSTONE: &[u8] = &[1];
 /// A first byte that the value format does not use.
 const DESCRIPTOR_TAG: u8 = 0x1f;
 const NUMBER_KEY_TAG: u8 = 1;
@@ -219,13 +223,21 @@ pub fn get_counter_field(column: &[u8]) -> Option<&[u8]> {
     column.strip_suffix(&[COUNTER_SUFFIX])
 }
 
+pub fn get_tombstone_column(field_name: &str) -> Key {
+    Key::from(field_name.as_bytes()).with_suffix(&[TOMBSTONE_SUFFIX])
+}
+
+pub fn is_tombstone_column(column: &[u8]) -> bool {
+    column.ends_with(&[TOMBSTONE_SUFFIX])
+}
+
 /// Returns whether `column` has the form `#C.x`, under which the field `#x` of class `C` is stored.
 pub fn is_private_column(column: &[u8]) -> bool {
     column.starts_with(b"#") && column.contains(&b'.')
 }
 
 pub fn is_field_column(column: &[u8]) -> bool {
-    column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX)
+    column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX && byte != TOMBSTONE_SUFFIX)
 }
 
 /// The key of an entry within its collection. Numbers sort before strings, and each type sorts as `<` compares it.

@@ -1,11 +1,11 @@
 //! Decides which migrations a stored object needs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{
     Bundle, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationId, GenerationState, Guard,
-    PendingMigration, Shape, ValueType, compute_class_id,
+    MigrationPath, PendingMigration, Shape, ValueType, compute_class_id,
 };
 use vatline_model::ClassId;
 
@@ -15,10 +15,11 @@ use crate::layout::Header;
 pub struct Generations {
     history: ClassHistory,
     keeps_base_calls: bool,
-    /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so.
-    retained_absences: FxHashMap<[u8; 4], BTreeSet<String>>,
-    /// The [`Header::initializer_hash`] of each shape with the deployed initializers and that of a removed optional field.
-    retained_hashes: BTreeSet<[u8; 4]>,
+    /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so,
+    /// each with the id of the first generation in which that holds.
+    retained_absences: FxHashMap<[u8; 4], BTreeMap<String, u32>>,
+    /// The optional fields that only earlier code has initialized.
+    lost_initializers: BTreeSet<String>,
     /// The collections that may have entries of an earlier type.
     pub retyped_collections: Vec<FieldShape>,
     /// See [`ClassHistory::list_unverified_fields`].
@@ -36,7 +37,8 @@ pub struct Upgrade<'a> {
     pub pending_migration: Option<PendingMigration>,
     /// See [`vatline_bundle::Migration::has_unevaluated_condition`].
     pub has_unevaluated_condition: bool,
-    stored_generation: &'a Generation,
+    pub stored_generation: &'a Generation,
+    target: &'a Generation,
     deployed_shape: Option<&'a Shape>,
 }
 
@@ -67,7 +69,7 @@ impl Generations {
             retyped_collections: history.list_retyped_collections(&classes),
             unverified_fields: history.list_unverified_fields(&classes),
             asserted_fields: asserted_members.map(|((_, name), _)| name.clone()).collect(),
-            retained_hashes: list_retained_hashes(&history),
+            lost_initializers: list_lost_initializers(&history),
             history,
             keeps_base_calls,
             retained_absences,
@@ -85,20 +87,17 @@ impl Generations {
         let (stored_generation, target) =
             (self.history.get_generation(stored.generation).filter(is_readable)?, self.get_current());
         let deployed_shape = target.shapes.last();
-        // Code that only removes fields keeps the hash, which shows that their initializers have run if they return.
-        let initializer_hash =
-            if self.retained_hashes.contains(&stored.initializer_hash) { stored } else { current }.initializer_hash;
         let is_same_generation = (stored.generation, stored.version) == (current.generation, current.version);
         if stored_generation.is_ahead_of(target) || is_same_generation {
             // A rollback leaves the object in its generation, so that no migration runs twice.
-            let header =
-                Header { version: stored.version, generation: stored.generation, initializer_hash, ..*current };
+            let header = Header { version: stored.version, generation: stored.generation, ..*current };
             return Some(Upgrade {
                 header,
                 steps: Vec::new(),
                 pending_migration: None,
                 has_unevaluated_condition: false,
                 stored_generation,
+                target,
                 deployed_shape,
             });
         }
@@ -119,13 +118,15 @@ impl Generations {
             pending_migration,
             has_unevaluated_condition,
             stored_generation,
+            target,
             deployed_shape,
         })
     }
 
     /// Returns whether an object with `stored` gets the initializer's value if it lacks the field `name`.
     pub fn needs_initializer(&self, stored: &Header, name: &str) -> bool {
-        self.retained_absences.get(&stored.initializer_hash).is_none_or(|names| !names.contains(name))
+        let first_generation = self.retained_absences.get(&stored.initializer_hash).and_then(|names| names.get(name));
+        first_generation.is_none_or(|&id| id > stored.generation.0)
     }
 
     /// Returns the fields that an object with `stored` has even if they have no cell, because they can be `undefined`.
@@ -133,17 +134,29 @@ impl Generations {
         let shapes = self.history.get_generation(stored.generation).map_or(&[][..], |generation| &generation.shapes);
         let is_optional = |field: &&FieldShape| field.origin == FieldOrigin::None || names_undefined(field);
         let is_meant = |name: &String| {
-            shapes.last().is_some_and(|shape| shape.get_field(name).is_some()) || self.is_assigned_by_migration(name)
+            shapes.last().is_some_and(|shape| shape.get_field(name).is_some()) || self.is_deleted_by_migration(name)
         };
         let fields = shapes.iter().flat_map(|shape| &shape.fields);
         fields.filter(is_optional).map(|field| field.name.clone()).filter(is_meant).collect()
     }
 
-    /// Returns whether a `migrate` of the deployed hierarchy assigns or deletes a property `name`.
-    pub fn is_assigned_by_migration(&self, name: &str) -> bool {
-        let is_assigned =
-            |shape: &Shape| shape.migrations.iter().any(|(_, migration)| migration.assigned_names.contains(name));
-        self.get_current().shapes.last().is_none_or(is_assigned)
+    /// Returns whether a `migrate` of the deployed hierarchy may delete the field `name`.
+    pub fn is_deleted_by_migration(&self, name: &str) -> bool {
+        let is_deleted = |shape: &Shape| shape.migrations.iter().any(|(_, migration)| migration.may_delete(name));
+        self.get_current().shapes.last().is_none_or(is_deleted)
+    }
+
+    /// Iterates over the optional fields whose initializer an object with `stored` has run, and the deployed code lacks.
+    pub fn iter_lost_initializers(&self, stored: &Header) -> impl Iterator<Item = &str> {
+        let names = self.retained_absences.get(&stored.initializer_hash).into_iter().flatten();
+        names
+            .map(|(name, _)| name.as_str())
+            .filter(move |name| self.lost_initializers.contains(*name) && !self.needs_initializer(stored, name))
+    }
+
+    /// Returns whether the type of the deployed field `name` names `undefined`.
+    pub fn is_optional(&self, name: &str) -> bool {
+        self.history.get_deployed_shape().and_then(|shape| shape.get_field(name)).is_some_and(names_undefined)
     }
 }
 
@@ -154,36 +167,33 @@ pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8;
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-fn iter_initialized_names(shape: &Shape) -> impl Iterator<Item = &str> {
-    shape.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
-}
-
 fn names_undefined(field: &FieldShape) -> bool {
     matches!(&field.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
 }
 
-fn list_retained_hashes(history: &ClassHistory) -> BTreeSet<[u8; 4]> {
-    let Some(deployed) = history.get_deployed_shape() else { return BTreeSet::new() };
-    let is_retained = |shape: &&Shape| {
-        shape
-            .iter_extra_fields(deployed)
-            .any(|field| field.origin == FieldOrigin::Initializer && names_undefined(field))
-            && iter_initialized_names(deployed).all(|name| iter_initialized_names(shape).any(|other| other == name))
+fn list_lost_initializers(history: &ClassHistory) -> BTreeSet<String> {
+    let is_deployed = |name: &str| {
+        history.get_deployed_shape().is_some_and(|shape| shape.iter_initialized_names().any(|other| other == name))
     };
-    let shapes = history.generations.iter().flat_map(|generation| &generation.shapes);
-    shapes.filter(is_retained).map(|shape| hash_initializers(iter_initialized_names(shape))).collect()
+    let fields = history.generations.iter().flat_map(|generation| &generation.shapes).flat_map(|shape| &shape.fields);
+    let is_lost = |field: &&FieldShape| {
+        field.origin == FieldOrigin::Initializer && names_undefined(field) && !is_deployed(&field.name)
+    };
+    fields.filter(is_lost).map(|field| field.name.clone()).collect()
 }
 
 /// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
-fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeSet<String>> {
+fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeMap<String, u32>> {
     let deployed = history.get_deployed_shape();
     let is_optional = |name: &str| deployed.and_then(|deployed| deployed.get_field(name)).is_some_and(names_undefined);
     let has_initializer = |field: &&FieldShape| field.origin == FieldOrigin::Initializer;
-    let mut absences = FxHashMap::<_, BTreeSet<_>>::default();
-    for shape in history.generations.iter().flat_map(|generation| &generation.shapes) {
-        let hash = hash_initializers(iter_initialized_names(shape));
-        let fields = shape.fields.iter().filter(|field| has_initializer(field) || is_optional(&field.name));
-        absences.entry(hash).or_default().extend(fields.map(|field| field.name.clone()));
+    let mut absences = FxHashMap::<_, BTreeMap<_, _>>::default();
+    for generation in history.generations.iter().rev() {
+        for shape in &generation.shapes {
+            let hash = hash_initializers(shape.iter_initialized_names());
+            let fields = shape.fields.iter().filter(|field| has_initializer(field) || is_optional(&field.name));
+            absences.entry(hash).or_default().extend(fields.map(|field| (field.name.clone(), generation.id.0)));
+        }
     }
     absences
 }
@@ -192,6 +202,11 @@ impl Upgrade<'_> {
     /// Iterates over the shapes that the object can have, each with the deployed one.
     pub fn iter_shape_pairs(&self) -> impl Iterator<Item = (&Shape, &Shape)> {
         self.stored_generation.shapes.iter().filter_map(|stored| Some((stored, self.deployed_shape?)))
+    }
+
+    pub fn deletes_field(&self, name: &str) -> bool {
+        self.deployed_shape
+            .is_some_and(|shape| MigrationPath::new(self.stored_generation, self.target, shape).may_delete(name))
     }
 
     /// Returns whether the deploy was accepted on the condition that a migration converts `field`.

@@ -5,12 +5,14 @@ use std::{collections::BTreeSet, fmt};
 use vatline_model::ClassId;
 
 use super::{
-    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationState, Migration, PendingMigration,
-    Shape, ValueType,
+    Bound, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationDetails, GenerationState,
+    MigrationPath, PendingMigration, Shape, ValueType,
     assignability::{Unchecked, can_read_field, find_changed_enum_member},
     format_field_name,
+    initializers::InitializerChange,
     ownership::AmbiguousMove,
     paths::list_extra_properties,
+    skipped_versions::{Divergence, SkippedVersion},
 };
 use crate::{Guard, describe_guard};
 
@@ -25,6 +27,7 @@ pub(super) struct Reader<'a> {
     pub ambiguous_moves: Vec<AmbiguousMove>,
     /// See [`crate::Bundle::keeps_base_migration_calls`].
     pub keeps_base_calls: bool,
+    pub initializers: InitializerChange<'a>,
 }
 
 #[derive(Clone, Default)]
@@ -33,6 +36,7 @@ pub(super) struct Differences {
     pub conflicts: Vec<String>,
     /// See [`Generation::converted_fields`].
     pub converted_fields: BTreeSet<String>,
+    pub details: GenerationDetails,
 }
 
 impl Reader<'_> {
@@ -65,10 +69,18 @@ impl Reader<'_> {
     }
 
     fn compare_generation<'a>(&'a self, stored: &'a Generation) -> Comparison<'a> {
-        let steps = stored.iter_steps(u32::MAX, self.target);
-        let migrations = steps.filter_map(|step| Some((self.shape.get_migration(step.class_name)?, step.from_version)));
-        let mut comparison =
-            Comparison { reader: self, stored, migrations: migrations.collect(), differences: Differences::default() };
+        let details = GenerationDetails {
+            stale_fields: BTreeSet::new(),
+            filled_fields: BTreeSet::new(),
+            ..stored.details.clone()
+        };
+        let mut comparison = Comparison {
+            reader: self,
+            stored,
+            path: MigrationPath::new(stored, self.target, self.shape),
+            skipped: SkippedVersion::find(self.history, stored, self.target, self.shape),
+            differences: Differences { details, ..Differences::default() },
+        };
         comparison.compare_hierarchy();
         comparison.compare_owners();
         comparison.compare_migrations();
@@ -77,29 +89,32 @@ impl Reader<'_> {
         stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
         comparison.compare_moved_values();
         comparison.compare_restored_fields();
+        comparison.update_earlier_initializers();
+        comparison.compare_skipped_version();
+        comparison.compare_computed_initializers();
         comparison
     }
 }
 
-struct Comparison<'a> {
-    reader: &'a Reader<'a>,
-    stored: &'a Generation,
-    /// Those that will run on each object of `stored`, with their `fromVersion`.
-    migrations: Vec<(&'a Migration, u32)>,
-    differences: Differences,
+pub(super) struct Comparison<'a> {
+    pub reader: &'a Reader<'a>,
+    pub stored: &'a Generation,
+    /// What will run on each object of `stored`.
+    pub path: MigrationPath,
+    skipped: Option<SkippedVersion<'a>>,
+    pub differences: Differences,
 }
 
 impl Comparison<'_> {
     fn is_migrated(&self, field: &FieldShape) -> bool {
-        self.migrations.iter().any(|(migration, from_version)| migration.reaches_name(&field.name, *from_version))
+        self.path.uses_name(&field.name)
     }
 
     /// Returns whether this deploy changes `field` so that the result of an older step would pass as converted.
     fn has_unverifiable_change(&self, field: &FieldShape) -> bool {
         let deployed = self.reader.history.get_deployed_shape().and_then(|shape| shape.get_field(&field.name));
         let Some(FieldShape { content: deployed, .. }) = deployed else { return false };
-        let is_used =
-            |name: &str| self.migrations.iter().any(|(migration, version)| migration.reaches_name(name, *version));
+        let is_used = |name: &str| self.path.uses_name(name);
         let list_opaque_guards = |content: &Content| {
             let guards = content.list_types().into_iter().flat_map(|value_type| &value_type.guards);
             Vec::from_iter(guards.filter(|guard| matches!(guard, Guard::Opaque(_))).cloned())
@@ -114,17 +129,21 @@ impl Comparison<'_> {
     /// Records that the code can read `field` only after a migration has performed `action`.
     fn require_conversion(&mut self, field: &FieldShape, problem: String, action: &str) {
         self.differences.converted_fields.insert(field.name.clone());
-        if !self.is_migrated(field) {
+        if !self.path.may_change(field) {
             self.require_migration(format!("{} {problem}", self.describe_field(field)), action);
         }
     }
 
-    fn describe_field(&self, field: &FieldShape) -> String {
-        format!("{}.{}", self.reader.history.class_name, format_field_name(&field.name))
+    pub fn describe_field(&self, field: &FieldShape) -> String {
+        self.describe_name(&field.name)
+    }
+
+    pub fn describe_name(&self, field_name: &str) -> String {
+        format!("{}.{}", self.reader.history.class_name, format_field_name(field_name))
     }
 
     /// Adds a conflict whose remedy is to perform `action` in a migration.
-    fn require_migration(&mut self, problem: String, action: &str) {
+    pub fn require_migration(&mut self, problem: String, action: &str) {
         let ClassHistory { class_name, declared_version, .. } = self.reader.history;
         let has_migration = self.reader.shape.get_migration(class_name).is_some();
         let remedy = if has_migration && self.reader.target.get_version(class_name) > Some(*declared_version) {
@@ -138,16 +157,14 @@ impl Comparison<'_> {
 
     fn compare_hierarchy(&mut self) {
         let Reader { history: ClassHistory { class_name, .. }, target, shape, .. } = self.reader;
-        if self.stored.is_ahead_of(target) && !self.migrations.is_empty() {
+        if self.stored.is_ahead_of(target) && self.path.has_migration {
             self.differences.conflicts.push(format!(
                 "the deploy rolls back one migration of {class_name} and adds another; keep the deployed `migrate` of \
                  {class_name} and of its base classes"
             ));
         }
         for (base, _) in &shape.migrations {
-            if self.stored.get_version(base).is_none()
-                && target.get_version(base) > Some(1)
-                && self.migrations.is_empty()
+            if self.stored.get_version(base).is_none() && target.get_version(base) > Some(1) && !self.path.has_migration
             {
                 let problem = format!("{class_name} has the new base class {base}, whose `migrate` would not run");
                 self.require_migration(problem, "convert the stored objects");
@@ -229,34 +246,56 @@ impl Comparison<'_> {
 
     /// Checks that the new code still has the migration of `owner` to `version`, as `deployed` had it.
     fn compare_deployed_migration(&mut self, owner: &str, version: u32, deployed: &Shape) {
-        let Reader { history, target, shape, .. } = self.reader;
-        let Some(deployed_migration) = deployed.get_migration(owner) else { return };
+        let Reader { history, shape, .. } = self.reader;
         let is_older_migration = !shape.has_same_migration(deployed, owner)
             && history
                 .iter_shapes(owner)
                 .any(|(older, other)| older < version && shape.has_same_migration(other, owner));
-        // A migration can be corrected for as long as its version is the latest.
-        let last_correction = history.iter_shapes(owner).rfind(|(other_version, _)| *other_version == version);
-        let is_final = target.get_version(owner) > Some(version) && last_correction == Some((version, deployed));
-        let problem = match shape.get_migration(owner) {
-            Some(migration) if !is_older_migration => {
-                let is_omitted = |field: &&FieldShape| {
-                    deployed_migration.assigned_names.contains(&field.name)
-                        && deployed.get_field(&field.name).is_some()
-                        && !migration.uses_name(&field.name, 1)
-                };
-                let Some(field) = shape.fields.iter().find(is_omitted).filter(|_| is_final) else { return };
-                format!(
-                    "{owner}.migrate no longer sets {}, as it did for version {version}",
-                    self.describe_field(field)
-                )
+        if deployed.get_migration(owner).is_some() && (shape.get_migration(owner).is_none() || is_older_migration) {
+            self.differences.conflicts.push(format!(
+                "the deploy removes the migration of {owner} to version {version}, but objects of {} may not have \
+                 migrated yet; keep that step in {owner}.migrate",
+                history.class_name
+            ));
+        }
+    }
+
+    /// Finds the fields in which an object that skips a version would differ from one that was called under it.
+    fn compare_skipped_version(&mut self) {
+        let shape = self.reader.shape;
+        let Some(skipped) = &self.skipped else { return };
+        let (version, skipped_version) = (self.stored.get_header_version(), skipped.generation.get_header_version());
+        for field in shape.fields.iter().chain(skipped.shape.iter_extra_fields(shape)) {
+            let (name, member) = (self.describe_field(field), format_field_name(&field.name));
+            let was_reinitialized =
+                self.stored.details.reinitialized_fields.get(&field.name) == Some(&skipped.generation.id);
+            let is_reinitialized = self.can_replace_steps(&field.name, &skipped.later);
+            let Differences { conflicts, details, .. } = &mut self.differences;
+            match skipped.compare_field(field, &self.path, shape) {
+                Some(Divergence::MissingConversion) if was_reinitialized => {}
+                Some(Divergence::MissingConversion) if is_reinitialized => {
+                    details.reinitialized_fields.insert(field.name.clone(), skipped.generation.id);
+                    details.earlier_initializers.retain(|earlier| earlier.field_name != field.name);
+                }
+                Some(Divergence::MissingStep | Divergence::MissingConversion) => conflicts.push(format!(
+                    "objects of version {version} would miss a step that changes {name} in those that migrate through \
+                     version {skipped_version}; make `migrate` run each such step for them too, or, if they need none, \
+                     `this.{member} = this.{member}` for their version only"
+                )),
+                Some(Divergence::ExchangedSteps) => conflicts.push(format!(
+                    "objects of version {version} would run the steps that use {name} in another order than those that \
+                     have migrated; put the new step after the earlier ones, in the same `migrate`"
+                )),
+                None if self.path.has_unevaluated_condition
+                    && self.path.may_change(field)
+                    && shape.get_field(&field.name).is_some()
+                    && !self.stored.declares_field(&field.name) =>
+                {
+                    details.filled_fields.insert(field.name.clone());
+                }
+                None => {}
             }
-            _ => format!("the deploy removes the migration of {owner} to version {version}"),
-        };
-        self.differences.conflicts.push(format!(
-            "{problem}, but objects of {} may not have migrated yet; keep that step in {owner}.migrate",
-            history.class_name
-        ));
+        }
     }
 
     /// Compares the types of the fields that both sides have.
@@ -305,32 +344,57 @@ impl Comparison<'_> {
             let lacks_field = |writer: &Shape| !writer.fields.iter().any(has_name);
             let is_unmaintained = stored.shapes.last().is_some_and(lacks_field)
                 || (lacks_field(deployed) && writers.iter().copied().any(lacks_field));
-            let path = if stored.undeclared_fields.iter().any(has_name)
+            let stale_path = if stored.undeclared_fields.iter().any(has_name)
                 || (is_unmaintained && !stored.shapes.iter().all(lacks_field))
             {
-                self.describe_field(field)
-            } else if let Some(property) =
-                self.find_derived_property(field, deployed).filter(|_| stored.is_ahead_of(current))
-            {
-                format!("{}.{property}", self.describe_field(field))
+                (!self.path.may_change(field)).then(|| self.describe_field(field))
+            } else if let properties @ [_, ..] = &*self.list_restored_properties(field, (current, deployed)) {
+                let is_recomputed = |property: &str| {
+                    self.path.may_change(field) && (self.path.uses_name(property) || self.path.may_assign(&field.name))
+                };
+                let stale_property = properties.iter().find(|property| !is_recomputed(property));
+                stale_property.map(|property| format!("{}.{property}", self.describe_field(field)))
             } else {
                 continue;
             };
-            if !self.is_migrated(field) {
+            self.differences.details.stale_fields.insert(field.name.clone());
+            if let Some(path) = stale_path {
                 let problem =
                     format!("{path} may be stale, because objects kept it while code without it was deployed");
                 self.require_migration(problem, "recompute it, or assign it to itself,");
-            } else if self.migrations.iter().any(|(migration, _)| migration.has_unevaluated_condition()) {
-                self.differences.converted_fields.insert(field.name.clone());
             }
         }
     }
 
-    /// Returns a nested property of `field` that `deployed` lacks, and that a migration of the stored objects has used.
-    fn find_derived_property<'a>(&self, field: &'a FieldShape, deployed: &Shape) -> Option<&'a str> {
-        let migrations = self.stored.shapes.iter().flat_map(|shape| &shape.migrations);
-        let properties = list_extra_properties(&field.content, &deployed.get_field(&field.name)?.content);
-        properties.into_iter().find(|name| migrations.clone().any(|(_, migration)| migration.uses_name(name, 1)))
+    /// Returns the nested properties of `field` that objects may have kept while code without them was deployed.
+    fn list_restored_properties<'a>(
+        &self,
+        field: &'a FieldShape,
+        (current, deployed): (&Generation, &Shape),
+    ) -> Vec<&'a str> {
+        let stored = self.stored;
+        let generations = self.reader.history.generations.iter().filter(|other| !other.is_ahead_of(stored));
+        let shapes: Vec<_> = generations.clone().flat_map(|generation| &generation.shapes).collect();
+        let writers: Vec<_> = match stored.details.stale_fields.contains(&field.name) {
+            true => generations.filter_map(|generation| generation.shapes.last()).collect(),
+            false => stored.shapes.last().into_iter().chain(stored.is_ahead_of(current).then_some(deployed)).collect(),
+        };
+        let mut properties = Vec::new();
+        for written in writers.into_iter().filter_map(|writer| writer.get_field(&field.name)) {
+            properties.extend(list_extra_properties(&field.content, &written.content).into_iter().filter(|property| {
+                let has_property = |shape: &Shape| {
+                    let earlier = shape.get_field(&field.name);
+                    earlier.is_some_and(|earlier| {
+                        list_extra_properties(&earlier.content, &written.content).contains(property)
+                    })
+                };
+                // A migration that names a property that its own code lacks has converted or deleted it.
+                let last_index = shapes.iter().rposition(|shape| has_property(shape));
+                last_index
+                    .is_some_and(|index| !shapes[index + 1..].iter().any(|shape| shape.has_migration_of(property)))
+            }));
+        }
+        properties
     }
 
     /// Returns the fields and the nested properties of `shape` that `other` lacks, and that no migration uses.
@@ -352,14 +416,20 @@ impl Comparison<'_> {
         let Some(deployed) = deployed.filter(|_| self.differences.conflicts.is_empty()) else { return };
         let (removed_now, added_now) = (self.list_extra_paths(deployed, shape), self.list_extra_paths(shape, deployed));
         let is_abandoned = |field: &&FieldShape| {
-            let mut passed_migrations = generation.shapes.iter().flat_map(|shape| &shape.migrations);
-            shape.get_field(&field.name).is_none()
-                && !self.is_migrated(field)
-                && !passed_migrations.any(|(owner, migration)| {
-                    generation
+            let is_used = |passed: &Generation| {
+                passed.shapes.iter().flat_map(|shape| &shape.migrations).any(|(owner, migration)| {
+                    passed
                         .get_version(owner)
                         .is_some_and(|version| migration.uses_name(&field.name, version.saturating_sub(1)))
                 })
+            };
+            let earlier_generations = self.reader.history.generations.iter().rev();
+            let mut passed_generations = (earlier_generations.filter(|other| generation.is_ahead_of(other)))
+                .take_while(|other| !other.declares_field(&field.name));
+            shape.get_field(&field.name).is_none()
+                && !self.is_migrated(field)
+                && !is_used(generation)
+                && !passed_generations.any(is_used)
         };
         let abandoned: Vec<_> =
             generation.undeclared_fields.iter().filter(is_abandoned).map(|field| self.describe_field(field)).collect();
@@ -386,15 +456,14 @@ impl Comparison<'_> {
                 let problem =
                     format!("the deploy removes {removed_names} and adds {name}, which loses a renamed value");
                 self.require_migration(problem, "assign the new field or delete the removed one");
-            } else if self.stored.is_ahead_of(self.reader.target)
-                && stored.migrations.iter().any(|(_, migration)| migration.uses_name(&field.name, 1))
-            {
+            } else if self.stored.is_ahead_of(self.reader.target) && stored.has_migration_of(&field.name) {
                 let problem = format!("the deploy restores {name}, but migrated objects would not convert it again");
                 self.require_migration(problem, "convert them back");
             } else if field.origin == FieldOrigin::Constructor {
                 let problem = "is new and has no initializer, so it is undefined in stored objects";
                 self.require_conversion(field, problem.into(), "assign it");
-            } else if !self.migrations.iter().any(|(migration, version)| migration.uses_name(&field.name, *version))
+            } else if !is_migrated
+                && self.skipped.is_none()
                 && let Some((owner, _)) =
                     shape.migrations.iter().find(|(_, migration)| migration.uses_name(&field.name, 1))
                 && let Some(version) = self.stored.get_version(owner)

@@ -4,12 +4,15 @@
 //! column, and each of its members starts on a line of its own, after one tab. The types are gone, so a field's type is
 //! unknown, except that it includes the value of a literal initializer.
 
+use std::collections::BTreeMap;
+
 use oxc::{allocator::Allocator, ast::ast::TemplateElement, ast_visit::Visit, parser::Parser, span::SourceType};
 
 use super::{
-    Bound, Content, Declaration, FieldOrigin, FieldShape, Migration, UpgradeMembers, ValueType, find_migration_owner,
+    Bound, Content, Declaration, FieldOrigin, FieldShape, Initializer, Initializers, Migration, UpgradeMembers,
+    ValueType, find_migration_owner,
 };
-use crate::{Bundle, Class, Guard, GuardId};
+use crate::{Bundle, Class, Guard, GuardId, describe_guard};
 
 pub(crate) fn derive_declarations(bundle: &Bundle) -> Vec<Declaration> {
     let codes = flatten_templates(bundle);
@@ -62,6 +65,33 @@ fn list_lineage<'a>(bundle: &'a Bundle, codes: &'a [String], class: &'a Class) -
     lineage.take(bundle.classes.len()).map(find_body).collect()
 }
 
+/// Returns the initializers that are literals, by class name. The code of format 2 has the same form as that of format 1.
+pub(super) fn derive_initializers(bundle: &Bundle) -> BTreeMap<String, Initializers> {
+    let codes = flatten_templates(bundle);
+    let derive_for_class = |class: &Class| {
+        let lineage = list_lineage(bundle, &codes, class);
+        let initializers = class.fields.iter().filter_map(|field| {
+            let Content::Value(value) = derive_content(find_initial_value(&lineage, field.initializer.as_ref()?)?)
+            else {
+                return None;
+            };
+            let source = match value.guards.get(1)? {
+                Guard::StringLiteral(text) => format!("\"{}\"", text.escape_default()),
+                _ => describe_guard(&value.guards, GuardId(1)),
+            };
+            Some((field.name.clone(), Initializer::Constant(source)))
+        });
+        (class.name.clone(), initializers.collect())
+    };
+    bundle.classes.iter().map(derive_for_class).collect()
+}
+
+/// Returns the expression that the generated method `initializer` returns.
+fn find_initial_value<'a>(lineage: &[ClassBody<'a>], initializer: &str) -> Option<&'a str> {
+    let method = lineage.iter().find_map(|body| body.find_method(&format!("\"{initializer}\"")))?;
+    method.split_once("return ")?.1.strip_suffix(';')
+}
+
 fn derive_declaration(class: &Class, lineage: &[ClassBody]) -> Declaration {
     let assignments: Vec<_> = lineage.iter().flat_map(|body| body.iter_constructor_assignments()).collect();
     let declared_fields = class.fields.iter().map(|field| (&*field.name, field.initializer.as_deref()));
@@ -71,10 +101,7 @@ fn derive_declaration(class: &Class, lineage: &[ClassBody]) -> Declaration {
         if is_accessor || fields.iter().any(|field| field.name == name) {
             continue;
         }
-        let initial_value = initializer.and_then(|initializer| {
-            let method = lineage.iter().find_map(|body| body.find_method(&format!("\"{initializer}\"")))?;
-            method.split_once("return ")?.1.strip_suffix(';')
-        });
+        let initial_value = initializer.and_then(|initializer| find_initial_value(lineage, initializer));
         let assigned_value = assignments.iter().find(|assignment| assignment.0 == name).map(|assignment| assignment.1);
         fields.push(FieldShape {
             name: name.to_owned(),

@@ -1,12 +1,12 @@
 //! The shapes that the objects of a class can have.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::ClassId;
 
 use super::{
-    Content, FieldShape, Migration,
+    Content, EarlierInitializer, FieldShape, Migration,
     assignability::{Unchecked, can_read_field},
 };
 
@@ -33,7 +33,7 @@ pub struct Generation {
     pub versions: Vec<(String, u32)>,
     /// One for each distinct declaration that has written objects of the generation.
     pub shapes: Vec<Shape>,
-    /// Fields of earlier generations that no migration has deleted, and its own that rolled-back code has lacked.
+    /// Fields of earlier generations that a migration may have left, and its own that rolled-back code has lacked.
     pub undeclared_fields: Vec<FieldShape>,
     /// Set if format 1 raised the class's version to this one. That format had one version for a whole hierarchy and
     /// no generations, so an object's header can have any lower version.
@@ -41,6 +41,21 @@ pub struct Generation {
     pub state: GenerationState,
     /// The fields that the code can read only after a migration. The engine verifies that it has converted them.
     pub converted_fields: BTreeSet<String>,
+    #[serde(skip)]
+    pub details: GenerationDetails,
+}
+
+/// What the upgrade of a generation's objects needs, from format 3 on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GenerationDetails {
+    /// In ascending order of deploy.
+    pub earlier_initializers: Vec<EarlierInitializer>,
+    /// The fields whose initializer replaces their steps, each with the last generation that had the earlier initializer.
+    pub reinitialized_fields: BTreeMap<String, GenerationId>,
+    /// The fields whose stored value may be stale. The engine verifies that the migration has assigned them.
+    pub stale_fields: BTreeSet<String>,
+    /// The new fields whose steps the objects may miss as they skip a version. The engine verifies that they have run.
+    pub filled_fields: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,7 +180,13 @@ impl Generation {
             format_1_version: None,
             state: GenerationState::Open,
             converted_fields: BTreeSet::new(),
+            details: GenerationDetails::default(),
         }
+    }
+
+    /// Returns whether any of its shapes has the field `name`.
+    pub fn declares_field(&self, name: &str) -> bool {
+        self.shapes.iter().any(|shape| shape.get_field(name).is_some())
     }
 
     pub fn get_version(&self, class_name: &str) -> Option<u32> {
@@ -200,6 +221,11 @@ impl Shape {
 
     pub fn get_migration(&self, class_name: &str) -> Option<&Migration> {
         self.migrations.iter().find(|(name, _)| name == class_name).map(|(_, migration)| migration)
+    }
+
+    /// Returns whether a migration uses `name` for any version.
+    pub(super) fn has_migration_of(&self, name: &str) -> bool {
+        self.migrations.iter().any(|(_, migration)| migration.uses_name(name, 1))
     }
 
     pub(super) fn has_same_migration(&self, other: &Self, class_name: &str) -> bool {

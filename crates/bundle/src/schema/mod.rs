@@ -6,23 +6,23 @@
 
 mod assignability;
 mod comparison;
+mod flow;
 pub(crate) mod format_1;
 mod history;
+mod initializers;
 mod messages;
 mod ownership;
 mod paths;
 mod pending_migrations;
 mod plan;
 mod refinement;
+mod skipped_versions;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{history::*, messages::*, pending_migrations::*, plan::*};
+pub use self::{flow::*, history::*, initializers::*, messages::*, pending_migrations::*, plan::*};
 use crate::{Guard, GuardId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub struct Schema {
     /// Whether it was compiled to format 1 or 2, which have no `members`.
     #[serde(skip)]
     pub has_earlier_format: bool,
+    /// By the name of the class.
+    #[serde(skip)]
+    pub initializers: BTreeMap<String, Initializers>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -52,7 +55,41 @@ pub struct MemberDetails {
     pub enum_members: BTreeMap<String, Guard>,
 }
 
+/// The skipped fields that describe upgrades, as format 3 appends them.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct UpgradeDetails {
+    initializers: BTreeMap<String, Initializers>,
+    /// Those of the declarations, and then those of the histories.
+    flows: Vec<Option<Flow>>,
+    generations: Vec<GenerationDetails>,
+}
+
 impl Schema {
+    pub(crate) fn collect_upgrade_details(&self) -> UpgradeDetails {
+        let generations = self.histories.iter().flat_map(|history| &history.generations);
+        let shapes = generations.clone().flat_map(|generation| &generation.shapes);
+        let migrations = (self.declarations.iter().flat_map(|declaration| &declaration.migration))
+            .chain(shapes.flat_map(|shape| &shape.migrations).map(|(_, migration)| migration));
+        UpgradeDetails {
+            initializers: self.initializers.clone(),
+            flows: migrations.map(|migration| migration.flow.clone()).collect(),
+            generations: generations.map(|generation| generation.details.clone()).collect(),
+        }
+    }
+
+    /// Reverses [`Self::collect_upgrade_details`].
+    pub(crate) fn set_upgrade_details(&mut self, UpgradeDetails { initializers, flows, generations }: UpgradeDetails) {
+        self.initializers = initializers;
+        let generations = self.histories.iter_mut().flat_map(|history| &mut history.generations).zip(generations);
+        let shapes = generations.flat_map(|(generation, details)| {
+            generation.details = details;
+            &mut generation.shapes
+        });
+        let migrations = (self.declarations.iter_mut().flat_map(|declaration| &mut declaration.migration))
+            .chain(shapes.flat_map(|shape| &mut shape.migrations).map(|(_, migration)| migration));
+        migrations.zip(flows).for_each(|(migration, flow)| migration.flow = flow);
+    }
+
     pub fn get_member(&self, class_name: &str, member_name: &str) -> Option<&MemberDetails> {
         self.members.get(&(class_name.to_owned(), member_name.to_owned()))
     }
@@ -120,40 +157,17 @@ pub struct Migration {
     pub hash: [u8; 8],
     /// The property names and strings in it, each with the highest `fromVersion` that the conditions around it allow.
     pub used_names: BTreeMap<String, u32>,
-    /// The property names that it assigns or deletes, and the markers [`Self::UNEVALUATED_CONDITION`] and
-    /// [`Self::format_skipped_name`].
+    /// The property names that it assigns or deletes.
     pub assigned_names: BTreeSet<String>,
+    /// `None` before format 3.
+    #[serde(skip)]
+    pub flow: Option<Flow>,
 }
 
 impl Migration {
-    /// See [`Self::has_unevaluated_condition`].
-    pub const UNEVALUATED_CONDITION: &str = "#unevaluated condition";
-
     pub fn new(source: &str, used_names: BTreeMap<String, u32>, assigned_names: BTreeSet<String>) -> Self {
-        let words = source.split_whitespace().chain(used_names.keys().map(String::as_str));
-        let hash = blake3::hash(words.collect::<String>().as_bytes());
-        Self { hash: std::array::from_fn(|index| hash.as_bytes()[index]), used_names, assigned_names }
-    }
-
-    /// Returns whether `fromVersion` decides more than `used_names` shows, so that a name may be unreachable.
-    pub fn has_unevaluated_condition(&self) -> bool {
-        self.assigned_names.contains(Self::UNEVALUATED_CONDITION)
-    }
-
-    /// Returns the marker of a `name` in `used_names` that is unreachable with a `fromVersion` in `versions`.
-    pub fn format_skipped_name(name: &str, versions: RangeInclusive<u32>) -> String {
-        format!("#skipped {} {} {name}", versions.start(), versions.end())
-    }
-
-    /// Like [`Self::uses_name`], but with all evaluated conditions instead of only the upper bounds.
-    pub fn reaches_name(&self, name: &str, from_version: u32) -> bool {
-        let parse_versions = |marker: &String| {
-            let (first, rest) = marker.strip_prefix("#skipped ")?.split_once(' ')?;
-            let (last, _) = rest.split_once(' ').filter(|(_, other)| *other == name)?;
-            Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
-        };
-        self.uses_name(name, from_version)
-            && !self.assigned_names.iter().filter_map(parse_versions).any(|versions| versions.contains(&from_version))
+        let hash = hash_words(source.split_whitespace().chain(used_names.keys().map(String::as_str)));
+        Self { hash, used_names, assigned_names, flow: None }
     }
 
     /// Returns whether it contains `super.migrate`.

@@ -1,10 +1,16 @@
 //! Decides whether an application can replace the deployed one, and extends the history of its classes.
 
+use std::collections::BTreeMap;
+
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 
 use super::{
-    ClassHistory, Declaration, Generation, GenerationId, GenerationState, MessageHistory, Shape, UnreadableMessages,
+    ClassHistory, Declaration, FieldShape, Generation, GenerationId, GenerationState, Initializers, MessageHistory,
+    MigrationPath, Shape, UnreadableMessages,
     comparison::{Differences, Reader},
+    format_1::derive_initializers,
+    format_field_name,
+    initializers::InitializerChange,
     ownership::{VersionOrigin, transfer_versions},
 };
 use crate::{Bundle, DecodeError};
@@ -44,6 +50,11 @@ pub enum PlanError {
          a renamed value; deploy the unchanged source first"
     )]
     UnrecordedType { field: String, property: String },
+    #[error(
+        "the deploy reverts a migration of {class_name} and removes {removed}, but keeps {kept}, which came with it; for \
+         a rollback, remove both, and to drop a finished migration, raise {class_name}.version"
+    )]
+    PartialRollback { class_name: String, removed: String, kept: String },
 }
 
 /// A class of an application.
@@ -81,6 +92,11 @@ impl DeployPlan {
         }
         let mut histories =
             deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle.clone()));
+        let [deployed_initializers, initializers] = [&deployed_bundle, &bundle].map(|bundle| match bundle {
+            Some(bundle) if bundle.schema.has_earlier_format => derive_initializers(bundle),
+            Some(bundle) => bundle.schema.initializers.clone(),
+            None => BTreeMap::new(),
+        });
         let classes = list_classes(application, bundle.as_ref());
         let class_ids: Vec<_> = application.classes.iter().map(|class| class.id).collect();
         if let (Some(deployed), Some(bundle)) = (&deployed_bundle, &bundle)
@@ -90,8 +106,14 @@ impl DeployPlan {
             super::refinement::refine_histories(&mut histories, deployed, bundle, &class_ids)?;
         }
         let keeps_base_calls = bundle.as_ref().is_none_or(Bundle::keeps_base_migration_calls);
-        let unreadable_generations =
-            extend_histories(&mut histories, (&classes, &class_ids), deployed, number, keeps_base_calls)?;
+        let unreadable_generations = extend_histories(
+            &mut histories,
+            (&classes, &class_ids),
+            deployed,
+            number,
+            keeps_base_calls,
+            [&deployed_initializers, &initializers],
+        )?;
         let rollbacks = histories.iter().filter_map(|history| {
             let version = history.get_current_generation()?.get_version(&history.class_name)?;
             (version < history.declared_version).then(|| (history.class_name.clone(), version))
@@ -214,16 +236,47 @@ impl Class<'_> {
             // With the fields of both versions, this could also be the later code without its migration.
             later_shapes.peek().is_some() && later_shapes.all(|(_, later)| !shape.has_same_field_names(later))
         });
-        Ok(rollback_version.unwrap_or(version))
+        match earlier {
+            Some(_) => Ok(rollback_version.unwrap_or(version)),
+            None => Ok(self.find_partial_rollback(shape, history)?.unwrap_or(version)),
+        }
+    }
+
+    /// Returns the version to which `shape` reverts the migration, if it also lacks the fields that came with that
+    /// migration. Other fields of the same release can stay.
+    fn find_partial_rollback(&self, shape: &Shape, history: &ClassHistory) -> Result<Option<u32>, PlanError> {
+        let has_same_migration = |other: &Shape| shape.has_same_migration(other, self.name);
+        let earlier = (history.iter_shapes(self.name))
+            .rfind(|(version, other)| *version < history.declared_version && has_same_migration(other));
+        let Some(((version, earlier), deployed)) = earlier.zip(history.get_deployed_shape()) else { return Ok(None) };
+        let later =
+            history.iter_shapes(self.name).find(|(other, later)| *other > version && !has_same_migration(later));
+        let Some((_, later)) = later else { return Ok(None) };
+        let mut added: Vec<_> =
+            later.iter_extra_fields(earlier).filter(|field| deployed.get_field(&field.name).is_some()).collect();
+        let is_kept = |field: &&FieldShape| shape.get_field(&field.name).is_some();
+        if added.iter().any(|field| later.has_migration_of(&field.name)) {
+            added.retain(|field| later.has_migration_of(&field.name));
+        }
+        match (added.iter().copied().find(|field| !is_kept(field)), added.iter().copied().find(is_kept)) {
+            (Some(removed), Some(kept)) => Err(PlanError::PartialRollback {
+                class_name: self.name.to_owned(),
+                removed: format_field_name(&removed.name),
+                kept: format_field_name(&kept.name),
+            }),
+            (removed, _) => Ok(removed.map(|_| version)),
+        }
     }
 }
 
+/// `initializers` are the deployed ones and the new ones, by class name.
 fn extend_histories(
     histories: &mut Vec<ClassHistory>,
     (classes, class_ids): (&[Class], &[ClassId]),
     deployed: Option<&Application>,
     number: DeployNumber,
     keeps_base_calls: bool,
+    initializers: [&BTreeMap<String, Initializers>; 2],
 ) -> Result<Vec<UnreadableGeneration>, PlanError> {
     let mut unreadable_generations = Vec::new();
     for history in histories.iter_mut().filter(|history| classes.iter().all(|class| class.name != history.class_name)) {
@@ -254,8 +307,17 @@ fn extend_histories(
         let target = class.build_generation(id, classes, &versions);
         let origins: Vec<_> = class.lineage.iter().map(|&index| classes[index].find_version_origin(deployed)).collect();
         let ambiguous_moves = transfer_versions(history, &target, &shape, &origins);
-        let reader =
-            Reader { history, target: &target, shape: &shape, classes: class_ids, ambiguous_moves, keeps_base_calls };
+        let [deployed, new] = &initializers.map(|classes| classes.get(class.name).cloned().unwrap_or_default());
+        let initializers = InitializerChange { deployed_number: DeployNumber(number.0 - 1), deployed, new };
+        let reader = Reader {
+            history,
+            target: &target,
+            shape: &shape,
+            classes: class_ids,
+            ambiguous_moves,
+            keeps_base_calls,
+            initializers,
+        };
         let differences = reader.compare_generations();
         unreadable_generations.extend(close_generations(history, differences));
         history.declared_version = class.version.max(history.declared_version);
@@ -270,8 +332,10 @@ fn close_generations(
     differences: impl IntoIterator<Item = Differences>,
 ) -> Vec<UnreadableGeneration> {
     let mut closed = Vec::new();
-    for (generation, Differences { conflicts, converted_fields }) in history.generations.iter_mut().zip(differences) {
-        generation.converted_fields = converted_fields;
+    for (generation, Differences { conflicts, converted_fields, details }) in
+        history.generations.iter_mut().zip(differences)
+    {
+        (generation.converted_fields, generation.details) = (converted_fields, details);
         let (is_open, is_readable) = (generation.state == GenerationState::Open, conflicts.is_empty());
         if !(is_open && is_readable) {
             generation.state = GenerationState::Empty { is_readable };
@@ -291,14 +355,12 @@ fn add_shape(history: &mut ClassHistory, target: Generation, shape: Shape) {
         is_open(generation) && generation.versions == target.versions && generation.format_1_version.is_none()
     };
     let sources = history.generations.iter().filter(|source| is_open(source) && !is_reusable(source));
-    let mut undeclared_fields: Vec<_> = sources
-        .filter(|source| !source.is_ahead_of(&target))
-        .flat_map(|source| source.shapes.iter().flat_map(|shape| &shape.fields).chain(&source.undeclared_fields))
-        .filter(|field| shape.get_field(&field.name).is_none())
-        .cloned()
-        .collect();
-    for (_, migration) in &shape.migrations {
-        undeclared_fields.retain(|field| !migration.assigned_names.contains(&field.name));
+    let mut undeclared_fields = Vec::new();
+    for source in sources.filter(|source| !source.is_ahead_of(&target)) {
+        let path = MigrationPath::new(source, &target, &shape);
+        let fields = source.shapes.iter().flat_map(|shape| &shape.fields).chain(&source.undeclared_fields);
+        let is_left = |field: &&FieldShape| shape.get_field(&field.name).is_none() && !path.deletes_field(&field.name);
+        undeclared_fields.extend(fields.filter(is_left).cloned());
     }
     let generation = match history.generations.iter().rposition(is_reusable) {
         Some(index) => &mut history.generations[index],

@@ -36,25 +36,55 @@ impl Runner<'_> {
             };
             self.verify_stored_value(instance, field.name.as_bytes(), value.as_ref())?;
         }
-        if !upgrade.has_unevaluated_condition || !state.is_migrating.get() {
-            return Ok(());
+        if state.is_migrating.get() {
+            self.verify_required_steps(instance, upgrade, state, stored_version)
+        } else {
+            Ok(())
         }
+    }
+
+    /// Fails unless the migration has changed each field for which the deploy required a step that may not run.
+    fn verify_required_steps(
+        &self,
+        instance: &Rc<Instance>,
+        upgrade: &Upgrade,
+        state: &UpgradeState,
+        stored_version: u32,
+    ) -> Step<()> {
         let is_unused = |field: &&FieldShape| !state.used_columns.borrow().contains(&Key::from(field.name.as_bytes()));
         let is_stored = |field: &&FieldShape| self.read_object_cell(instance, field.name.as_bytes()).is_some();
-        let renamed_field = upgrade.iter_shape_pairs().find_map(|(stored, deployed)| {
-            deployed.iter_extra_fields(stored).find(is_unused)?;
-            stored.iter_extra_fields(deployed).filter(is_unused).find(is_stored)
-        });
-        let Some(field) = renamed_field.or_else(|| converted_fields.filter(is_unused).find(is_stored)) else {
-            return Ok(());
+        let class_name = &self.get_class(instance).name;
+        let renamed_field =
+            upgrade.iter_shape_pairs().filter(|_| upgrade.has_unevaluated_condition).find_map(|(stored, deployed)| {
+                deployed.iter_extra_fields(stored).find(is_unused)?;
+                stored.iter_extra_fields(deployed).filter(is_unused).find(is_stored)
+            });
+        if let Some(field) = renamed_field {
+            let message = format!(
+                "the migration from version {stored_version} has not used {class_name}.{}, which the deploy removed; \
+                 correct the conditions on `fromVersion` in `migrate`, so that it converts or deletes the field",
+                format_field_name(&field.name)
+            );
+            return Err(self.fail(ErrorCode::InvalidValue, message).into());
+        }
+        let details = &upgrade.stored_generation.details;
+        let is_required = |field: &&FieldShape| {
+            let is_outdated = details.stale_fields.contains(&field.name)
+                || (upgrade.has_unevaluated_condition && upgrade.converts_field(field));
+            details.filled_fields.contains(&field.name) || (is_outdated && is_stored(field))
         };
-        let message = format!(
-            "the migration from version {stored_version} has not used {}.{}, which the deploy changed or removed; correct \
-             the conditions on `fromVersion` in `migrate`, so that it converts or deletes the field",
-            self.get_class(instance).name,
-            format_field_name(&field.name)
-        );
-        Err(self.fail(ErrorCode::InvalidValue, message).into())
+        for field in self.application.bundle.schema.declarations[instance.class_index].fields.iter().filter(is_required)
+        {
+            if is_unused(&field) || !instance.may_have_changed_field(field.name.as_bytes()) {
+                let name = format_field_name(&field.name);
+                let message = format!(
+                    "the migration from version {stored_version} has not used {class_name}.{name} as the deploy required; \
+                     make `migrate` assign it for every such object, with `this.{name} = this.{name}` to keep its value"
+                );
+                return Err(self.fail(ErrorCode::InvalidValue, message).into());
+            }
+        }
+        Ok(())
     }
 
     /// Fails unless `field` matches its declaration.

@@ -95,6 +95,14 @@ impl Instance {
             .any(|field| *field.name.column == *column && !matches!(field.content, Content::Undecoded))
     }
 
+    /// Returns whether the execution has assigned or deleted the field in `column`, or has read a mutable value from it.
+    pub fn may_have_changed_field(&self, column: &[u8]) -> bool {
+        self.fields
+            .borrow()
+            .iter()
+            .any(|field| *field.name.column == *column && matches!(field.content, Content::Dirty(_)))
+    }
+
     /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
     pub fn find_visible_hidden_field(&self) -> Option<Rc<FieldName>> {
         let is_visible = |field: &&Field| field.name.is_hidden && !field.is_replaced_by_member();

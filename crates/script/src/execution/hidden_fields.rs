@@ -27,7 +27,7 @@ impl Runner<'_> {
         }
         let name = FieldName::new_undeclared(self.context.share_atom(key), column);
         let name = FieldName { is_hidden: true, is_undefined_omitted: true, ..name };
-        if !self.get_class(instance).generations.is_assigned_by_migration(&String::from_utf8_lossy(&name.column)) {
+        if !self.get_class(instance).generations.is_deleted_by_migration(&String::from_utf8_lossy(&name.column)) {
             return Err(self.refuse_hidden_field(instance, &name));
         }
         Ok(Some(Rc::new(name)))

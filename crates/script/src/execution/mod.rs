@@ -20,6 +20,7 @@ mod guards;
 mod hidden_fields;
 mod host;
 mod identity;
+mod initializers;
 mod inspect;
 mod migration_order;
 mod objects;

@@ -79,7 +79,9 @@ impl<'a> Runner<'a> {
         }
         self.write_cell(&instance.row, HEADER_COLUMN, Some(upgrade.header.encode()))?;
         let is_single_call = upgrade.pending_migration == Some(PendingMigration::SingleCall);
-        let optional_fields = self.get_class(instance).generations.list_optional_fields(&stored);
+        let mut optional_fields = self.get_class(instance).generations.list_optional_fields(&stored);
+        let missed_names = self.list_missed_initializers(instance, &stored, &upgrade)?.into_keys();
+        optional_fields.extend(missed_names.map(String::from));
         let state = Rc::new(UpgradeState { is_single_call, optional_fields, ..UpgradeState::default() });
         let start = |_: &_| self.start_upgrade(instance, &stored, &upgrade, &state);
         self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), start)?;
@@ -129,14 +131,7 @@ impl<'a> Runner<'a> {
         state: &UpgradeState,
     ) -> JsResult<Value> {
         let class = self.get_class(instance);
-        for name in &class.fields {
-            if let Some(initializer) = &name.initializer
-                && class.generations.needs_initializer(stored, &String::from_utf8_lossy(&name.column))
-                && self.get_field(instance, name.atom.as_atom())?.is_none()
-            {
-                self.define_field(instance, name.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
-            }
-        }
+        self.initialize_fields(instance, stored, upgrade, state)?;
         let steps: Vec<_> = if state.is_single_call {
             let migrate = Some(class.prototype.get_named("migrate")?).filter(Value::is_object);
             migrate.map(|migrate| (migrate, stored.version)).into_iter().collect()

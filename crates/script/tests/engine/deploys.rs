@@ -95,7 +95,7 @@ fn a_migration_can_be_removed_once_no_object_needs_it() {
     let without_migration = format_item("static version = 2; price = 0;");
     let without_step = format_item("static version = 3; price = 0; fee = 0; migrate() { this.fee = 1; }");
     cluster.expect_refusal(&without_migration, "removes the migration of Item to version 2");
-    cluster.expect_refusal(&without_step, "Item.migrate no longer sets Item.price");
+    cluster.expect_refusal(&without_step, "would miss a step that changes Item.price");
     cluster.expect_fields(item, r#"{"price": 50}"#);
     cluster.deploy(&without_migration);
     cluster.deploy(&without_step);

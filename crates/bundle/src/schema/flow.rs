@@ -1,0 +1,182 @@
+//! The statements of a `migrate`, each with the versions that reach it and with its uses of names.
+
+use std::{collections::BTreeMap, ops::RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Content, FieldShape, Generation, Migration, Shape};
+use crate::Guard;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
+    /// In the order of the source. A condition on the data is a statement of its own.
+    pub statements: Vec<MigrationStatement>,
+    /// Whether `fromVersion` has an effect that the compiler cannot evaluate. The statements then have only the
+    /// upper bounds of their versions.
+    pub has_unevaluated_condition: bool,
+}
+
+/// It includes the methods and the functions that the statement calls.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MigrationStatement {
+    /// Identifies the source.
+    pub hash: [u8; 8],
+    /// The values of `fromVersion` that reach it.
+    pub versions: Vec<RangeInclusive<u32>>,
+    /// The strongest use of each property name and string.
+    pub uses: BTreeMap<String, NameUse>,
+    /// What it does to the named field whenever its version reaches it.
+    pub effect: Option<(FieldEffect, String)>,
+}
+
+/// What a statement may do to a field that has the name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NameUse {
+    Read,
+    /// It changes the object in the field, if that has one.
+    Mutation,
+    Assignment,
+    Deletion,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FieldEffect {
+    /// `this.total = this.total`.
+    SelfAssignment,
+    /// The new value does not depend on the old one.
+    Overwrite,
+    /// The same for a nested property with the name.
+    NestedOverwrite,
+    Deletion,
+}
+
+/// Returns a hash of `sources` that does not depend on whitespace.
+pub fn hash_sources<'a>(sources: impl IntoIterator<Item = &'a str>) -> [u8; 8] {
+    hash_words(sources.into_iter().flat_map(str::split_whitespace))
+}
+
+pub(super) fn hash_words<'a>(words: impl Iterator<Item = &'a str>) -> [u8; 8] {
+    let hash = blake3::hash(words.collect::<String>().as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+impl MigrationStatement {
+    pub fn uses_name(&self, name: &str) -> bool {
+        self.uses.contains_key(name)
+    }
+
+    pub fn may_change(&self, field: &FieldShape) -> bool {
+        let min_use = if field.content.is_immutable() { NameUse::Assignment } else { NameUse::Mutation };
+        self.uses.get(&field.name) >= Some(&min_use)
+    }
+
+    pub fn overwrites_field(&self, name: &str) -> bool {
+        self.has_effect(FieldEffect::Overwrite, name) || self.has_effect(FieldEffect::Deletion, name)
+    }
+
+    pub fn has_effect(&self, effect: FieldEffect, name: &str) -> bool {
+        self.effect.as_ref().is_some_and(|other| other.0 == effect && other.1 == name)
+    }
+}
+
+impl Content {
+    /// Returns whether only an assignment can change the field.
+    fn is_immutable(&self) -> bool {
+        let is_mutable = |guard: &Guard| match guard {
+            Guard::Union(_) => false,
+            Guard::Any | Guard::Opaque(_) | Guard::Bytes | Guard::Date | Guard::Object { .. } => true,
+            guard => !guard.list_children().is_empty(),
+        };
+        matches!(self, Self::Value(value) if !value.guards.iter().any(is_mutable))
+    }
+}
+
+impl Migration {
+    /// Returns whether [`Self::list_statements`] has only the statements that a version reaches.
+    pub fn has_exact_flow(&self) -> bool {
+        self.flow.as_ref().is_some_and(|flow| !flow.has_unevaluated_condition)
+    }
+
+    /// See [`Flow::has_unevaluated_condition`].
+    pub fn has_unevaluated_condition(&self) -> bool {
+        self.flow.as_ref().is_some_and(|flow| flow.has_unevaluated_condition)
+    }
+
+    pub fn may_delete(&self, name: &str) -> bool {
+        match &self.flow {
+            Some(flow) => flow.statements.iter().any(|statement| statement.uses.get(name) == Some(&NameUse::Deletion)),
+            None => self.assigned_names.contains(name),
+        }
+    }
+
+    /// Returns the statements that `from_version` may reach. Without a flow, each name counts as one.
+    pub fn list_statements(&self, from_version: u32) -> Vec<MigrationStatement> {
+        let Some(flow) = &self.flow else {
+            let describe_name = |(name, &max_version): (&String, &u32)| {
+                let is_assigned = self.assigned_names.contains(name);
+                MigrationStatement {
+                    hash: self.hash,
+                    versions: vec![1..=max_version],
+                    uses: [(name.clone(), if is_assigned { NameUse::Deletion } else { NameUse::Mutation })].into(),
+                    effect: None,
+                }
+            };
+            return self.used_names.iter().filter(|name| from_version <= *name.1).map(describe_name).collect();
+        };
+        let is_reached =
+            |statement: &&MigrationStatement| statement.versions.iter().any(|range| range.contains(&from_version));
+        flow.statements.iter().filter(is_reached).cloned().collect()
+    }
+}
+
+/// The migrations that take the objects of one generation to another.
+pub struct MigrationPath {
+    /// In the order in which they run.
+    pub statements: Vec<MigrationStatement>,
+    /// See [`Migration::has_exact_flow`].
+    pub is_exact: bool,
+    /// See [`Flow::has_unevaluated_condition`].
+    pub has_unevaluated_condition: bool,
+    pub has_migration: bool,
+}
+
+impl MigrationPath {
+    /// The code has `shape`, and upgrades objects to `target`.
+    pub fn new(stored: &Generation, target: &Generation, shape: &Shape) -> Self {
+        let steps = stored.iter_steps(u32::MAX, target);
+        let calls: Vec<_> =
+            steps.filter_map(|step| Some((shape.get_migration(step.class_name)?, step.from_version))).collect();
+        Self {
+            statements: calls.iter().flat_map(|(migration, version)| migration.list_statements(*version)).collect(),
+            is_exact: calls.iter().all(|(migration, _)| migration.has_exact_flow()),
+            has_unevaluated_condition: calls.iter().any(|(migration, _)| migration.has_unevaluated_condition()),
+            has_migration: !calls.is_empty(),
+        }
+    }
+
+    pub fn uses_name(&self, name: &str) -> bool {
+        self.statements.iter().any(|statement| statement.uses_name(name))
+    }
+
+    pub fn may_change(&self, field: &FieldShape) -> bool {
+        self.statements.iter().any(|statement| statement.may_change(field))
+    }
+
+    pub fn may_delete(&self, name: &str) -> bool {
+        self.statements.iter().any(|statement| statement.uses.get(name) == Some(&NameUse::Deletion))
+    }
+
+    pub fn may_assign(&self, name: &str) -> bool {
+        self.statements.iter().any(|statement| statement.uses.get(name) >= Some(&NameUse::Assignment))
+    }
+
+    /// Returns whether the result does not depend on the value that the field `name` had.
+    pub fn overwrites_field(&self, name: &str) -> bool {
+        let first_use = self.statements.iter().find(|statement| statement.uses_name(name));
+        first_use.is_some_and(|statement| statement.overwrites_field(name))
+    }
+
+    pub fn deletes_field(&self, name: &str) -> bool {
+        self.statements.iter().any(|statement| statement.has_effect(FieldEffect::Deletion, name))
+    }
+}

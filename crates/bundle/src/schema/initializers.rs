@@ -1,0 +1,172 @@
+//! Keeps the initializers that a deploy changes or removes, for the objects that have not run them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vatline_model::DeployNumber;
+
+use super::{
+    FieldOrigin, FieldShape, GenerationState, MigrationPath, Shape,
+    assignability::{Unchecked, can_read_field},
+    comparison::{Comparison, Reader},
+};
+
+/// By the name of the field.
+pub type Initializers = BTreeMap<String, Initializer>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Initializer {
+    /// A JavaScript expression that cannot fail. It has only literals, `Counter` and empty collections.
+    Constant(String),
+    Computed {
+        hash: [u8; 8],
+        /// That of the methods, functions and constants that it uses.
+        dependency_hash: [u8; 8],
+        /// The fields of the class among its names.
+        used_fields: BTreeSet<String>,
+    },
+}
+
+/// An object gets this instead of a later initializer if its last upgrade was before `last_deploy`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierInitializer {
+    pub field_name: String,
+    /// The last deploy that had it.
+    pub last_deploy: DeployNumber,
+    pub initializer: Initializer,
+}
+
+/// The initializers of one class before and after a deploy.
+#[derive(Clone, Copy)]
+pub(super) struct InitializerChange<'a> {
+    pub deployed_number: DeployNumber,
+    /// Of a bundle before format 3, only the literals.
+    pub deployed: &'a Initializers,
+    pub new: &'a Initializers,
+}
+
+impl Shape {
+    pub fn iter_initialized_names(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
+    }
+}
+
+impl Comparison<'_> {
+    pub(super) fn update_earlier_initializers(&mut self) {
+        let Reader { history, target, shape, .. } = *self.reader;
+        let Some((current, deployed)) = history.get_current_generation().zip(history.get_deployed_shape()) else {
+            return;
+        };
+        // In a rollback, the objects that have not migrated stay as the older code expects them.
+        if !current.is_ahead_of(target) && self.stored.state != (GenerationState::Empty { is_readable: false }) {
+            let new_steps = MigrationPath::new(current, target, shape);
+            deployed.fields.iter().for_each(|field| self.keep_initializer(field, deployed, &new_steps));
+            shape.fields.iter().for_each(|field| self.discard_initializers(field, deployed, &new_steps));
+            let is_deleted = |name: &str| shape.get_field(name).is_none() && new_steps.may_delete(name);
+            (self.differences.details.earlier_initializers)
+                .retain(|earlier| !is_deleted(&earlier.field_name) || self.path.uses_name(&earlier.field_name));
+            let missed_steps = MigrationPath::new(self.stored, current, deployed);
+            let new_fields = shape.iter_extra_fields(deployed).filter(|field| !new_steps.may_change(field));
+            new_fields.for_each(|field| self.compare_initializer_inputs(field, &missed_steps));
+        }
+    }
+
+    /// Finds the earlier initializers that an idle object needs, and that the engine cannot evaluate.
+    pub(super) fn compare_computed_initializers(&mut self) {
+        let shape = self.reader.shape;
+        for earlier in self.differences.details.earlier_initializers.clone() {
+            let name = &earlier.field_name;
+            if matches!(earlier.initializer, Initializer::Computed { .. })
+                && (shape.get_field(name).is_some() || self.path.uses_name(name))
+                && !self.path.overwrites_field(name)
+            {
+                self.differences.conflicts.push(format!(
+                    "objects that are older than {} may not have run its earlier initializer, which is no constant; \
+                     keep the field with that initializer, and assign any other value in the constructor or in `migrate`",
+                    self.describe_name(name)
+                ));
+            }
+        }
+    }
+
+    /// Returns whether this deploy changes the initializer of the field `name`, and whether `steps` get the initial
+    /// values of the deployed code. One value can then be their result for all objects.
+    pub(super) fn can_replace_steps(&self, name: &str, steps: &MigrationPath) -> bool {
+        let InitializerChange { deployed, new, .. } = self.reader.initializers;
+        deployed.get(name) != new.get(name)
+            && !self.stored.details.earlier_initializers.iter().any(|earlier| steps.uses_name(&earlier.field_name))
+    }
+
+    /// Records the initializer of the `deployed` `field`, if the deploy changes it and objects may lack the field.
+    fn keep_initializer(&mut self, field: &FieldShape, deployed: &Shape, new_steps: &MigrationPath) {
+        let Reader { shape, initializers, .. } = *self.reader;
+        let Some(initializer) = initializers.deployed.get(&field.name) else { return };
+        let is_kept = match (initializer, initializers.new.get(&field.name)) {
+            // A function can be edited, unless a step converts its earlier results.
+            (Initializer::Computed { hash, .. }, Some(Initializer::Computed { hash: new_hash, .. }))
+                if !new_steps.uses_name(&field.name) =>
+            {
+                hash == new_hash
+            }
+            (initializer, new) => Some(initializer) == new,
+        };
+        // The correction of a step includes the initializers of its fields.
+        let is_corrected =
+            !new_steps.has_migration && deployed.migrations != shape.migrations && self.path.uses_name(&field.name);
+        let lacks_initializer = |stored: &&Shape| stored.iter_initialized_names().all(|name| name != field.name);
+        let older_shapes: Vec<_> = self.stored.shapes.iter().filter(lacks_initializer).collect();
+        if is_kept || is_corrected || older_shapes.is_empty() {
+            return;
+        }
+        // An object is upgraded only if its version or its set of initializers is not the deployed one.
+        let is_current = |stored: &&Shape| {
+            stored.get_field(&field.name).is_none()
+                && BTreeSet::from_iter(stored.iter_initialized_names()) == shape.iter_initialized_names().collect()
+        };
+        if self.stored.versions == self.reader.target.versions
+            && shape.get_field(&field.name).is_some()
+            && older_shapes.iter().any(is_current)
+        {
+            let class_name = &self.reader.history.class_name;
+            self.differences.conflicts.push(format!(
+                "{} loses its initializer, which older objects may not have run; set `static version = {}` in {class_name}",
+                self.describe_field(field),
+                self.reader.history.declared_version.saturating_add(1)
+            ));
+        }
+        self.differences.details.earlier_initializers.push(EarlierInitializer {
+            field_name: field.name.clone(),
+            last_deploy: initializers.deployed_number,
+            initializer: initializer.clone(),
+        });
+    }
+
+    /// Discards the earlier initializers of the new code's `field` that it has itself, or whose values it cannot use.
+    fn discard_initializers(&mut self, field: &FieldShape, deployed: &Shape, new_steps: &MigrationPath) {
+        let Reader { classes, initializers, .. } = *self.reader;
+        let is_readable = |stored| can_read_field(stored, field, classes, Unchecked::Matches);
+        // Otherwise the deploy is accepted only if no object has the field.
+        let is_continued = deployed.get_field(&field.name).is_some_and(is_readable) || new_steps.may_change(field);
+        self.differences.details.earlier_initializers.retain(|earlier| {
+            let is_restored = matches!(earlier.initializer, Initializer::Computed { .. })
+                && initializers.new.get(&field.name) == Some(&earlier.initializer);
+            earlier.field_name != field.name || (is_continued && !is_restored)
+        });
+    }
+
+    /// Checks that the initializer of the new `field` reads nothing that `missed_steps` change, since it precedes them.
+    fn compare_initializer_inputs(&mut self, field: &FieldShape, missed_steps: &MigrationPath) {
+        let Reader { shape, initializers, .. } = *self.reader;
+        if let Some(Initializer::Computed { used_fields, .. }) = initializers.new.get(&field.name)
+            && let Some(input) =
+                shape.fields.iter().find(|input| used_fields.contains(&input.name) && missed_steps.may_change(input))
+        {
+            let problem = format!(
+                "the initializer of {} reads {}, which older objects have yet to migrate",
+                self.describe_field(field),
+                self.describe_field(input)
+            );
+            self.require_migration(problem, "assign the new field");
+        }
+    }
+}

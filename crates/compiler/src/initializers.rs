@@ -1,0 +1,152 @@
+//! Describes a field's initializer, so that objects can still get its value after a deploy has changed or removed it.
+
+use oxc::{ast::ast::*, span::GetSpan, syntax::constant_value::ConstantValue};
+use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Initializer, Initializers, hash_sources};
+
+use crate::{
+    classes::{PersistentClass, get_class_name, get_literal_default, get_member_name, is_stored_field},
+    graph::{Definition, Graph},
+    name_uses::{Code, NameCollector},
+    shapes::evaluate_number,
+    syntax::{list_fields, list_methods},
+};
+
+/// A larger or a cyclic initializer counts as computed.
+const MAX_NODE_COUNT: usize = 256;
+const MAX_SAFE_INTEGER: f64 = ((1_u64 << 53) - 1) as f64;
+
+/// Returns the name and the initializer of each field that `class` itself declares with one.
+pub(crate) fn list_initializers<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = (String, &'b Expression<'a>)> {
+    let parameters = list_methods(class).flat_map(|method| &method.value.params.items);
+    let parameters = parameters.filter(|parameter| parameter.has_modifier()).filter_map(|parameter| {
+        Some((parameter.pattern.get_identifier_name()?.to_string(), get_literal_default(parameter)?))
+    });
+    let fields = list_fields(class).filter(|field| is_stored_field(field));
+    parameters.chain(
+        fields.filter_map(|field| Some((get_member_name(get_class_name(class), &field.key)?, field.value.as_ref()?))),
+    )
+}
+
+/// `fields` are those of `class`.
+pub(crate) fn describe_initializers<'a>(
+    graph: &Graph<'a>,
+    class: &PersistentClass<'a>,
+    fields: &[FieldShape],
+) -> Initializers {
+    let mut initializers = Initializers::new();
+    for &owner in class.lineage.iter().rev() {
+        for (name, value) in list_initializers(owner.1) {
+            let field = fields.iter().find(|field| field.name == name && field.origin == FieldOrigin::Initializer);
+            initializers
+                .extend(field.map(|field| (name, describe_initializer(graph, (class, fields), owner, field, value))));
+        }
+    }
+    initializers
+}
+
+/// Describes `value`, the initializer of `field` in `owner`. `fields` are all those of `class`.
+fn describe_initializer<'a>(
+    graph: &Graph<'a>,
+    (class, fields): (&PersistentClass<'a>, &[FieldShape]),
+    owner: (usize, &'a Class<'a>),
+    field: &FieldShape,
+    value: &'a Expression<'a>,
+) -> Initializer {
+    let mut printer = ConstantPrinter { graph, node_count: 0 };
+    let constant = match field.content {
+        Content::Value(_) => printer.print_value(owner.0, value),
+        _ => printer.print_attachment(owner.0, value, &field.content),
+    };
+    constant.map(Initializer::Constant).unwrap_or_else(|| {
+        let names = NameCollector::new(graph, class, owner).collect_names(Code::Expression(value));
+        let field_names = fields.iter().map(|field| field.name.clone());
+        Initializer::Computed {
+            hash: hash_sources([value.span().source_text(graph.modules[owner.0].file.text)]),
+            dependency_hash: hash_sources(names.sources),
+            used_fields: field_names.filter(|name| names.has_this && names.uses.contains_key(name)).collect(),
+        }
+    })
+}
+
+/// Each method returns JavaScript, or `None` unless the expression is a constant.
+struct ConstantPrinter<'a, 'b> {
+    graph: &'b Graph<'a>,
+    node_count: usize,
+}
+
+fn print_string(text: &str) -> String {
+    format!("\"{}\"", text.escape_default())
+}
+
+fn print_number(number: f64) -> Option<String> {
+    (!number.is_nan()).then(|| number.to_string().replace("inf", "Infinity"))
+}
+
+impl<'a> ConstantPrinter<'a, '_> {
+    fn print_attachment(&self, index: usize, value: &'a Expression<'a>, content: &Content) -> Option<String> {
+        let Expression::NewExpression(new) = value.get_inner_expression() else { return None };
+        let Definition::Runtime(class_name) = self.graph.resolve_expression(index, &new.callee)? else { return None };
+        let Content::Counter { min, max } = content else {
+            return new.arguments.is_empty().then(|| format!("new {class_name}()"));
+        };
+        let evaluate_bound = |bound: &Bound, default| match *bound {
+            Bound::Absent => Some(default),
+            Bound::Constant(bound) => Some(bound),
+            Bound::Computed | Bound::Unknown => None,
+        };
+        let (min, max) = (evaluate_bound(min, f64::NEG_INFINITY)?, evaluate_bound(max, f64::INFINITY)?);
+        let count = match new.arguments.first() {
+            Some(argument) => evaluate_number(self.graph, index, argument.as_expression()?, 0)?,
+            None => 0.0,
+        };
+        let is_integer = |number: f64| number.fract() == 0.0 && number.abs() <= MAX_SAFE_INTEGER;
+        let is_valid = is_integer(count)
+            && (min..=max).contains(&count)
+            && [min, max].into_iter().all(|bound| bound.is_infinite() || is_integer(bound));
+        let (min, max) = (print_number(min)?, print_number(max)?);
+        is_valid.then(|| format!("new Counter({count}, {{ min: {min}, max: {max} }})"))
+    }
+
+    fn print_value(&mut self, index: usize, value: &'a Expression<'a>) -> Option<String> {
+        self.node_count += 1;
+        let (index, value) = self.graph.find_initializer(index, value);
+        match value {
+            _ if self.node_count > MAX_NODE_COUNT => None,
+            _ if value.is_undefined() => Some("undefined".into()),
+            Expression::NullLiteral(_) => Some("null".into()),
+            Expression::BooleanLiteral(literal) => Some(literal.value.to_string()),
+            Expression::BigIntLiteral(literal) => Some(format!("{}n", literal.value)),
+            Expression::StringLiteral(literal) => (!literal.lone_surrogates).then(|| print_string(&literal.value)),
+            Expression::ArrayExpression(array) => {
+                let elements = array.elements.iter().map(|element| self.print_value(index, element.as_expression()?));
+                Some(format!("[{}]", elements.collect::<Option<Vec<_>>>()?.join(", ")))
+            }
+            Expression::ObjectExpression(object) => {
+                let properties = object.properties.iter().map(|property| {
+                    let property = property.as_property().filter(|property| !property.computed)?;
+                    let name = property.key.static_name().filter(|name| name != "__proto__")?;
+                    Some(format!("{}: {}", print_string(&name), self.print_value(index, &property.value)?))
+                });
+                Some(format!("{{ {} }}", properties.collect::<Option<Vec<_>>>()?.join(", ")))
+            }
+            Expression::NewExpression(new) => match self.graph.resolve_expression(index, &new.callee)? {
+                Definition::Global(name @ ("Map" | "Set")) if new.arguments.is_empty() => Some(format!("new {name}()")),
+                _ => None,
+            },
+            Expression::StaticMemberExpression(member) => self.print_enum_member(index, member),
+            _ => print_number(evaluate_number(self.graph, index, value, 0)?),
+        }
+    }
+
+    fn print_enum_member(&self, index: usize, member: &StaticMemberExpression<'a>) -> Option<String> {
+        let Definition::Enum(index, declaration) = self.graph.resolve_expression(index, &member.object)? else {
+            return None;
+        };
+        let scoping = &self.graph.modules[index].scoping;
+        let symbol = scoping.get_binding(declaration.body.scope_id.get()?, member.property.name.as_str().into())?;
+        match scoping.get_enum_member_value(symbol)? {
+            ConstantValue::Number(number) => print_number(*number),
+            ConstantValue::String(text) => Some(print_string(text)),
+        }
+    }
+}

@@ -1,0 +1,257 @@
+//! Collects the names in some code of a class, and in the methods, functions and constants that it can reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use oxc::{
+    ast::ast::*,
+    ast_visit::{Visit, walk},
+    span::{GetSpan, Span},
+    syntax::scope::ScopeFlags,
+};
+use vatline_bundle::NameUse;
+
+use crate::{
+    classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
+    graph::{Definition, Graph},
+    migrations::has_versioned_ancestor,
+    syntax::list_methods,
+};
+
+/// The members of counters, collections and arrays that only read them.
+const READING_MEMBERS: [&str; 8] = ["get", "getLength", "getSize", "has", "length", "scan", "size", "slice"];
+/// The functions of `Object` and `Reflect` that write the properties that their arguments name.
+const WRITING_FUNCTIONS: [&str; 5] = ["assign", "defineProperties", "defineProperty", "deleteProperty", "set"];
+
+#[derive(Clone, Copy)]
+pub(crate) enum Code<'a> {
+    Function(&'a Function<'a>),
+    Statement(&'a Statement<'a>),
+    Expression(&'a Expression<'a>),
+}
+
+impl GetSpan for Code<'_> {
+    fn span(&self) -> Span {
+        match self {
+            Self::Function(function) => function.span,
+            Self::Statement(statement) => statement.span(),
+            Self::Expression(expression) => expression.span(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Names<'a> {
+    /// The strongest use of each property name and string.
+    pub uses: BTreeMap<String, NameUse>,
+    /// That of the code, and of all that it reaches.
+    pub sources: Vec<&'a str>,
+    pub has_this: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Location<'a> {
+    module_index: usize,
+    /// The class that declares the private names.
+    class_name: &'a str,
+}
+
+pub(crate) struct NameCollector<'a, 'b> {
+    /// The functions that local variables hold, by name. They count where the variable is used.
+    pub local_functions: &'b [(&'a str, Code<'a>)],
+    /// The statements and expressions to omit.
+    pub unreachable_spans: &'b [Span],
+    graph: &'b Graph<'a>,
+    class: &'b PersistentClass<'a>,
+    /// The module of `local_functions` and `unreachable_spans`.
+    first_module_index: usize,
+    location: Location<'a>,
+    pending_code: Vec<(Location<'a>, Code<'a>)>,
+    /// That of a property in the expression that is being visited.
+    current_use: NameUse,
+    /// Whether the code writes a property whose name it computes.
+    has_computed_write: bool,
+    names: Names<'a>,
+}
+
+impl<'a, 'b> NameCollector<'a, 'b> {
+    /// The code belongs to `owner`, which is `class` or one of its ancestors.
+    pub fn new(
+        graph: &'b Graph<'a>,
+        class: &'b PersistentClass<'a>,
+        (module_index, owner): (usize, &'a Class<'a>),
+    ) -> Self {
+        Self {
+            local_functions: &[],
+            unreachable_spans: &[],
+            graph,
+            class,
+            first_module_index: module_index,
+            location: Location { module_index, class_name: get_class_name(owner) },
+            pending_code: Vec::new(),
+            current_use: NameUse::Mutation,
+            has_computed_write: false,
+            names: Names::default(),
+        }
+    }
+
+    pub fn collect_names(mut self, code: Code<'a>) -> Names<'a> {
+        let mut visited_spans = BTreeSet::new();
+        self.pending_code.push((self.location, code));
+        while let Some((location, code)) = self.pending_code.pop() {
+            if !visited_spans.insert((location.module_index, code.span())) {
+                continue;
+            }
+            self.location = location;
+            self.names.sources.push(code.span().source_text(self.graph.modules[location.module_index].file.text));
+            match code {
+                Code::Function(function) => self.visit_function(function, ScopeFlags::Function),
+                Code::Statement(statement) => self.visit_statement(statement),
+                Code::Expression(value) => self.visit_reachable_expression(value),
+            }
+        }
+        if self.has_computed_write {
+            self.names.uses.values_mut().for_each(|name_use| *name_use = NameUse::Deletion);
+        }
+        self.names
+    }
+
+    fn is_omitted(&self, span: Span) -> bool {
+        self.location.module_index == self.first_module_index
+            && (self.unreachable_spans.contains(&span)
+                || self.local_functions.iter().any(|(_, code)| code.span() == span))
+    }
+
+    fn queue_methods(&mut self, module_index: usize, class: &'a Class<'a>, name: &str) {
+        let location = Location { module_index, class_name: get_class_name(class) };
+        let methods = list_methods(class)
+            .filter(|method| get_member_name(location.class_name, &method.key).as_deref() == Some(name));
+        self.pending_code.extend(methods.map(|method| (location, Code::Function(&method.value))));
+    }
+
+    fn add_name(&mut self, name: &str, name_use: NameUse) {
+        if let Some(previous) = self.names.uses.get_mut(name) {
+            *previous = name_use.max(*previous);
+            return;
+        }
+        self.names.uses.insert(name.to_owned(), name_use);
+        // The engine calls the `migrate` of an ancestor with a version, and only when that version rises.
+        if name != "constructor" && (name != "migrate" || !has_versioned_ancestor(self.class)) {
+            self.class.lineage.iter().for_each(|&(module_index, class)| self.queue_methods(module_index, class, name));
+        }
+    }
+
+    /// Adds the name of `member`, unless its object is itself a property, and so is not `this`.
+    fn add_member(&mut self, member: Option<&MemberExpression<'a>>, name_use: NameUse) {
+        let member = member.filter(|member| !member.object().get_inner_expression().is_member_expression());
+        if let Some(name) = member.and_then(|member| get_property_name(self.location.class_name, member)) {
+            self.add_name(&name, name_use);
+        }
+    }
+
+    fn visit_with_use(&mut self, name_use: NameUse, visit: impl FnOnce(&mut Self)) {
+        let outer_use = std::mem::replace(&mut self.current_use, name_use);
+        visit(self);
+        self.current_use = outer_use;
+    }
+
+    fn visit_reachable_expression(&mut self, expression: &Expression<'a>) {
+        let resolve = |expression| self.graph.resolve_expression(self.location.module_index, expression);
+        let locate = |module_index| Location { module_index, class_name: "" };
+        match (resolve(expression), expression) {
+            (Some(Definition::Function(index, function)), _) => {
+                self.pending_code.push((locate(index), Code::Function(function)))
+            }
+            (Some(Definition::Constant(index, _, Some(value))), _) => {
+                self.pending_code.push((locate(index), Code::Expression(value)))
+            }
+            (_, Expression::Identifier(identifier)) if self.location.module_index == self.first_module_index => {
+                let functions = self.local_functions.iter().filter(|(name, _)| identifier.name == *name);
+                self.pending_code.extend(functions.map(|&(_, code)| (self.location, code)));
+            }
+            (_, Expression::StaticMemberExpression(member)) => match resolve(&member.object) {
+                Some(Definition::Class(index, class)) => self.queue_methods(index, class, &member.property.name),
+                Some(Definition::Global("Object" | "Reflect")) => {
+                    self.has_computed_write |= WRITING_FUNCTIONS.contains(&member.property.name.as_str())
+                }
+                _ => {}
+            },
+            (_, Expression::UnaryExpression(unary)) if unary.operator == UnaryOperator::Delete => {
+                self.add_write(unary.argument.get_member_expr(), NameUse::Deletion);
+            }
+            _ => {}
+        }
+        let name_use = match expression {
+            Expression::BinaryExpression(_) => NameUse::Read,
+            _ if expression.is_function() => NameUse::Mutation,
+            _ => self.current_use,
+        };
+        self.visit_with_use(name_use, |collector| walk::walk_expression(collector, expression));
+    }
+
+    fn add_write(&mut self, member: Option<&MemberExpression<'a>>, name_use: NameUse) {
+        self.has_computed_write |= member.is_some_and(|member| {
+            get_property_name("", member).is_none() && !member.object().get_inner_expression().is_member_expression()
+        });
+        self.add_member(member, name_use);
+    }
+}
+
+impl<'a> Visit<'a> for NameCollector<'a, '_> {
+    fn visit_ts_type(&mut self, _: &TSType<'a>) {}
+
+    fn visit_statement(&mut self, statement: &Statement<'a>) {
+        if !self.is_omitted(statement.span()) {
+            walk::walk_statement(self, statement);
+        }
+    }
+
+    fn visit_expression(&mut self, expression: &Expression<'a>) {
+        if !self.is_omitted(expression.span()) {
+            self.visit_reachable_expression(expression);
+        }
+    }
+
+    fn visit_this_expression(&mut self, _: &ThisExpression) {
+        self.names.has_this = true;
+    }
+
+    fn visit_identifier_name(&mut self, identifier: &IdentifierName<'a>) {
+        self.add_name(&identifier.name, NameUse::Read);
+    }
+
+    fn visit_string_literal(&mut self, literal: &StringLiteral<'a>) {
+        self.add_name(&literal.value, self.current_use);
+    }
+
+    fn visit_private_identifier(&mut self, identifier: &PrivateIdentifier<'a>) {
+        self.add_name(&format_private_name(self.location.class_name, &identifier.name), NameUse::Read);
+    }
+
+    fn visit_binding_property(&mut self, property: &BindingProperty<'a>) {
+        if let PropertyKey::StaticIdentifier(identifier) = &property.key {
+            self.add_name(&identifier.name, NameUse::Mutation);
+        }
+        walk::walk_binding_property(self, property);
+    }
+
+    fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
+        self.add_member(Some(member), self.current_use);
+        let is_read = member.static_property_name().is_some_and(|name| READING_MEMBERS.contains(&name));
+        let name_use = if is_read { NameUse::Read } else { self.current_use };
+        self.visit_with_use(name_use, |collector| walk::walk_member_expression(collector, member));
+    }
+
+    fn visit_assignment_expression(&mut self, assignment: &AssignmentExpression<'a>) {
+        self.visit_assignment_target(&assignment.left);
+        // A variable can become an alias.
+        let name_use = if assignment.left.is_member_expression() { NameUse::Read } else { self.current_use };
+        self.visit_with_use(name_use, |collector| collector.visit_expression(&assignment.right));
+    }
+
+    fn visit_simple_assignment_target(&mut self, target: &SimpleAssignmentTarget<'a>) {
+        let member = target.as_member_expression().or_else(|| target.get_expression()?.get_member_expr());
+        let Some(member) = member else { return walk::walk_simple_assignment_target(self, target) };
+        self.add_write(Some(member), NameUse::Assignment);
+        self.visit_with_use(NameUse::Mutation, |collector| walk::walk_member_expression(collector, member));
+    }
+}

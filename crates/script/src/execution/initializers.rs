@@ -1,0 +1,85 @@
+//! Gives an outdated object the initial values that it would have if it had been called after each deploy.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use vatline_bundle::Initializer;
+use vatline_model::CellValue;
+
+use super::{Runner, objects::Instance, upgrades::UpgradeState};
+use crate::{
+    application::ClassMember,
+    layout::{self, Header},
+    migrations::Upgrade,
+    quickjs::{JsResult, Value},
+};
+
+impl<'a> Runner<'a> {
+    /// Initializes the fields that are new to an object with the header `stored`.
+    pub(super) fn initialize_fields(
+        &self,
+        instance: &Rc<Instance>,
+        stored: &Header,
+        upgrade: &Upgrade,
+        state: &UpgradeState,
+    ) -> JsResult<()> {
+        let class = self.get_class(instance);
+        // The new header no longer shows that these initializers have run.
+        for name in class.generations.iter_lost_initializers(stored) {
+            if self.read_object_cell(instance, name.as_bytes()).is_none() {
+                let tombstone = Some(CellValue::copy_from_slice(layout::TOMBSTONE));
+                self.write_cell(&instance.row, &layout::get_tombstone_column(name), tombstone)?;
+            }
+        }
+        // Only a migration can use a field whose name a member has taken.
+        state.is_migrating.set(true);
+        for (name, initializer) in self.list_missed_initializers(instance, stored, upgrade)? {
+            let key = self.get_field_key(instance, name.as_bytes())?;
+            self.define_field(instance, key.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
+        }
+        state.is_migrating.set(false);
+        state.used_columns.take();
+        for field in &class.fields {
+            let name = String::from_utf8_lossy(&field.column);
+            if let Some(initializer) = &field.initializer
+                && class.generations.needs_initializer(stored, &name)
+                && !(class.generations.is_optional(&name) && self.has_tombstone(instance, &name))
+                && self.get_field(instance, field.atom.as_atom())?.is_none()
+            {
+                self.define_field(instance, field.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first initializer that the object has missed for each field, unless that is the deployed one.
+    pub(super) fn list_missed_initializers<'b>(
+        &self,
+        instance: &Instance,
+        stored: &Header,
+        upgrade: &Upgrade<'b>,
+    ) -> JsResult<BTreeMap<&'b str, &'a Value>> {
+        let (class, mut initializers) = (self.get_class(instance), BTreeMap::new());
+        let earlier_initializers = upgrade.stored_generation.details.earlier_initializers.iter();
+        for earlier in earlier_initializers.filter(|earlier| stored.deploy < earlier.last_deploy) {
+            let name = earlier.field_name.as_str();
+            let is_accessible = match class.get_member(self.get_field_key(instance, name.as_bytes())?.as_atom()) {
+                Some(ClassMember::Field(_)) => true,
+                Some(ClassMember::Inherited) => upgrade.deletes_field(name),
+                None => !layout::is_private_column(name.as_bytes()),
+            };
+            if let Initializer::Constant(source) = &earlier.initializer
+                && is_accessible
+                && class.generations.needs_initializer(stored, name)
+                && self.read_object_cell(instance, name.as_bytes()).is_none()
+                && !self.has_tombstone(instance, name)
+            {
+                initializers.entry(name).or_insert(&class.earlier_initializers[source]);
+            }
+        }
+        Ok(initializers)
+    }
+
+    fn has_tombstone(&self, instance: &Instance, name: &str) -> bool {
+        self.read_object_cell(instance, &layout::get_tombstone_column(name)).is_some()
+    }
+}

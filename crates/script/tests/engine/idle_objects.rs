@@ -1,0 +1,205 @@
+//! An object that is idle during some deploys ends with the values of one that was called after each.
+
+use vatline_model::{ErrorCode, Reference};
+
+use crate::{cluster::*, harness::*};
+
+fn format_version(version: u32, members: &str, steps: &str) -> String {
+    format_item(&format!("static version = {version}; {members} async migrate(from: number) {{ {steps} }}"))
+}
+
+/// Deploys `sources` over an `Item` with `members`. Returns an idle object, and one that was called after each.
+fn store_twins(members: &str, sources: &[String]) -> (Cluster, [Reference; 2]) {
+    let (mut cluster, idle) = store_item(members);
+    let called = cluster.create_item();
+    for source in sources {
+        cluster.deploy(&source.replace("read() {", "touch() {} read() {"));
+        cluster.harness.call_on(called, "touch", &[]).unwrap();
+    }
+    (cluster, [idle, called])
+}
+
+#[test]
+fn an_object_gets_the_first_initializer_that_it_has_missed() {
+    let constants = "const RATE = 5; enum Tier { Free, Paid }";
+    for (initializer, expression, expected) in [
+        ("50 * RATE", "this.old", "250"),
+        ("Tier.Paid", "this.old", "1"),
+        (r#"{ names: ["é\x001\""], limit: -Infinity }"#, "this.old.names", r#"["é\u00001\""]"#),
+        ("new Counter(RATE, { min: 0 })", "await this.old.get()", "5"),
+        ("new PersistentMap<string, number>()", "await this.old.getSize()", "0"),
+        ("new Set<bigint>()", "this.old.size", "0"),
+    ] {
+        for member in ["", "old() {}"] {
+            let step = format!("this.value = {expression}; delete this.old;");
+            let intermediate = format!("{constants} {}", format_item(&format!("old = {initializer};")));
+            let (mut cluster, items) =
+                store_twins("", &[intermediate, format_version(2, &format!("value: any; {member}"), &step)]);
+            items.into_iter().for_each(|item| cluster.expect_fields(item, &format!(r#"{{"value": {expected}}}"#)));
+        }
+    }
+}
+
+#[test]
+fn a_deploy_that_would_give_an_idle_object_other_values_is_refused_with_a_remedy() {
+    let first_step = "if (from < 2) this.price *= 10;";
+    let converting = format_version(2, "price = 5;", first_step);
+    let format_third = |members: &str, steps: &str| {
+        format_version(3, &format!("price = 5; {members}"), &steps.replace('$', first_step))
+    };
+    let computed = "price = 5; fee = Math.abs(2);";
+    for (intermediate, refused, message, corrected, expected) in [
+        (
+            converting.clone(),
+            format_third("", "$ else this.price++;"),
+            "would miss a step that changes Item.price",
+            format_third("", "$ this.price++;"),
+            r#"{"price": 51}"#,
+        ),
+        (
+            converting.clone(),
+            format_third("", "if (from < 3) this.price *= 10;"),
+            "would miss a step",
+            format_third("", "if (from < 2) this.price *= 100; else this.price *= 10;"),
+            r#"{"price": 500}"#,
+        ),
+        (
+            converting.clone(),
+            format_third("", "$ if (from === 2) this.price = Math.abs(this.price);"),
+            "`this.price = this.price` for their version only",
+            format_third("", "$ if (from === 2) this.price = Math.abs(this.price); else this.price = this.price;"),
+            r#"{"price": 50}"#,
+        ),
+        (
+            converting.clone(),
+            format_third("", "this.price++; $"),
+            "in another order",
+            format_third("", "$ this.price++;"),
+            r#"{"price": 51}"#,
+        ),
+        (
+            converting,
+            format_third("fee: number = this.price;", "$"),
+            "the initializer of Item.fee reads Item.price",
+            format_third("fee: number = this.price;", "$ this.fee = this.price;"),
+            r#"{"price": 50, "fee": 50}"#,
+        ),
+        (
+            format_version(2, "price = 5; log: number[] = [];", "this.log.push(this.price);"),
+            format_third("log: number[] = [];", ""),
+            "would miss a step that changes Item.log",
+            format_third("log: number[] = [];", "if (from < 2) this.log.push(this.price);"),
+            r#"{"price": 5, "log": [5]}"#,
+        ),
+        (
+            format_item(computed),
+            format_item("price = 5; fee = 3;"),
+            "its earlier initializer, which is no constant",
+            format_item(&format!("{computed} constructor() {{ super(); this.fee = 3; }}")),
+            r#"{"price": 5, "fee": 2}"#,
+        ),
+        (
+            format_item("price = 5; fee?: number = 2;"),
+            format_item("price = 5; fee?: number;"),
+            "Item.fee loses its initializer",
+            format_item("static version = 2; price = 5; fee?: number;"),
+            r#"{"price": 5, "fee": 2}"#,
+        ),
+    ] {
+        let (mut cluster, items) = store_twins("price = 5;", &[intermediate]);
+        cluster.expect_refusal(&refused, message);
+        cluster.deploy(&corrected);
+        items.into_iter().for_each(|item| cluster.expect_fields(item, expected));
+    }
+}
+
+#[test]
+fn an_idle_object_can_take_a_shorter_path() {
+    for (versions, expected) in [
+        (
+            &[("", "if (from === 1) this.price *= 10;"), ("", "if (from === 2) this.price /= 10;")][..],
+            r#"{"price": 5}"#,
+        ),
+        (
+            &[
+                ("", "this.price *= 10;"),
+                ("", "if (from === 2) this.price /= 10;"),
+                ("", "if (from !== 2) this.price *= 10;"),
+            ],
+            r#"{"price": 50}"#,
+        ),
+        (
+            &[
+                ("fee = 2;", ""),
+                ("fee = 20;", "if (from === 2) this.fee *= 10;"),
+                ("fee = 20;", "if (from === 2) this.fee *= 10; this.fee++;"),
+            ],
+            r#"{"price": 5, "fee": 21}"#,
+        ),
+        (
+            &[
+                ("fee = 0;", "this.fee = this.price;"),
+                ("fee = 0;", "if (from < 3) this.price++; this.fee = this.price;"),
+            ],
+            r#"{"price": 6, "fee": 6}"#,
+        ),
+        (&[("fee = 0;", "this.fee = this.price;"), ("", "delete this.fee;")], r#"{"price": 5}"#),
+    ] {
+        let sources: Vec<_> = (2..)
+            .zip(versions)
+            .map(|(version, (members, steps))| format_version(version, &format!("price = 5; {members}"), steps))
+            .collect();
+        let (mut cluster, items) = store_twins("price = 5;", &sources);
+        cluster.deploy(sources.last().unwrap());
+        items.into_iter().for_each(|item| cluster.expect_fields(item, expected));
+    }
+}
+
+#[test]
+fn a_step_that_an_unevaluated_condition_skips_aborts() {
+    let format_source = |condition| {
+        format_version(3, "price = 5; fee = 0;", &format!("if (Number(from) {condition}) this.fee = this.price;"))
+    };
+    let (mut cluster, [idle, _]) =
+        store_twins("price = 5;", &[format_version(2, "price = 5;", ""), format_source("=== 2")]);
+    expect_failure(cluster.harness.call_on(idle, "read", &[]), ErrorCode::InvalidValue, "has not used Item.fee");
+    cluster.deploy(&format_source("< 3"));
+    cluster.expect_fields(idle, r#"{"price": 5, "fee": 5}"#);
+}
+
+#[test]
+fn a_step_that_only_seems_to_assign_a_stale_field_aborts() {
+    let (mut cluster, [item, _]) = store_twins("total = 5;", &[format_item("")]);
+    cluster.deploy(&format_version(2, "total = 0;", "const copy = { total: 0 }; copy.total = this.total;"));
+    expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "`this.total = this.total`");
+    cluster.deploy(&format_version(2, "total = 0;", "this.total = this.total;"));
+    cluster.expect_fields(item, r#"{"total": 5}"#);
+}
+
+#[test]
+fn a_nested_property_that_methods_maintain_is_stale_after_a_rollback() {
+    let newer = "sales: { count: number; total?: number } = { count: 1, total: 5 };";
+    let (mut cluster, item) = store_item(newer);
+    cluster.deploy(&format_item("sales = { count: 1 }; sell() { this.sales.count++; }"));
+    cluster.harness.call_on(item, "sell", &[]).unwrap();
+    cluster.expect_refusal(&format_item(newer), "Item.sales.total may be stale");
+    cluster.deploy(&format_version(2, newer, "this.sales.total = 5 * this.sales.count;"));
+    cluster.expect_refusal(&format_version(2, newer, "this.sales.count++;"), "Item.sales.total may be stale");
+    cluster.expect_fields(item, r#"{"sales": {"count": 2, "total": 10}}"#);
+}
+
+#[test]
+fn a_revert_that_keeps_some_fields_of_its_step_is_refused() {
+    let (mut cluster, _) = store_twins("", &[format_version(2, "fee = 0; tax = 0;", "this.fee = this.tax = 1;")]);
+    cluster.expect_refusal(&format_item("static version = 2; tax = 0;"), "removes fee, but keeps tax");
+    assert!(cluster.plan_deploy(&format_item("static version = 3; tax = 0;")).unwrap().rollbacks.is_empty());
+    cluster.deploy(&format_item("static version = 2;"));
+}
+
+#[test]
+fn a_migration_reads_a_getter_that_replaced_a_field_without_a_value() {
+    let members = "summary = { label: '' }; get label() { return 'new'; }";
+    let sources = [format_item(members), format_version(2, members, "this.summary.label = this.label;")];
+    let (mut cluster, items) = store_twins("summary = { label: '' }; label?: string;", &sources);
+    items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"summary": {"label": "new"}}"#));
+}

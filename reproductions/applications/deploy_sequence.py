@@ -1,0 +1,31 @@
+"""Runs a sequence of deploys and calls on one object of the class Item."""
+from harness import Cluster, run_script
+
+ROOT_SOURCE = "export default class Root extends Persistent { createItem() { return create(Item, []); } }"
+
+
+def build_source(version, members, migration=None):
+    method = f"protected migrate(fromVersion: number) {{ {migration} }}" if migration else ""
+    return f"export class Item extends Persistent {{ static version = {version}; {members} {method} touchItem() {{}} }}\n{ROOT_SOURCE}"
+
+
+def run_sequence(first_source, steps, expected, allows_refusal=True):
+    """Creates an Item under first_source, performs steps (sources and method names), and compares getValue() of the latest Item with expected."""
+    def check_promise():
+        with Cluster(1) as cluster:
+            cluster.deploy_source(first_source)
+            item = cluster.fetch_result(cluster.root, "createItem")
+            for step in steps:
+                if step == "createItem":
+                    item = cluster.fetch_result(cluster.root, step)
+                elif step.isidentifier():
+                    if (reply := cluster.call_method(item, step)).code == "invalid_value":
+                        return allows_refusal, f"method={step} aborted: {reply}"
+                    assert reply.is_committed, f"method={step} failed: {reply}"
+                elif message := cluster.try_deploy(step):
+                    assert "invalid_request" in message, message
+                    return allows_refusal, f"the deploy was refused: {message}"
+            reply = cluster.call_method(item, "getValue")
+            has_held = reply.result == expected if reply.is_committed else allows_refusal and reply.code == "invalid_value"
+            return has_held, f"expected {expected!r}{', a refusal or an abort' * allows_refusal}; got {reply}"
+    run_script(check_promise)
