@@ -176,3 +176,14 @@ fn tutorial_shows_the_example_and_its_commands_work() {
     let (is_success, output) = run_command(Command::new("sh").args(["-ec", &script, BINARY]), project.path());
     assert!(is_success && output.contains("\"films/metropolis.mp4\"\n6\n"), "{output}");
 }
+
+#[test]
+fn dev_deploys_after_a_rotation_of_the_credential() {
+    let project = create_project();
+    let (directory, entry_path) = (project.path(), project.path().join("app.ts"));
+    let server = DevelopmentServer::start(directory, &[]);
+    run_vatline(directory, &["rotate", "operator-credential"], true);
+    fs::write(&entry_path, fs::read_to_string(&entry_path).unwrap().replace("opening an account", "opening one"))
+        .unwrap();
+    server.wait_for_output("Deployed version 2");
+}

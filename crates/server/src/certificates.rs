@@ -30,6 +30,15 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Like [`Self::verify_issuer`], but the authority can also be a predecessor whose cross certificate is in the chain.
+    pub(crate) fn verify_root(&self, authority_certificate: &str) -> anyhow::Result<()> {
+        Ok(verify_chain(&parse_identity(self)?.0, &parse_roots(authority_certificate)?)?)
+    }
+
+    pub(crate) fn count_cross_certificates(&self) -> usize {
+        CertificateDer::pem_slice_iter(self.certificate.as_bytes()).skip(1).count()
+    }
+
     pub(crate) fn verify_issuer(&self, authority_certificate: &str) -> anyhow::Result<()> {
         Ok(verify_chain(&parse_identity(self)?.0[..1], &parse_roots(authority_certificate)?)?)
     }

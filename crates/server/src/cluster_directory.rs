@@ -219,7 +219,11 @@ impl ClusterDirectory {
 
     pub fn write_known_members(&self, node: NodeId, members: &[Member]) -> anyhow::Result<()> {
         let path = self.get_node_directory(node).join(KNOWN_MEMBERS_FILE);
-        write_known_members(&path, &self.read_founding()?.cluster_id, members)
+        write_known_members(&path, &self.read_cluster_id()?, members)
+    }
+
+    pub(crate) fn read_cluster_id(&self) -> anyhow::Result<String> {
+        Ok(self.read_founding()?.cluster_id)
     }
 
     fn read_founding(&self) -> anyhow::Result<Founding> {

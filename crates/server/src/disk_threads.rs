@@ -139,9 +139,7 @@ fn update_store(
             StoreTask::ApplyCheckpoint(checkpoint) => {
                 let started_at = Instant::now();
                 record.append_history(checkpoint.history_runs()).context("cannot write the record")?;
-                if let Some(archiver) = archive.get_archiver()
-                    && !archiver.spool_runs(checkpoint.history_runs())?
-                {
+                if !archive.spool_runs(checkpoint.history_runs())? {
                     return Ok(());
                 }
                 checkpoint.execute(store, log).context("cannot apply a checkpoint")?;

@@ -165,8 +165,8 @@ fn read_archive(
 ) -> anyhow::Result<RecordPage> {
     let archiver = archiver.context("this node has no archive")?;
     let lookup = match lookup {
-        Some(lookup) if lookup.get_location() == archiver.get_location() => lookup,
-        _ => lookup.insert(ArchiveLookup::new(archiver.get_location())?),
+        Some(lookup) if lookup.uses_archiver(&archiver) => lookup,
+        _ => lookup.insert(ArchiveLookup::new(&archiver)?),
     };
     reader.read_archived_runs(&lookup.find_runs(request)?);
     Ok(RecordPage { has_archive: true, ..reader.into_page()? })

@@ -211,6 +211,9 @@ impl Startup {
         directory_options.cache_bytes = config.storage.block_cache_bytes;
         let known_members = KnownMembers::load(&config)?;
         directory_options.is_replicated = known_members.is_replicated();
+        if DataDirectory::has_earlier_format(&config.data_directory, &directory_options) {
+            vatline_backup::archive::claim_unlabeled_files(&config.data_directory, &config.cluster_id)?;
+        }
         let DataDirectory { condition, log, store } = match DataDirectory::open(
             &config.data_directory,
             &directory_options,

@@ -18,6 +18,8 @@ pub struct KeyRing {
     /// Accepted, and not yet used, newest secret first.
     staged: Vec<ClusterKey>,
     /// Refused as keys of tokens. They still identify backups and call ids, and the tokens to convert.
+    /// Release 0.2.0 expects later replacements in them, so it must fail to parse this name.
+    #[serde(rename = "retired_keys", alias = "retired")]
     retired: Vec<ClusterKey>,
 }
 
@@ -240,5 +242,17 @@ mod tests {
             ring.activate_staged_keys();
             ring.retire_earlier_secrets();
         }
+    }
+
+    #[test]
+    fn the_text_lacks_the_field_that_release_0_2_0_requires_and_that_field_is_still_read() {
+        let mut ring = KeyRing::new([1; 32]);
+        ring.stage_secret([2; 32]);
+        ring.activate_staged_keys();
+        ring.retire_earlier_secrets();
+        let document: serde_json::Value = serde_json::from_str(&ring.format_text()).unwrap();
+        assert!(document.get("retired").is_none());
+        let old = serde_json::json!({"current": ring.current, "earlier": [], "staged": [], "retired": ring.retired});
+        assert_eq!(KeyRing::parse_text(&old.to_string()), Some(ring));
     }
 }

@@ -43,7 +43,7 @@ pub struct ArchivedRuns {
 
 /// Reads the archive from a thread that can block. It keeps the last listing and object, which the next page needs too.
 pub struct ArchiveLookup {
-    location: Location,
+    archiver: Archiver,
     runtime: Runtime,
     store: Arc<dyn ObjectStore>,
     timeline: TimelineId,
@@ -52,20 +52,19 @@ pub struct ArchiveLookup {
 }
 
 impl ArchiveLookup {
-    /// `location` is the archive of one cluster.
-    pub fn new(location: &Location) -> Result<Self> {
+    pub fn new(archiver: &Archiver) -> Result<Self> {
         Ok(Self {
-            location: location.clone(),
+            archiver: archiver.clone(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-            store: location.open_store()?,
+            store: archiver.get_location().open_store()?,
             timeline: TimelineId::DIRECTORY,
             names: Vec::new(),
             last_object: None,
         })
     }
 
-    pub fn get_location(&self) -> &Location {
-        &self.location
+    pub fn uses_archiver(&self, archiver: &Archiver) -> bool {
+        Arc::ptr_eq(&self.archiver.shared, &archiver.shared)
     }
 
     pub fn find_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
@@ -75,8 +74,13 @@ impl ArchiveLookup {
                 return Ok(found);
             }
         }
-        let names = self.runtime.block_on(list_objects(&*self.store, request.timeline, 0));
-        self.names = names.with_context(|| format!("cannot list {}", self.location))?;
+        let names = self.runtime.block_on(async {
+            let marker = &self.archiver.shared.marker;
+            marker.check_presence(&*self.store).await?;
+            let names = list_objects(&*self.store, request.timeline, 0).await?;
+            marker.check_presence(&*self.store).await.map(|()| names)
+        });
+        self.names = names.with_context(|| format!("cannot list {}", self.archiver.get_location()))?;
         (self.timeline, self.last_object) = (request.timeline, None);
         self.find_listed_runs(request)
     }
@@ -105,7 +109,7 @@ impl ArchiveLookup {
             let mut remaining = strip_magic(&object, OBJECT_MAGIC)?;
             std::iter::from_fn(|| (!remaining.is_empty()).then(|| split_run(&mut remaining))).collect()
         });
-        let runs: Vec<_> = runs.with_context(|| format!("cannot use {}/{path}", self.location))?;
+        let runs: Vec<_> = runs.with_context(|| format!("cannot use {}/{path}", self.archiver.get_location()))?;
         self.last_object = Some((name, runs.clone()));
         Ok(runs)
     }

@@ -12,6 +12,7 @@
 
 mod format;
 mod lookup;
+mod marker;
 mod reader;
 mod spool;
 #[cfg(test)]
@@ -28,9 +29,11 @@ use std::{
 use anyhow::{Context, Result};
 pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
 pub use lookup::{ArchiveLookup, ArchivedRuns};
+use marker::Marker;
 pub use reader::TurnReader;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
+pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
 use vatline_model::{TimelineId, admin::backup::ArchiveReport};
 use vatline_replication::HistoryRun;
@@ -54,6 +57,7 @@ pub enum OverflowPolicy {
 
 #[derive(Clone, Debug)]
 pub struct Options {
+    pub cluster_id: String,
     /// The archive of this cluster alone.
     pub location: Location,
     pub upload_interval: Duration,
@@ -64,6 +68,7 @@ pub struct Options {
 struct Shared {
     options: Options,
     spool: Spool,
+    marker: Marker,
     state: Mutex<State>,
     /// Notified when the spool has shrunk, or the archiver stops.
     spool_change: Condvar,
@@ -91,10 +96,11 @@ pub struct Archiver {
 impl Archiver {
     /// Starts the upload thread, which runs until [`Self::stop`]. The archive need not be usable yet.
     pub fn start(data_directory: &Path, options: Options) -> Result<(Self, JoinHandle<()>)> {
-        let (spool, spooled_bytes) = Spool::open(data_directory.join(SPOOL_DIRECTORY))?;
+        let (spool, spooled_bytes) = Spool::open(data_directory.join(SPOOL_DIRECTORY), &options.cluster_id)?;
         let (location, max_spool_bytes) = (options.location.to_string(), options.max_spool_bytes);
         let report = ArchiveReport { location, spooled_bytes, max_spool_bytes, ..ArchiveReport::default() };
         let shared = Arc::new(Shared {
+            marker: Marker::load(data_directory, &options.location)?,
             options,
             spool,
             state: Mutex::new(State { report, is_stopped: false }),

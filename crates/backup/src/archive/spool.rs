@@ -1,4 +1,6 @@
 //! The local files, one per checkpoint, in which runs wait for their upload.
+//!
+//! A file's name has the id of its cluster, since a restored cluster can inherit the directory.
 
 use std::{
     fs::{self, File},
@@ -16,6 +18,7 @@ use vatline_model::TimelineId;
 use vatline_replication::HistoryRun;
 use vatline_storage::sync_directory;
 
+use super::SPOOL_DIRECTORY;
 use super::format::{
     BlockRecord, Extent, SPOOL_MAGIC, append_block, decompress_payload, get_block_bytes, split_block, strip_magic,
 };
@@ -26,6 +29,8 @@ const TEMPORARY_NAME: &str = "next.tmp";
 
 pub struct Spool {
     directory: PathBuf,
+    /// Follows the number in the names of this cluster's files.
+    suffix: String,
     next_number: AtomicU64,
 }
 
@@ -43,12 +48,16 @@ pub struct SpooledBlock {
 
 impl Spool {
     /// Also returns the size of the existing files.
-    pub fn open(directory: PathBuf) -> Result<(Self, u64)> {
+    pub fn open(directory: PathBuf, cluster_id: &str) -> Result<(Self, u64)> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         directory.parent().map_or(Ok(()), sync_directory)?;
-        let spool = Self { directory, next_number: AtomicU64::new(0) };
+        let spool = Self { directory, suffix: format_suffix(cluster_id), next_number: AtomicU64::new(0) };
         let files = spool.list_files()?;
-        let last_number = files.last().and_then(|(path, _)| parse_file_number(path));
+        let is_spool_file = |entry: &fs::DirEntry| entry.path().extension().is_some_and(|found| found == EXTENSION);
+        if fs::read_dir(&spool.directory)?.flatten().filter(is_spool_file).count() > files.len() {
+            tracing::warn!(directory = ?spool.directory, "ignoring spool files that are not of cluster_id={cluster_id}");
+        }
+        let last_number = files.last().and_then(|(path, _)| parse_file_number(path, &spool.suffix));
         spool.next_number.store(last_number.unwrap_or(0) + 1, Ordering::Relaxed);
         let byte_count = files.iter().map(|(_, byte_count)| byte_count).sum();
         Ok((spool, byte_count))
@@ -59,7 +68,7 @@ impl Spool {
         let mut files = Vec::new();
         for entry in fs::read_dir(&self.directory)? {
             let path = entry?.path();
-            if parse_file_number(&path).is_some() {
+            if parse_file_number(&path, &self.suffix).is_some() {
                 files.push((path.clone(), path.metadata()?.len()));
             }
         }
@@ -96,20 +105,43 @@ impl Spool {
 
 impl WrittenFile<'_> {
     pub fn publish(self) -> Result<()> {
-        let Spool { directory, next_number } = self.spool;
-        let name = format_file_name(next_number.fetch_add(1, Ordering::Relaxed));
+        let Spool { directory, suffix, next_number } = self.spool;
+        let name = format_file_name(next_number.fetch_add(1, Ordering::Relaxed), suffix);
         fs::rename(directory.join(TEMPORARY_NAME), directory.join(name))?;
         Ok(sync_directory(directory)?)
     }
 }
 
-fn format_file_name(number: u64) -> String {
-    format!("{number:020}.{EXTENSION}")
+/// Adds `cluster_id` to the names of the files of releases up to 0.2.0. `data_directory` must hold that cluster's data
+/// as such a release has left it.
+pub fn claim_unlabeled_files(data_directory: &Path, cluster_id: &str) -> Result<()> {
+    let directory = data_directory.join(SPOOL_DIRECTORY);
+    let rename_files = || {
+        if !directory.try_exists()? {
+            return Ok(());
+        }
+        for entry in fs::read_dir(&directory)?.collect::<Result<Vec<_>, _>>()? {
+            if let Some(number) = parse_file_number(&entry.path(), &format!(".{EXTENSION}")) {
+                fs::rename(entry.path(), directory.join(format_file_name(number, &format_suffix(cluster_id))))?;
+            }
+        }
+        anyhow::Ok(sync_directory(&directory)?)
+    };
+    rename_files().with_context(|| format!("cannot upgrade {}", directory.display()))
 }
 
-/// Returns `None` for a file of another program.
-fn parse_file_number(path: &Path) -> Option<u64> {
-    path.file_stem()?.to_str()?.parse().ok().filter(|&number| path.ends_with(format_file_name(number)))
+fn format_suffix(cluster_id: &str) -> String {
+    format!(".{cluster_id}.{EXTENSION}")
+}
+
+fn format_file_name(number: u64, suffix: &str) -> String {
+    format!("{number:020}{suffix}")
+}
+
+/// Returns `None` for a file of another cluster or program.
+fn parse_file_number(path: &Path, suffix: &str) -> Option<u64> {
+    let number = path.file_name()?.to_str()?.strip_suffix(suffix)?.parse().ok()?;
+    path.ends_with(format_file_name(number, suffix)).then_some(number)
 }
 
 /// Reads only the index of `file`, which has `byte_count` bytes.

@@ -2,11 +2,15 @@
 
 use object_store::ObjectStoreExt;
 use tempfile::TempDir;
-use vatline_model::{Key, ObjectId, Timestamp, TurnRecord, TurnView, admin::replication::ChainPosition};
+use vatline_model::{
+    Key, ObjectId, Timestamp, TurnRecord, TurnView,
+    admin::{record::PageRequest, replication::ChainPosition},
+};
 
 use super::{format::*, *};
 
 const TIMELINE: TimelineId = TimelineId(7);
+const CLUSTER_ID: &str = "own";
 
 /// Encodes a run with one entry for each of `methods`, which has one turn and no write.
 fn encode_run(start: ChainPosition, methods: &[&str]) -> Vec<u8> {
@@ -76,7 +80,7 @@ async fn an_altered_turn_with_a_valid_checksum_breaks_the_chain() {
 #[test]
 fn a_damaged_spool_file_does_not_hold_back_the_others() {
     let directory = TempDir::new().unwrap();
-    let (spool, _) = Spool::open(directory.path().join(SPOOL_DIRECTORY)).unwrap();
+    let (spool, _) = Spool::open(directory.path().join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
     let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
     for timeline in 1..=3 {
         spool.write_file(&[(TimelineId(timeline), run.clone())]).unwrap().publish().unwrap();
@@ -88,17 +92,76 @@ fn a_damaged_spool_file_does_not_hold_back_the_others() {
         std::fs::write(path, bytes).unwrap();
     }
     let archive_path = directory.path().join("archive");
+    let report = upload_once(directory.path(), CLUSTER_ID).get_report();
+    assert_eq!([1, 2, 3].map(|timeline| archive_path.join(timeline.to_string()).exists()), [false, false, true]);
+    assert_eq!((report.discarded_turns_total, report.spooled_bytes), (1, 0));
+}
+
+/// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
+fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
     let options = Options {
-        location: Location::Directory(archive_path.clone()),
+        cluster_id: cluster_id.into(),
+        location: Location::Directory(data_directory.join("archive")),
         upload_interval: Duration::from_secs(60),
         max_spool_bytes: 1 << 20,
         overflow_policy: OverflowPolicy::RefuseWrites,
     };
-    let (archiver, thread) = Archiver::start(directory.path(), options).unwrap();
-    let shared = &archiver.shared;
-    drop(shared.spool_change.wait_while(shared.lock_state(), |state| state.report.spooled_bytes > 0));
+    let (archiver, thread) = Archiver::start(data_directory, options).unwrap();
+    while matches!(archiver.get_report(), ArchiveReport { spooled_bytes: 1.., is_failing: false, .. }) {
+        thread::sleep(Duration::from_millis(1));
+    }
     archiver.stop();
     thread.join().unwrap();
-    assert_eq!([1, 2, 3].map(|timeline| archive_path.join(timeline.to_string()).exists()), [false, false, true]);
-    assert_eq!(archiver.get_report().discarded_turns_total, 1);
+    archiver
+}
+
+fn spool_turn(data_directory: &Path, cluster_id: &str, timeline: u32) -> std::path::PathBuf {
+    let (spool, _) = Spool::open(data_directory.join(SPOOL_DIRECTORY), cluster_id).unwrap();
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
+    spool.write_file(&[(TimelineId(timeline), run)]).unwrap().publish().unwrap();
+    spool.list_files().unwrap().pop().unwrap().0
+}
+
+#[test]
+fn only_the_spool_files_of_the_own_cluster_are_uploaded() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    let unlabeled_path = path.join(SPOOL_DIRECTORY).join(format!("{:020}.spool", 9));
+    std::fs::rename(spool_turn(path, CLUSTER_ID, 1), unlabeled_path).unwrap();
+    let foreign_path = spool_turn(path, "other", 2);
+    spool_turn(path, CLUSTER_ID, 3);
+    let list_uploads = || [1, 2, 3].map(|timeline| path.join(format!("archive/{timeline}")).exists());
+    assert!(upload_once(path, CLUSTER_ID).find_spooled_run(TimelineId(2), 1).unwrap().is_none());
+    assert_eq!(list_uploads(), [false, false, true]);
+
+    claim_unlabeled_files(path, CLUSTER_ID).unwrap();
+    upload_once(path, CLUSTER_ID);
+    assert_eq!((list_uploads(), foreign_path.exists()), ([true, false, true], true));
+}
+
+#[test]
+fn an_empty_mount_point_is_neither_written_nor_read() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path();
+    let (archive_path, volume_path) = (path.join("archive"), path.join("volume"));
+    spool_turn(path, CLUSTER_ID, 1);
+    upload_once(path, CLUSTER_ID);
+    std::fs::rename(&archive_path, &volume_path).unwrap();
+    let spool_path = spool_turn(path, CLUSTER_ID, 2);
+    let mut lookup = ArchiveLookup::new(&upload_once(path, CLUSTER_ID)).unwrap();
+    assert_eq!((spool_path.exists(), archive_path.exists()), (true, false));
+    let request = PageRequest { timeline: TimelineId(2), from_index: 1, ..PageRequest::default() };
+    let error = lookup.find_runs(&request).err().unwrap();
+    assert!(format!("{error:#}").contains("mount the archive's volume"), "{error:#}");
+
+    std::fs::rename(&volume_path, &archive_path).unwrap();
+    upload_once(path, CLUSTER_ID);
+    assert_eq!(lookup.find_runs(&request).unwrap().runs.len(), 1);
+
+    // The remedy for a volume that is lost for good.
+    std::fs::remove_dir_all(&archive_path).unwrap();
+    let message = format!("{error:#}");
+    std::fs::remove_file(message.split_once("delete ").unwrap().1.split_once(" and restart").unwrap().0).unwrap();
+    spool_turn(path, CLUSTER_ID, 3);
+    assert_eq!(upload_once(path, CLUSTER_ID).get_report().spooled_bytes, 0);
 }

@@ -51,7 +51,10 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
         Some(store) => &**store,
         None => &**store.insert(shared.options.location.open_store()?),
     };
-    for files in shared.spool.list_files()?.chunks(MAX_FILES_PER_ROUND) {
+    let files = shared.spool.list_files()?;
+    shared.marker.create_once(store, !files.is_empty()).await?;
+    shared.marker.check_presence(store).await?;
+    for files in files.chunks(MAX_FILES_PER_ROUND) {
         let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
         let mut damaged_paths = Vec::new();
         for (path, byte_count) in files {
@@ -69,6 +72,8 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
             .buffer_unordered(MAX_CONCURRENT_TIMELINES)
             .try_collect::<()>()
             .await?;
+        // The volume may have been unmounted during the uploads.
+        shared.marker.check_presence(store).await?;
         for (path, byte_count) in files {
             if damaged_paths.contains(&path) {
                 fs::rename(path, path.with_extension("damaged"))?;

@@ -27,6 +27,7 @@ use crate::{
 
 /// How long the archive may make no progress while nodes upload their spools.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
+const UPLOAD_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 fn create_printer(
@@ -63,7 +64,7 @@ pub async fn print_dropped_turns(
     let deploy: Option<DeployDescription> = ask_directory(client, DirectoryRequest::DescribeDeploy).await?;
     let class_names =
         deploy.into_iter().flat_map(|deploy| deploy.classes).map(|class| (class.id, class.name)).collect();
-    let mut deadline = Instant::now() + UPLOAD_TIMEOUT;
+    let (mut deadline, mut request_time) = (Instant::now() + UPLOAD_TIMEOUT, Instant::now());
     loop {
         let previous_position = reader.position();
         let index_after_gap = reader.read_turns(Some(end), create_printer(timeline, &class_names)).await?;
@@ -80,6 +81,11 @@ pub async fn print_dropped_turns(
             );
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+        // The entries before `end` that have no turns can reach a spool only with a later checkpoint.
+        if request_time.elapsed() >= UPLOAD_REQUEST_INTERVAL {
+            find_archive(client).await?;
+            request_time = Instant::now();
+        }
     }
 }
 

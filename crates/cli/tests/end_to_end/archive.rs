@@ -11,6 +11,7 @@ use crate::{
 
 /// Makes a restart drop the turns that a checkpoint covers.
 const NO_RECORD: &str = "[record]\nmax_bytes = 0\n";
+const FREQUENT_CHECKPOINTS: &str = "[storage]\ncheckpoint_interval = '100ms'\n";
 
 /// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
 fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
@@ -194,4 +195,28 @@ fn a_node_without_the_section_archives_while_another_has_it() {
     cluster.run(&["cluster", "stop", "--node", "1"]);
     cluster.run(&["cluster", "start"]);
     wait_until(|| !has_archive());
+}
+
+#[test]
+fn turns_are_uploaded_after_the_last_section_is_removed() {
+    let cluster = TestCluster::start(2);
+    let [first_path, second_path] = [1, 2].map(|node| cluster.path.join(format!("nodes/{node}/node.toml")));
+    fs::write(&second_path, fs::read_to_string(&second_path).unwrap() + FREQUENT_CHECKPOINTS).unwrap();
+    let plain_config = fs::read_to_string(&first_path).unwrap();
+    let (cluster, archive_path) = configure_archive(cluster, 1, "upload_interval = '24h'");
+    // Node 1 restarts without its section, and node 2 learns of that while it runs.
+    let timelines = ["1", "2"].map(|node| {
+        let (account, timeline) = open_account(&cluster);
+        cluster.run(&["timeline", "move", &timeline, "--to", node]);
+        (account, timeline)
+    });
+    wait_until(|| cluster.send_http(2, "GET", "/metrics", b"").unwrap().1.contains("vatline_archive_spooled_bytes"));
+    timelines.iter().for_each(|(account, _)| drop(cluster.run(&["call", account, "credit", "1"])));
+    cluster.run(&["cluster", "stop", "--node", "1"]);
+    fs::write(first_path, plain_config + FREQUENT_CHECKPOINTS).unwrap();
+    cluster.run(&["cluster", "start"]);
+    for (_, timeline) in &timelines {
+        let read_archive = ["timeline", "turns", timeline, "--from", "2", "--archive", archive_path.to_str().unwrap()];
+        wait_until(|| String::from_utf8_lossy(&cluster.try_run(&read_archive).stdout).contains("credit"));
+    }
 }

@@ -12,7 +12,9 @@ use tokio::sync::watch;
 use vatline_client::{Client, ClientConfig, Seed};
 use vatline_model::{NodeId, admin::server::SecretsReport};
 
-use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, parse_secret_json, read_secret_file};
+use super::{
+    Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, ownership::read_own_update, parse_secret_json,
+};
 use crate::{
     certificates::{Identity, NodeTls, build_https_config},
     config::{Config, HttpConfig},
@@ -54,6 +56,7 @@ impl HttpSecrets {
 }
 
 pub struct InstalledSecrets {
+    cluster_id: String,
     node: NodeId,
     path: PathBuf,
     http_config: HttpConfig,
@@ -73,7 +76,7 @@ impl InstalledSecrets {
     pub fn load(config: &Config) -> anyhow::Result<Self> {
         let (node, security) = (config.node_id, &config.security);
         let path = config.known_members_file.with_file_name(format_secrets_file_name(node));
-        let stored: Option<SecretsUpdate> = read_secret_file(&path)?;
+        let stored = read_own_update(&path, config)?;
         let secrets = match &stored {
             Some(stored) => stored.secrets.decode_secrets().with_context(|| format!("invalid {}", path.display()))?,
             None => Secrets::from_initial_files(
@@ -93,6 +96,7 @@ impl InstalledSecrets {
         let seeds = vec![Seed { id: node, address: config.address.to_string() }];
         let http = HttpSecrets::new(&secrets, seeds, load_https_config(&config.http, &identity)?)?;
         Ok(Self {
+            cluster_id: config.cluster_id.clone(),
             node,
             path,
             http_config: config.http.clone(),
@@ -131,7 +135,7 @@ impl InstalledSecrets {
 
     /// Installs the operator's [`SecretsUpdate`].
     pub fn install_update(&mut self, json: &str) -> anyhow::Result<()> {
-        let SecretsUpdate { secrets, identity } = parse_secret_json(json)?;
+        let SecretsUpdate { secrets, identity, .. } = parse_secret_json(json)?;
         self.install_secrets(secrets, identity)
     }
 
@@ -155,7 +159,8 @@ impl InstalledSecrets {
         let tls = NodeTls::new(self.node, &secrets.authority_certificates.concat(), &identity)?;
         let http = self.build_http_secrets(&secrets, &identity)?;
         let stored_identity = new_identity.or_else(|| self.stored.as_ref()?.identity.clone());
-        let stored = SecretsUpdate { secrets: signed, identity: stored_identity };
+        let stored =
+            SecretsUpdate { cluster_id: Some(self.cluster_id.clone()), secrets: signed, identity: stored_identity };
         self.start_write(stored.clone())?;
         tracing::info!(version = secrets.version, "installed the cluster's secrets");
         self.http.send_replace(Arc::new(http));
@@ -308,5 +313,39 @@ mod tests {
         }
         drop(installed);
         assert!(*InstalledSecrets::load(&config).unwrap().secrets() == rotation.secrets);
+    }
+
+    #[test]
+    fn a_secrets_file_takes_effect_only_in_its_own_cluster() {
+        for (authority_count, has_id) in [0, 1, 3, 4].into_iter().flat_map(|count| [(count, true), (count, false)]) {
+            let temporary_directory = tempfile::tempdir().unwrap();
+            let [own, founded] = ["own", "founded"].map(|name| create_cluster(&temporary_directory.path().join(name)));
+            let (path, plan) =
+                (temporary_directory.path().join("restored"), NodePlan::new(NODE, "127.0.0.1", 7400, ""));
+            let restored = ClusterDirectory::create(&path, &[plan.unwrap()], own.read_key_ring().ok()).unwrap();
+            let mut rotation = Rotation::load(&own).unwrap();
+            for _ in 0..authority_count {
+                rotation.add_authority().unwrap();
+                rotation.retire_earlier_authorities();
+            }
+            build_update(&own, &mut rotation);
+            let get_path = |directory: &ClusterDirectory| directory.get_node_directory(NODE).join("secrets-1.json");
+            let mut update: SecretsUpdate = parse_secret_json(&read_text_file(&get_path(&own)).unwrap()).unwrap();
+            update.cluster_id.take_if(|_| !has_id);
+            for (directory, has_data, expected_version) in
+                [(&own, false, 1), (&founded, false, 0), (&restored, true, 0)]
+            {
+                update.write_file(&get_path(directory)).unwrap();
+                let config = Config::load(&directory.get_config_path(NODE)).unwrap();
+                for has_data in [has_data, true] {
+                    if has_data {
+                        let options = vatline_storage::DataDirectoryOptions::new(&config.cluster_id, NODE);
+                        vatline_storage::DataDirectory::open(&config.data_directory, &options).unwrap();
+                    }
+                    let version = InstalledSecrets::load(&config).unwrap().secrets().version;
+                    assert_eq!(version, expected_version, "authority_count={authority_count} has_id={has_id}");
+                }
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@
 mod confirmation;
 mod gossip;
 mod installed;
+mod ownership;
 mod rotation;
 
 use std::{fs::File, path::Path};
@@ -48,12 +49,10 @@ pub struct Secrets {
 
 impl Secrets {
     fn from_initial_files(key_ring: KeyRing, authority_certificate: &str, operator_digest: CredentialDigest) -> Self {
-        // The fingerprint must not depend on how a copy of the file ends its lines.
-        let certificate = authority_certificate.trim().lines().flat_map(|line| [line, "\n"]).collect();
         Self {
             version: 0,
             key_ring,
-            authority_certificates: vec![certificate],
+            authority_certificates: vec![normalize_certificate(authority_certificate)],
             operator_digests: vec![operator_digest],
         }
     }
@@ -111,6 +110,8 @@ impl SignedSecrets {
 /// What the operator sends to a node, and what the node stores. It takes precedence over the `[security]` section.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct SecretsUpdate {
+    /// `None` if release 0.2.0 wrote the file.
+    cluster_id: Option<String>,
     secrets: SignedSecrets,
     /// `None` keeps the node's certificate.
     identity: Option<Identity>,
@@ -127,7 +128,7 @@ impl SecretsUpdate {
         let mut identities = self.identity.iter().chain(&stored_identity);
         let identity =
             identities.find(|identity| identity.verify_issuer(&authority).is_ok()).or(self.identity.as_ref());
-        let update = Self { secrets: self.secrets.clone(), identity: identity.cloned() };
+        let update = Self { identity: identity.cloned(), ..self.clone() };
         replace_file(path, &serde_json::to_string(&update)?, SECRET_MODE)
     }
 }
@@ -135,6 +136,11 @@ impl SecretsUpdate {
 /// Returns the name of the file with a node's [`SecretsUpdate`], which is beside its `known_members_file`.
 pub fn format_secrets_file_name(node: NodeId) -> String {
     format!("secrets-{node}.json")
+}
+
+/// The fingerprint must not depend on how a copy of the file ends its lines.
+fn normalize_certificate(certificate: &str) -> String {
+    certificate.trim().lines().flat_map(|line| [line, "\n"]).collect()
 }
 
 /// Returns `None` if the file does not exist.

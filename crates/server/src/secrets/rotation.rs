@@ -16,11 +16,13 @@ use crate::{
 
 const ROTATION_FILE: &str = "rotation.json";
 /// A client verifies the nodes through this many rotations after the one that made its `client.json`.
-const MAX_CROSS_CERTIFICATE_COUNT: usize = 3;
+pub(super) const MAX_CROSS_CERTIFICATE_COUNT: usize = 3;
 
 /// The content of `rotation.json`. It can be ahead of the nodes and of the other files.
 #[derive(Serialize, Deserialize)]
 pub struct Rotation {
+    #[serde(skip)]
+    cluster_id: String,
     pub secrets: Secrets,
     /// The private key of each authority of `secrets`.
     authority_keys: Vec<String>,
@@ -35,13 +37,15 @@ pub struct Rotation {
 
 impl Rotation {
     pub fn load(directory: &ClusterDirectory) -> anyhow::Result<Self> {
+        let cluster_id = directory.read_cluster_id()?;
         if let Some(rotation) = read_secret_file(&directory.path().join(ROTATION_FILE))? {
-            return Ok(rotation);
+            return Ok(Self { cluster_id, ..rotation });
         }
         let read_file = |name: &str| read_text_file(&directory.path().join(name));
         let operator_credential = read_file(OPERATOR_CREDENTIAL_FILE)?.trim().to_owned();
         let digest = CredentialDigest::from_credential(&operator_credential);
         Ok(Self {
+            cluster_id,
             secrets: Secrets::from_initial_files(directory.read_key_ring()?, &read_file("ca.pem")?, digest),
             authority_keys: vec![read_file("ca.key")?],
             cross_certificates: Vec::new(),
@@ -105,7 +109,8 @@ impl Rotation {
             if identity.is_none() && !self.cross_certificates.is_empty() {
                 identity = Some(self.issue_identity(node.id, node.http_address.host())?);
             }
-            let mut update = SecretsUpdate { secrets: secrets.clone(), identity };
+            let mut update =
+                SecretsUpdate { cluster_id: Some(self.cluster_id.clone()), secrets: secrets.clone(), identity };
             update.write_file(&path)?;
             update.identity.take_if(|_| self.authority_keys.len() == 1);
             updates.insert(node.id, serde_json::to_string(&update)?);
@@ -138,7 +143,8 @@ impl Rotation {
         if self.secrets.version == 0 {
             return Ok(());
         }
-        let update = SecretsUpdate { secrets: self.sign_secrets()?, identity: Some(identity) };
+        let cluster_id = Some(self.cluster_id.clone());
+        let update = SecretsUpdate { cluster_id, secrets: self.sign_secrets()?, identity: Some(identity) };
         update.write_file(&node_directory.join(format_secrets_file_name(node)))
     }
 

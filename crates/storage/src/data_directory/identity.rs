@@ -72,6 +72,10 @@ pub(super) fn has_current_version(directory: &Path, options: &DataDirectoryOptio
     read_identity(directory, options).is_ok_and(|identity| identity.format_version == FORMAT_VERSION)
 }
 
+pub(super) fn has_earlier_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
+    read_identity(directory, options).is_ok_and(|identity| identity.format_version < FORMAT_VERSION)
+}
+
 fn read_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Identity, StorageError> {
     let path = directory.join(FILE_NAME);
     let contents = files::read_required(&path)?;

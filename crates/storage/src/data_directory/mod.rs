@@ -117,6 +117,11 @@ impl DataDirectory {
         identity::has_current_version(&path.join(ACTIVE_NAME), options)
     }
 
+    /// Returns true if the directory at `path` is this node's, and [`Self::open`] has yet to upgrade it.
+    pub fn has_earlier_format(path: &Path, options: &DataDirectoryOptions) -> bool {
+        identity::has_earlier_version(&path.join(ACTIVE_NAME), options)
+    }
+
     /// Returns true if the directory at `path` has data that was moved aside as damaged.
     pub fn has_damaged_data(path: &Path) -> Result<bool, StorageError> {
         let entries = files::list_directory(path).map_err(StorageError::wrap_io("list", path))?;

@@ -14,7 +14,6 @@ use tokio::{
     signal::unix::{SignalKind, signal},
     time::sleep,
 };
-use vatline_client::Client;
 use vatline_model::NodeId;
 use vatline_server::{
     ClusterDirectory, ConsoleLog, Server, ServerOptions,
@@ -81,12 +80,12 @@ pub async fn run(Arguments { entry_path, base_port, reexecution_interval, cluste
         cluster.directory.join(ROOT_TOKEN_FILE).display()
     );
 
-    let (handle, client) = (server.handle().clone(), cluster.create_operator_client()?);
+    let handle = server.handle().clone();
     let mut exit = tokio::task::spawn_blocking(move || server.wait());
     let result = tokio::select! {
         result = &mut exit => return result?,
         result = print_console(handle.console()) => result,
-        () = deploy_on_change(&client, &entry_path, &cluster.directory) => Ok(()),
+        () = deploy_on_change(&cluster, &entry_path) => Ok(()),
         _ = interrupts.recv() => Ok(()),
         _ = terminations.recv() => Ok(()),
     };
@@ -106,7 +105,7 @@ async fn print_console(console: &ConsoleLog) -> anyhow::Result<()> {
 }
 
 /// Deploys whenever the sources compile to another result. It never returns.
-async fn deploy_on_change(client: &Client, entry_path: &Path, cluster_directory: &Path) {
+async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path) {
     let (mut previous_result, mut input_paths) = (None, Vec::new());
     loop {
         // The versions are read first, so that a save during the compilation is noticed.
@@ -117,7 +116,9 @@ async fn deploy_on_change(client: &Client, entry_path: &Path, cluster_directory:
         if previous_result.as_ref() != Some(&compiled) {
             let deploy = async {
                 let bundle = compiled.as_ref().map_err(|error| anyhow!("{error}"))?;
-                deploy_application(client, build_application(bundle)?, cluster_directory).await
+                // A rotation may have replaced the credential or the authority since the last deploy.
+                let client = cluster.create_operator_client()?;
+                deploy_application(&client, build_application(bundle)?, &cluster.directory).await
             };
             match deploy.await {
                 Ok(reply) => {

@@ -12,6 +12,7 @@ use vatline_model::{
     ErrorCode, NodeId,
     admin::{
         AdminRequest,
+        directory::{DirectoryRequest, MemberState, Membership},
         server::{SecretsReport, ServerRequest},
     },
 };
@@ -20,7 +21,7 @@ use vatline_server::{ClusterDirectory, Rotation, Secrets};
 use super::{RotationOptions, coverage::list_uncovered_timelines};
 use crate::{
     commands::deploy::write_root_token,
-    options::{ClusterOptions, ask_nodes, list_node_ids},
+    options::{ClusterOptions, ask_directory, ask_nodes},
     output::format_list,
 };
 
@@ -55,10 +56,19 @@ impl Publisher {
         let directory = ClusterDirectory::open(&cluster.directory)?;
         let _lock = directory.lock_manifest()?;
         let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
-        let nodes = list_node_ids(&client).await?;
-        let listed_nodes = directory.read_manifest()?.nodes;
-        if let Some(node) = nodes.iter().find(|&&node| listed_nodes.iter().all(|listed| listed.id != node)) {
-            bail!("cluster.json lacks node={node}: use the cluster directory in which that node was added");
+        let (listed_nodes, mut nodes) = (directory.read_manifest()?.nodes, Vec::new());
+        for Membership { member, state } in ask_directory::<Vec<_>>(&client, DirectoryRequest::ListMembers).await? {
+            let node = member.id;
+            match state {
+                MemberState::Removed => {}
+                _ if listed_nodes.iter().any(|listed| listed.id == node) => nodes.push(node),
+                // A `node add` that timed out can take effect later. Such a node has never run, and has no replica.
+                MemberState::Joining => eprintln!(
+                    "warning: cluster.json lacks node={node}, which has never run; repeat its `vatline node add` with \
+                     --id {node}, or drain it"
+                ),
+                _ => bail!("cluster.json lacks node={node}: use the cluster directory in which that node was added"),
+            }
         }
         let mut publisher = Self {
             cluster: cluster.clone(),

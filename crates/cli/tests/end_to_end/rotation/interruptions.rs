@@ -6,7 +6,7 @@ use serde_json::Value as Json;
 
 use super::{assert_refused, restore_backup, start_market, take_backup};
 use crate::{
-    harness::{TestCluster, wait_until},
+    harness::{TestCluster, reserve_ports, wait_until},
     lifecycle::Process,
 };
 
@@ -67,4 +67,15 @@ fn the_root_token_is_replaced_atomically() {
     let root = cluster.run(&["rotate", "token", "root"]);
     let contents = [link_path, cluster.path.join("root.token")].map(|path| fs::read_to_string(path).unwrap());
     assert_eq!(contents, [old_root + "\n", root + "\n"]);
+}
+
+#[test]
+fn a_node_add_that_took_effect_after_its_timeout_blocks_no_rotation() {
+    let (cluster, port) = (TestCluster::start(1), reserve_ports(2).to_string());
+    cluster.run(&["node", "add", "--no-start", "--port", &port]);
+    // The command does this after a timeout.
+    vatline_server::ClusterDirectory::open(&cluster.path).unwrap().unlist_node(vatline_model::NodeId(2)).unwrap();
+    cluster.run(&["rotate", "certificates"]);
+    cluster.run(&["node", "add", "--id", "2", "--port", &port]);
+    assert_eq!(cluster.run_json(&["status"])["nodes"][1]["state"], "active");
 }
