@@ -6,6 +6,7 @@
 //!
 //! # Invariants
 //! - The timestamp is at least the clock of every entry on a majority of each timeline, and so of every acknowledged one.
+//!   During a move, a leader that commits after the cut stands in for the majority of either configuration.
 //! - A timeline is read only where it is sealed: an entry above the timestamp is committed, so its prefix is final.
 //! - No entry in the cut depends on a timeline that is not in it.
 //! - Nothing above the cut is acknowledged before every entry in it has been written, whatever the clocks say. The nodes
@@ -14,21 +15,21 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use vatline_client::{Destination, Error};
 use vatline_model::{
-    DeployNumber, Key, KeySpace, Row, TimelineId, Timestamp,
+    DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
     admin::{
-        backup::{BackupRequest, CutState, CutStatus},
+        backup::{BackupRequest, CutStatus},
         directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest},
     },
 };
 
 use crate::{
     latest_map::find_latest_map,
-    pins::Pins,
+    pins::{NODE_TIMEOUT, Pins},
     sources::{Cut, CutTimeline, SealReply, Source},
 };
 
@@ -37,6 +38,8 @@ const SEAL_INTERVAL: Duration = Duration::from_millis(150);
 const MAX_CUT_COUNT: u16 = 5;
 /// For how long a node that fails during the hold delays all answers. Each further cut adds as much, for slow links.
 const HOLD_TIMEOUT_MS: u16 = 400;
+/// A hold has three requests, so that of the last cut suffices for the slowest node that can take part.
+const LAST_HOLD_TIMEOUT_MS: u16 = 3 * NODE_TIMEOUT.as_millis() as u16;
 /// How long the attempts that were running at a cut may take to be decided.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_READS: usize = 64;
@@ -72,18 +75,19 @@ impl Pins {
 
     /// Accepts `cut` if each timeline has no prepared row in it, or a leader that vouches for their decisions. A salvage
     /// cannot expect that, and avoids only the aborts that a leader knows of.
-    async fn check_decisions(&self, mut cut: Cut, lost_timelines: &BTreeSet<TimelineId>) -> Result<Candidate> {
+    async fn check_decisions(&self, mut cut: Cut) -> Result<Candidate> {
+        let is_complete = cut.list_salvaged_timelines().is_empty();
         let is_undecided =
             |timeline: &CutTimeline| timeline.source.has_rows() && timeline.status == Some(CutStatus::Undecided);
         let deadline = Instant::now() + DECISION_TIMEOUT;
-        while lost_timelines.is_empty() && cut.timelines.iter().any(is_undecided) && Instant::now() < deadline {
+        while is_complete && cut.timelines.iter().any(is_undecided) && Instant::now() < deadline {
             sleep(SEAL_INTERVAL).await;
             cut.update_statuses(&self.request_seals(Vec::new()).await);
         }
         let suspects = cut.find_timelines(|_, timeline| match timeline.status {
             Some(CutStatus::Decided) => false,
             Some(CutStatus::Reverted) => timeline.source.has_rows(),
-            Some(CutStatus::Undecided) | None => timeline.source.has_rows() && lost_timelines.is_empty(),
+            Some(CutStatus::Undecided) | None => timeline.source.has_rows() && is_complete,
         });
         let find_prepared = async |id: TimelineId| {
             let page = self.read_page(id, &cut.timelines[id.0 as usize], &Key::new(KeySpace::Prepared)).await?;
@@ -118,21 +122,23 @@ impl Pins {
         if is_cached && let Some(node) = self.find_node_with_newer_map(map_version).await {
             return Ok(Err(anyhow!("node={node} has a cluster map that is newer than map_version={map_version}")));
         }
-        cut.timestamp = match self.agree_on_timestamp(cut_number * HOLD_TIMEOUT_MS).await {
+        let hold_timeout_ms =
+            if cut_number < MAX_CUT_COUNT { cut_number * HOLD_TIMEOUT_MS } else { LAST_HOLD_TIMEOUT_MS };
+        cut.timestamp = match self.agree_on_timestamp(hold_timeout_ms).await {
             Ok(timestamp) => timestamp,
             Err(error) => return Ok(Err(error)),
         };
         let deadline = Instant::now() + SEAL_TIMEOUT;
         loop {
             if is_salvage {
-                // The map does not say which configuration of a move is in force, so it may be the one that is lost.
                 lost_timelines.extend(cut.find_timelines(|_, CutTimeline { entry, .. }| {
-                    !entry.destination.is_empty() && !self.has_majorities(entry)
+                    !entry.destination.is_empty() && !self.has_any_majority(entry)
                 }));
             }
             let missing =
                 cut.find_timelines(|id, timeline| timeline.source <= Source::Uncreated && lost_timelines.contains(&id));
-            let has_new_rows = cut.update_sources(&self.request_seals(missing).await, &lost_timelines);
+            let has_new_rows =
+                cut.update_sources(&self.request_seals(missing).await, &lost_timelines, |node| self.is_relayed(node));
             self.check_majorities(&cut, &lost_timelines, refusal.as_ref())?;
             let late = cut.find_timelines(|_, timeline| timeline.is_late);
             if !late.is_empty() {
@@ -142,13 +148,37 @@ impl Pins {
             if has_new_rows {
                 self.extend_catalog(&mut cut, is_cached).await?;
             }
-            let unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
+            // The map does not say which configuration of a move is in force.
+            let needs_leader = |id, timeline: &CutTimeline| {
+                !(timeline.source == Source::Uncreated
+                    || timeline.has_sealed_leader
+                    || lost_timelines.contains(&id)
+                    || self.has_majorities(&timeline.entry))
+            };
+            let leaderless = cut.find_timelines(|id, timeline| {
+                needs_leader(id, timeline) && timeline.source != Source::Unknown && timeline.status.is_none()
+            });
+            if !leaderless.is_empty() {
+                return Ok(Err(anyhow!("the leader changed during the move of {}", describe_timelines(&leaderless))));
+            }
+            let unsealed = cut.find_timelines(|id, timeline| {
+                matches!(timeline.source, Source::Unknown | Source::Salvaged { is_readable: false, .. })
+                    || needs_leader(id, timeline)
+            });
             if !unsealed.is_empty() {
                 // A timeline can have a majority of replicas and still no leader, if one of them is a copy.
                 if Instant::now() >= deadline {
                     let description = describe_timelines(&unsealed);
                     ensure!(is_salvage, "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {description}");
                     if unsealed.iter().all(|id| lost_timelines.contains(id)) {
+                        for id in &unsealed {
+                            if let Source::Salvaged { node, .. } = cut.timelines[id.0 as usize].source {
+                                bail!(
+                                    "node={node} has the most recent replica of timeline={id}; run the command on a host \
+                                     that reaches that node"
+                                );
+                            }
+                        }
                         ensure!(
                             mode == BackupMode::SalvageAndOmit,
                             "no replica answers for {description}; start a node that has one, or give up their data with \
@@ -160,7 +190,7 @@ impl Pins {
                 }
                 sleep(SEAL_INTERVAL).await;
             } else if !has_new_rows {
-                return self.check_decisions(cut, &lost_timelines).await;
+                return self.check_decisions(cut).await;
             }
         }
     }
@@ -184,9 +214,15 @@ impl Pins {
 
     /// Returns true if a majority of the replicas of `entry` is pinned, and during a move also one of its destination.
     fn has_majorities(&self, entry: &CatalogTimeline) -> bool {
-        [&entry.replicas, &entry.destination].into_iter().all(|nodes| {
-            nodes.is_empty() || 2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
-        })
+        [&entry.replicas, &entry.destination].into_iter().all(|nodes| nodes.is_empty() || self.has_majority(nodes))
+    }
+
+    fn has_any_majority(&self, entry: &CatalogTimeline) -> bool {
+        self.has_majorities(entry) || self.has_majority(&entry.replicas) || self.has_majority(&entry.destination)
+    }
+
+    fn has_majority(&self, nodes: &[NodeId]) -> bool {
+        2 * nodes.iter().filter(|node| self.nodes.contains(node)).count() > nodes.len()
     }
 
     fn check_majorities(
@@ -197,7 +233,7 @@ impl Pins {
     ) -> Result<()> {
         let timelines = cut.find_timelines(|id, CutTimeline { entry, source, .. }| {
             let is_exempt = *source == Source::Uncreated || lost_timelines.contains(&id);
-            !(is_exempt || self.has_majorities(entry))
+            !(is_exempt || self.has_any_majority(entry))
         });
         let cause = refusal.map(|refusal| format!(" ({refusal})")).unwrap_or_default();
         ensure!(timelines.is_empty(), "no majority answers for {}{cause}", describe_timelines(&timelines));
@@ -206,14 +242,7 @@ impl Pins {
 
     async fn request_seals(&self, lost_timelines: Vec<TimelineId>) -> Vec<SealReply> {
         let replies = self.broadcast(BackupRequest::Seal { id: self.id, lost_timelines }).await;
-        let mut replies: Vec<SealReply> = replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect();
-        // Rows are not relayed, so another replica must be sealed.
-        let relayed =
-            replies.iter_mut().filter(|(node, _)| self.is_relayed(*node)).flat_map(|(_, reply)| reply).flatten();
-        for replica in relayed.filter(|replica| replica.state == CutState::Sealed) {
-            replica.state = CutState::Open { term: 0, entry_index: 0 };
-        }
-        replies
+        replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect()
     }
 }
 

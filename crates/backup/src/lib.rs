@@ -21,7 +21,7 @@ pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
 pub use restore::{Backup, RestoredNode};
 pub use salvage::{PartialTransaction, SalvageReport, find_partial_transactions};
-pub use take::{BackupOptions, BackupProgress, take_backup};
+pub use take::{BackupOptions, BackupProgress, TakenBackup, take_backup};
 
 /// The file in which a backup in a directory keeps the cluster key.
 pub const CLUSTER_KEY_FILE: &str = "cluster.key";

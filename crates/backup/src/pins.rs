@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, future::select_ok, stream};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use vatline_client::{Client, Destination, Error};
 use vatline_model::{
@@ -19,10 +19,13 @@ use vatline_model::{
         directory::{DirectoryRequest, MapDescription, MemberState, Membership},
     },
 };
+use vatline_replication::HistoryRun;
 
 use crate::sources::{CutTimeline, Source};
 
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// How many relays are tried for a node that the command cannot reach. Each cut chooses them anew.
+const MAX_RELAY_COUNT: usize = 8;
 /// A node that does not answer within this time takes no part in the backup.
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -110,11 +113,19 @@ impl Pins {
         let (request, mut refusal) =
             (BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION }, None);
         let mut replies = BTreeMap::from_iter(self.broadcast::<u64>(request.clone()).await);
-        if let Some((&relay, _)) = replies.iter().find(|(_, reply)| reply.is_ok()) {
-            self.relays = replies.iter().filter(|(_, reply)| reply.is_err()).map(|(&node, _)| (node, relay)).collect();
-        }
-        if !self.relays.is_empty() {
-            replies.extend(self.broadcast::<u64>(request).await.into_iter().filter(|(_, reply)| reply.is_ok()));
+        let (reached, unreached): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| replies[node].is_ok());
+        let client = &self.client.with_timeout(NODE_TIMEOUT);
+        let searches = stream::iter(unreached).map(async |node| {
+            let request = &AdminRequest::RelayBackup { node, request: request.clone() };
+            Some((
+                node,
+                find_relay(&reached, |relay| client.send_admin_request(Destination::Node(relay), request)).await?,
+            ))
+        });
+        let relays: Vec<_> = searches.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await;
+        for (node, (relay, version)) in relays.into_iter().flatten() {
+            self.relays.insert(node, relay);
+            replies.insert(node, Ok(version));
         }
         for (node, reply) in replies {
             match reply {
@@ -156,17 +167,84 @@ impl Pins {
     pub async fn read_page(&self, id: TimelineId, timeline: &CutTimeline, start: &Key) -> Result<RowPage> {
         let is_salvage = matches!(timeline.source, Source::Salvaged { .. });
         let start = Bytes::copy_from_slice(start);
-        let request = AdminRequest::Backup(BackupRequest::ReadRows { id: self.id, timeline: id, start, is_salvage });
+        let build_request =
+            |offset| BackupRequest::ReadRows { id: self.id, timeline: id, start: start.clone(), is_salvage, offset };
+        self.read_from_sources(id, timeline, build_request).await
+    }
+
+    /// Returns the log entries that a salvaged timeline's source applies to its stored rows.
+    pub async fn read_history(&self, id: TimelineId, timeline: &CutTimeline) -> Result<Vec<HistoryRun>> {
+        let build_request = |offset| BackupRequest::ReadHistory { id: self.id, timeline: id, offset };
+        let runs: Vec<Bytes> = postcard::from_bytes(&self.read_from_sources(id, timeline, build_request).await?.rows)?;
+        runs.iter().map(|run| Ok(HistoryRun::decode(run)?)).collect()
+    }
+
+    /// Joins the parts of a page. `build_request` takes the offset of a part.
+    async fn read_parts(&self, node: NodeId, build_request: impl Fn(usize) -> BackupRequest) -> Result<RowPage> {
+        let read_part = async |offset| {
+            let request = AdminRequest::Backup(build_request(offset));
+            self.client.send_admin_request::<RowPage>(Destination::Node(node), &request).await
+        };
+        let mut page = read_part(0).await?;
+        while page.remaining_bytes > 0 {
+            let part = read_part(page.rows.len()).await?;
+            ensure!(
+                part.position == page.position && part.rows.len() + part.remaining_bytes == page.remaining_bytes,
+                "the page has changed before offset={}",
+                page.rows.len()
+            );
+            page = RowPage { rows: [page.rows, part.rows].concat().into(), ..part };
+        }
+        Ok(page)
+    }
+
+    async fn read_from_sources(
+        &self,
+        id: TimelineId,
+        timeline: &CutTimeline,
+        build_request: impl Fn(usize) -> BackupRequest,
+    ) -> Result<RowPage> {
         let mut nodes = timeline.list_source_nodes();
         nodes.sort_by_key(|node| (self.is_relayed(*node), self.failed_nodes.borrow().contains(node)));
         let mut causes = Vec::new();
         for node in nodes {
-            match self.client.send_admin_request(Destination::Node(node), &request).await {
+            match self.read_parts(node, &build_request).await {
                 Ok(page) => return Ok(page),
                 Err(error) => causes.push(format!("node={node}: {error}")),
             }
             self.failed_nodes.borrow_mut().insert(node);
         }
         Err(anyhow!("cannot read timeline={id}: {}", causes.join("; ")))
+    }
+}
+
+/// Returns the first of `candidates` for which `ask_relay` succeeds, and the reply.
+async fn find_relay<Request: Future<Output = Result<u64, Error>>>(
+    candidates: &[NodeId],
+    ask_relay: impl Fn(NodeId) -> Request,
+) -> Option<(NodeId, u64)> {
+    if candidates.is_empty() {
+        return None;
+    }
+    let mut candidates = candidates.to_vec();
+    candidates.sort_by_cached_key(|_| crate::generate_random_number());
+    let requests = candidates.into_iter().map(|relay| Box::pin(ask_relay(relay).map_ok(move |reply| (relay, reply))));
+    select_ok(requests.take(MAX_RELAY_COUNT)).await.ok().map(|(found, _)| found)
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{ErrorCode, Failure};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_one_candidate_with_a_working_link_becomes_the_relay() {
+        for linked_node in (1..=4).map(NodeId) {
+            let refusal = || Error::Refused(Failure::new(ErrorCode::InvalidRequest, "cannot relay"));
+            let ask_relay = |relay| std::future::ready((relay == linked_node).then_some(7).ok_or_else(refusal));
+            let expected = (linked_node.0 <= 3).then_some((linked_node, 7));
+            assert_eq!(find_relay(&[1, 2, 3].map(NodeId), ask_relay).await, expected);
+        }
     }
 }

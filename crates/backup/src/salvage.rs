@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -16,8 +17,9 @@ use vatline_model::{
         record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts, TurnFilter},
     },
 };
+use vatline_replication::HistoryRun;
 
-use crate::{Manifest, latest_map::find_latest_map};
+use crate::{TakenBackup, latest_map::find_latest_map};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
@@ -26,10 +28,15 @@ const MAX_DECISION_DELAY: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const PAGE_TURN_COUNT: usize = 1000;
 
+/// Returns the turns of a run that have the given indexes.
+type DescribeRun = fn(TimelineId, &HistoryRun, RangeInclusive<u64>) -> Vec<RecordedTurn>;
+
 #[derive(Debug, Serialize)]
 pub struct SalvageReport {
     /// Oldest first.
     pub partial_transactions: Vec<PartialTransaction>,
+    /// Those whose missing turns can all be among the turns that could not be read, so they may be whole.
+    pub uncertain_transactions: Vec<PartialTransaction>,
     /// Transactions from before this time were not searched.
     pub searched_since: Timestamp,
     /// The timelines of which some turns could not be read. They can have further partial transactions.
@@ -40,21 +47,25 @@ pub struct SalvageReport {
 pub struct PartialTransaction {
     /// The participants whose turn the salvage lacks. One that has it prepared may still commit it after the restore.
     pub missing_timelines: BTreeSet<TimelineId>,
+    /// The participants whose turn may be among those that could not be read.
+    pub unknown_timelines: BTreeSet<TimelineId>,
     /// Turns that the salvage has. It is not empty.
     pub turns: Vec<RecordedTurn>,
 }
 
-/// The cluster of `client` must be the one that `manifest` was salvaged from.
-pub async fn find_partial_transactions(client: &Client, manifest: &Manifest) -> SalvageReport {
-    let reader = &SurvivorReader::connect(client).await;
+/// The cluster of `client` must be the one that `backup` was salvaged from.
+pub async fn find_partial_transactions(
+    client: &Client,
+    backup: &TakenBackup,
+    describe_run: DescribeRun,
+) -> SalvageReport {
+    let (manifest, reader) = (&backup.manifest, &SurvivorReader::connect(client, backup, describe_run).await);
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
     let count_turns = |timeline: TimelineId| manifest.timelines[timeline.0 as usize].position.turn_count;
     let find_start = |timeline| async move {
-        let (last_index, mut timestamp) = (count_turns(timeline), 0);
-        let visit = |turn: RecordedTurn| timestamp = turn.timestamp.0;
-        reader.visit_turns(timeline, (last_index.max(1), last_index), None, visit).await;
-        Timestamp(timestamp.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64))
+        let timestamp = reader.read_timestamp(timeline, count_turns(timeline)).await.unwrap_or_default();
+        Timestamp(timestamp.0.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64))
     };
     let written = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) > 0);
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
@@ -67,14 +78,22 @@ pub async fn find_partial_transactions(client: &Client, manifest: &Manifest) -> 
                 iter_partners(&turn).any(|other| salvaged.contains(&other) || salvaged.contains(&timeline));
             turns.extend(is_relevant.then_some(turn));
         };
-        let is_complete = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
-        (timeline, is_complete, turns)
+        let unread_index = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
+        let Some(unread_index) = unread_index else { return (timeline, None, turns) };
+        let next_timestamp = if unread_index < count_turns(timeline) {
+            reader.read_timestamp(timeline, unread_index + 1).await
+        } else {
+            None
+        };
+        let unread_until = next_timestamp.map_or(u64::MAX, |next| next.0 + MAX_DECISION_DELAY.as_nanos() as u64);
+        (timeline, Some(Timestamp(unread_until)), turns)
     };
     let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !salvaged.is_empty());
     let mut searches = stream::iter(timelines).map(search_timeline).buffered(MAX_CONCURRENT_TIMELINES);
-    let (mut unsearched_timelines, mut transactions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-    while let Some((timeline, is_complete, turns)) = searches.next().await {
-        unsearched_timelines.extend((!is_complete).then_some(timeline));
+    // For each timeline with unread turns, a timestamp that none of them exceeds.
+    let (mut unread_bounds, mut transactions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    while let Some((timeline, unread_until, turns)) = searches.next().await {
+        unread_bounds.extend(unread_until.map(|bound| (timeline, bound)));
         for turn in turns {
             transactions.entry((turn.timestamp, turn.transaction.clone())).or_default().push(turn);
         }
@@ -82,11 +101,16 @@ pub async fn find_partial_transactions(client: &Client, manifest: &Manifest) -> 
     let find_missing = |turns: Vec<RecordedTurn>| {
         let is_missing =
             |other: &TimelineId| salvaged.contains(other) && turns.iter().all(|turn| turn.timeline != *other);
-        let missing_timelines: BTreeSet<_> = turns.iter().flat_map(iter_partners).filter(is_missing).collect();
-        (!missing_timelines.is_empty()).then_some(PartialTransaction { missing_timelines, turns })
+        let is_searched = |other: &TimelineId| unread_bounds.get(other).is_none_or(|bound| *bound < turns[0].timestamp);
+        let (missing_timelines, unknown_timelines): (BTreeSet<_>, BTreeSet<_>) =
+            turns.iter().flat_map(iter_partners).filter(is_missing).partition(is_searched);
+        let is_whole = missing_timelines.is_empty() && unknown_timelines.is_empty();
+        (!is_whole).then_some(PartialTransaction { missing_timelines, unknown_timelines, turns })
     };
-    let partial_transactions = transactions.into_values().filter_map(find_missing).collect();
-    SalvageReport { partial_transactions, searched_since, unsearched_timelines }
+    let (uncertain_transactions, partial_transactions) =
+        transactions.into_values().filter_map(find_missing).partition(|found| found.missing_timelines.is_empty());
+    let unsearched_timelines = unread_bounds.into_keys().collect();
+    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }
 }
 
 /// Iterates over the other timelines that `turn` shows to have a turn of its transaction.
@@ -95,15 +119,17 @@ fn iter_partners(turn: &RecordedTurn) -> impl Iterator<Item = TimelineId> {
 }
 
 /// Reads turns from whichever node has them. Unlike a scan, it needs no leader, and does not wait for lost nodes again.
-struct SurvivorReader {
+struct SurvivorReader<'a> {
+    backup: &'a TakenBackup,
+    describe_run: DescribeRun,
     client: Client,
     /// The nodes that answer, each with its replicas.
     nodes: Vec<(NodeId, BTreeSet<TimelineId>)>,
     deadline: Instant,
 }
 
-impl SurvivorReader {
-    async fn connect(client: &Client) -> Self {
+impl<'a> SurvivorReader<'a> {
+    async fn connect(client: &Client, backup: &'a TakenBackup, describe_run: DescribeRun) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
         let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
         let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false });
@@ -111,31 +137,47 @@ impl SurvivorReader {
             client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
         let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, list_timelines(reply.ok()?)))).collect();
-        Self { client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }
+        Self { backup, describe_run, client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }
     }
 
-    /// Returns false if some turns could not be read.
+    async fn read_timestamp(&self, timeline: TimelineId, index: u64) -> Option<Timestamp> {
+        let mut timestamp = None;
+        self.visit_turns(timeline, (index, index), None, |turn| timestamp = Some(turn.timestamp)).await;
+        timestamp
+    }
+
+    /// Returns the index of the last turn that could not be read.
     async fn visit_turns(
         &self,
         timeline: TimelineId,
         (from_index, last_index): (u64, u64),
         since: Option<Timestamp>,
         mut visit: impl FnMut(RecordedTurn),
-    ) -> bool {
+    ) -> Option<u64> {
         let filter = TurnFilter { since, ..TurnFilter::default() };
         let mut request =
             PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, ..PageRequest::default() };
-        let mut is_complete = true;
+        let runs = self.backup.salvaged_runs.get(&timeline).map_or(&[][..], Vec::as_slice);
+        let last_stored_index = runs.first().map_or(last_index, |run| run.get_start().turn_count);
+        let mut unread_index = None;
         while request.from_index <= last_index {
             match timeout_at(self.deadline, self.read_page(&request)).await.unwrap_or(Err(u64::MAX)) {
                 Ok(page) => {
                     request.from_index = page.next_index;
                     page.turns.into_iter().filter(|turn| turn.index <= last_index).for_each(&mut visit);
                 }
-                Err(next_index) => (request.from_index, is_complete) = (next_index, false),
+                Err(next_index) => {
+                    let (first, last) = (request.from_index, last_index.min(next_index - 1));
+                    let turns = runs.iter().flat_map(|run| (self.describe_run)(timeline, run, first..=last));
+                    turns.filter(|turn| Some(turn.timestamp) >= since).for_each(&mut visit);
+                    if first <= last_stored_index {
+                        unread_index = Some(last.min(last_stored_index));
+                    }
+                    request.from_index = next_index;
+                }
             }
         }
-        is_complete
+        unread_index
     }
 
     /// If no node has the first turn, returns the index of the next that one has, or else `u64::MAX`.

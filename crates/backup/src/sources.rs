@@ -27,6 +27,9 @@ pub(crate) struct CutTimeline {
     pub is_late: bool,
     /// The final answer of a leader, or else the latest one.
     pub status: Option<CutStatus>,
+    /// A pinned node has led it since the cut, and has committed an entry above that. So it had every acknowledged entry
+    /// at the cut, whichever configuration of a move was in force.
+    pub has_sealed_leader: bool,
 }
 
 /// Where the rows of a timeline are read.
@@ -42,6 +45,8 @@ pub(crate) enum Source {
     Salvaged {
         term: u64,
         entry_index: u64,
+        /// The command reaches `node` without a relay, which carries no rows.
+        is_readable: bool,
         node: NodeId,
     },
     /// Any replica that is sealed. This is one.
@@ -69,21 +74,30 @@ impl Cut {
     }
 
     /// Returns true if a timeline with rows has found its source.
-    pub fn update_sources(&mut self, replies: &[SealReply], lost_timelines: &BTreeSet<TimelineId>) -> bool {
+    pub fn update_sources(
+        &mut self,
+        replies: &[SealReply],
+        lost_timelines: &BTreeSet<TimelineId>,
+        is_relayed: impl Fn(NodeId) -> bool,
+    ) -> bool {
         self.update_statuses(replies);
         let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
         let previous_count = count_sources(self);
         let mut states = vec![Vec::new(); self.timelines.len()];
         let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
         for (node, reply) in replies {
-            for &PinnedReplica { timeline, state, .. } in reply.iter().flatten() {
+            for &PinnedReplica { timeline, state, status } in reply.iter().flatten() {
+                if let Some(timeline) = self.timelines.get_mut(timeline.0 as usize) {
+                    timeline.has_sealed_leader |=
+                        status.is_some() && matches!(state, CutState::Sealed | CutState::Empty);
+                }
                 states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((*node, state)));
             }
         }
         for ((id, timeline), mut states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
             states.retain(|(node, state)| *state != CutState::Uncreated || timeline.entry.replicas.contains(node));
             let is_lost = lost_timelines.contains(&id);
-            timeline.update_source(&states, is_lost);
+            timeline.update_source(&states, is_lost, &is_relayed);
             let is_unstarted = timeline.source == Source::Unknown
                 && has_all_replies
                 && states.iter().any(|(_, state)| *state == CutState::Uncreated);
@@ -94,6 +108,10 @@ impl Cut {
         count_sources(self) > previous_count
     }
 
+    pub fn list_salvaged_timelines(&self) -> Vec<TimelineId> {
+        self.find_timelines(|_, timeline| matches!(timeline.source, Source::Lost | Source::Salvaged { .. }))
+    }
+
     pub fn find_timelines(&self, is_match: impl Fn(TimelineId, &CutTimeline) -> bool) -> Vec<TimelineId> {
         let timelines = (0..).map(TimelineId).zip(&self.timelines);
         timelines.filter(|(id, timeline)| is_match(*id, timeline)).map(|(id, _)| id).collect()
@@ -102,10 +120,10 @@ impl Cut {
 
 impl CutTimeline {
     pub fn new(entry: CatalogTimeline) -> Self {
-        Self { entry, source: Source::Unknown, is_late: false, status: None }
+        Self { entry, source: Source::Unknown, is_late: false, status: None, has_sealed_leader: false }
     }
 
-    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool) {
+    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool, is_relayed: impl Fn(NodeId) -> bool) {
         let founders = &self.entry.replicas;
         let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
         // The directory abandons a spare on the same evidence, which it may have had from nodes that are gone by now.
@@ -115,13 +133,17 @@ impl CutTimeline {
             self.source = if is_uncreated { Source::Uncreated } else { Source::Unknown };
         }
         for &(node, state) in states {
+            let is_readable = !is_relayed(node);
+            // Another replica must be sealed, and none that is open may take the place of this one.
+            let is_withheld = state == CutState::Sealed && !is_readable;
+            let state = if is_withheld { CutState::Open { term: u64::MAX, entry_index: u64::MAX } } else { state };
             self.source = match state {
                 // Preferred leaders are spread evenly over the nodes.
                 CutState::Sealed if founders.first() == Some(&node) => Source::Sealed(node),
                 CutState::Sealed if !matches!(self.source, Source::Sealed(_)) => Source::Sealed(node),
                 CutState::Empty => Source::Empty,
                 CutState::Open { term, entry_index } if is_lost => {
-                    self.source.max(Source::Salvaged { term, entry_index, node })
+                    self.source.max(Source::Salvaged { term, entry_index, is_readable, node })
                 }
                 _ => self.source,
             };
@@ -150,6 +172,7 @@ mod tests {
     use super::*;
 
     const SPARE: TimelineId = TimelineId(1);
+    const RELAYED_NODE: NodeId = NodeId(3);
 
     /// The founders are nodes 1 to 3, and `replies` are those of nodes 1, 2 and so on.
     fn find_source(replies: &[Option<&[CutState]>], is_lost: bool) -> Source {
@@ -162,7 +185,7 @@ mod tests {
             states.iter().map(|&state| PinnedReplica { timeline: SPARE, state, status: None }).collect()
         };
         let replies: Vec<_> = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
-        cut.update_sources(&replies, &is_lost.then_some(SPARE).into_iter().collect());
+        cut.update_sources(&replies, &is_lost.then_some(SPARE).into_iter().collect(), |node| node == RELAYED_NODE);
         cut.timelines[SPARE.0 as usize].source
     }
 
@@ -177,5 +200,14 @@ mod tests {
         assert_eq!(find_source(&[uncreated, None], true), Source::Unknown);
         assert_eq!(find_source(&[Some(&[])], true), Source::Unknown);
         assert!(find_source(&[uncreated, Some(&[CutState::Open { term: 1, entry_index: 1 }])], true).has_rows());
+    }
+
+    #[test]
+    fn a_salvage_prefers_a_readable_replica_but_never_an_older_one() {
+        let open = |entry_index| CutState::Open { term: 1, entry_index };
+        for (relayed_state, expected_node) in [(open(4), 1), (open(5), 1), (open(6), 3), (CutState::Sealed, 3)] {
+            let source = find_source(&[Some(&[open(5)]), None, Some(&[relayed_state])], true);
+            assert!(matches!(source, Source::Salvaged { node, .. } if node.0 == expected_node), "{source:?}");
+        }
     }
 }

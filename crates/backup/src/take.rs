@@ -1,7 +1,7 @@
 //! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages and chunks in flight.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, DirBuilder, OpenOptions, Permissions},
     io::Write,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
@@ -15,6 +15,7 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::Client;
 use vatline_model::{Key, Row, TimelineId};
+use vatline_replication::HistoryRun;
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
@@ -40,6 +41,12 @@ pub struct BackupOptions {
     pub mode: BackupMode,
 }
 
+pub struct TakenBackup {
+    pub manifest: Manifest,
+    /// The last log entries of each salvaged replica, consecutive and not empty.
+    pub(crate) salvaged_runs: BTreeMap<TimelineId, Vec<HistoryRun>>,
+}
+
 pub enum BackupProgress<'a> {
     Copied {
         timeline_count: usize,
@@ -56,20 +63,20 @@ pub async fn take_backup(
     location: &Location,
     options: &BackupOptions,
     report_progress: &dyn Fn(BackupProgress),
-) -> Result<Manifest> {
+) -> Result<TakenBackup> {
     let store = &*location.open_store()?;
     check_unused(store).await.with_context(|| format!("cannot use {location}"))?;
     if let Location::Directory(path) = location {
         prepare_directory(path).with_context(|| format!("cannot write to {location}"))?;
     }
     let mut attempt_count = 0;
-    let manifest = loop {
+    let TakenBackup { manifest, salvaged_runs } = loop {
         attempt_count += 1;
         let mut pins = Pins::new(client.clone());
         let result = attempt_backup(&mut pins, store, options, report_progress).await;
         pins.release().await;
         match result {
-            Ok(manifest) => break manifest,
+            Ok(backup) => break backup,
             Err(error) if attempt_count == MAX_ATTEMPT_COUNT => return Err(error),
             Err(error) => report_progress(BackupProgress::Retrying(&error)),
         }
@@ -83,7 +90,7 @@ pub async fn take_backup(
     let is_created = (location.create_object(store, manifest_path, file.encode().into()).await)
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     ensure!(is_created, "another backup has finished in {location}");
-    Ok(file.manifest)
+    Ok(TakenBackup { manifest: file.manifest, salvaged_runs })
 }
 
 /// Accepts an empty location, or what an interrupted backup has left.
@@ -127,7 +134,7 @@ async fn attempt_backup(
     store: &dyn ObjectStore,
     options: &BackupOptions,
     report_progress: &dyn Fn(BackupProgress),
-) -> Result<Manifest> {
+) -> Result<TakenBackup> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let cut = pins.choose_cut(options.mode).await?;
     let renew_pins = async {
@@ -138,8 +145,15 @@ async fn attempt_backup(
     };
     let (sender, receiver) = mpsc::channel(1);
     let mut writer = ChunkWriter { store, name_prefix: format!("{:08x}", pins.id.0), chunks: Vec::new() };
-    let copy_rows =
-        async { tokio::try_join!(read_timelines(pins, &cut, sender, report_progress), writer.write_pages(receiver)) };
+    let copy_rows = async {
+        let (timelines, ()) =
+            tokio::try_join!(read_timelines(pins, &cut, sender, report_progress), writer.write_pages(receiver))?;
+        let salvaged = cut.find_timelines(|_, timeline| matches!(timeline.source, Source::Salvaged { .. }));
+        let read_history =
+            async |id: TimelineId| anyhow::Ok((id, pins.read_history(id, &cut.timelines[id.0 as usize]).await?));
+        let reads = stream::iter(salvaged).map(&read_history).buffered(MAX_CONCURRENT_CHUNKS);
+        anyhow::Ok((timelines, reads.try_collect().await?))
+    };
     let result = tokio::select! {
         result = copy_rows => result,
         never = renew_pins => never,
@@ -147,15 +161,16 @@ async fn attempt_backup(
     if result.is_err() {
         writer.delete_chunks().await;
     }
-    Ok(Manifest {
+    let ((timelines, salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
+    let manifest = Manifest {
         start_time_ms,
         cut: cut.timestamp,
-        salvaged_timelines: cut
-            .find_timelines(|_, timeline| matches!(timeline.source, Source::Lost | Source::Salvaged { .. })),
-        timelines: result?.0,
+        salvaged_timelines,
+        timelines,
         chunks: writer.chunks,
         code: cut.code,
-    })
+    };
+    Ok(TakenBackup { manifest, salvaged_runs })
 }
 
 async fn read_timelines(

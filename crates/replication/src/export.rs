@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use bytes::Bytes;
 use vatline_model::{
     Key, KeyRange, KeySpace, RowUpdate, ScanPage, TimelineId, Timestamp,
     admin::{backup::RowPage, replication::ChainPosition},
@@ -13,6 +14,7 @@ use vatline_model::{
 use vatline_storage::{MemoryStore, StateReader};
 
 use crate::{
+    HistoryRun,
     entry::{Payload, decode_writes, fold_write},
     entry_log::{EntryRun, LoggedPayload},
     replicator::get_full_range,
@@ -21,6 +23,13 @@ use crate::{
 
 /// Small enough that reading a page, and sending it, delays no request on the same core by much.
 const PAGE_BYTES: usize = 256 << 10;
+/// A page has at least one row, which release 0.2.0 let grow without bound. A part fits in a frame, also in Base64.
+const MAX_PART_BYTES: usize = vatline_model::client::MAX_FRAME_BYTES / 8;
+
+pub(crate) enum ExportContent {
+    Rows { start: Key },
+    History,
+}
 
 /// The effect of the entries between the view and the cut.
 pub(crate) struct Overlay {
@@ -39,7 +48,9 @@ pub struct ExportJob {
     pub(crate) runs: Vec<Arc<EntryRun>>,
     /// Kept from one page to the next.
     pub(crate) overlay: Arc<Mutex<Option<Overlay>>>,
-    pub(crate) start: Key,
+    pub(crate) content: ExportContent,
+    /// Where the requested part starts in the encoded page.
+    pub(crate) offset: usize,
 }
 
 /// Iterates over the longest prefix of payloads that has no clock above `cut`.
@@ -53,10 +64,26 @@ impl ExportJob {
     pub fn execute(self) -> RowPage {
         let mut cached_overlay = self.overlay.lock().expect("no holder of the lock panics");
         let overlay = cached_overlay.take().unwrap_or_else(|| self.build_overlay());
+        let (encoded, is_last) = match &self.content {
+            ExportContent::Rows { start } => self.encode_rows(&overlay, start),
+            ExportContent::History => {
+                let runs: Vec<_> = self.runs.iter().map(|run| HistoryRun(run.clone()).encode()).collect();
+                (postcard::to_stdvec(&runs).expect("bytes are serializable"), true)
+            }
+        };
+        let [start, end] =
+            [self.offset, self.offset.saturating_add(MAX_PART_BYTES)].map(|offset| offset.min(encoded.len()));
+        let (position, remaining_bytes) = (overlay.position, encoded.len() - end);
+        *cached_overlay = (!is_last || remaining_bytes > 0).then_some(overlay);
+        RowPage { position, rows: Bytes::from(encoded).slice(start..end), remaining_bytes, is_last }
+    }
+
+    /// Also returns true if no row follows the page.
+    fn encode_rows(&self, overlay: &Overlay, start: &Key) -> (Vec<u8>, bool) {
         // The directory's higher keys describe the nodes of this cluster, which a restored one does not share.
         let is_directory = self.timeline == TimelineId::DIRECTORY;
         let end = if is_directory { Key::new(KeySpace::Object) } else { get_full_range().end };
-        let range = KeyRange { start: self.start.clone(), end };
+        let range = KeyRange { start: start.clone(), end };
         let (mut page, empty_store) = (ScanPage::default(), MemoryStore::new());
         let source = match &self.view {
             Some((view, store_id)) => (&**view, *store_id),
@@ -69,12 +96,9 @@ impl ExportJob {
             }
             page.push_row(key, row, u32::MAX, PAGE_BYTES)
         };
-        let updates = overlay.rows.range(self.start.clone()..).take_while(|(key, _)| range.contains(key));
+        let updates = overlay.rows.range(start.clone()..).take_while(|(key, _)| range.contains(key));
         let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();
-        let rows = postcard::to_stdvec(&page.rows).expect("rows are serializable").into();
-        let page = RowPage { position: overlay.position, rows, is_last };
-        *cached_overlay = (!is_last).then_some(overlay);
-        page
+        (postcard::to_stdvec(&page.rows).expect("rows are serializable"), is_last)
     }
 
     /// Writes set absolute values, so replaying those that the view already has is harmless.

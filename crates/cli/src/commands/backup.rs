@@ -9,6 +9,7 @@ use vatline_backup::{
     BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport,
     find_partial_transactions, take_backup,
 };
+use vatline_record::{ClassNames, describe_history};
 use vatline_server::ClusterDirectory;
 
 use crate::{
@@ -56,7 +57,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = BackupOptions { cluster_key: *key_ring.current().secret(), stored_key_file, mode };
     let result = take_backup(&client, &location, &options, &report_progress).await;
     bar.finish_and_clear();
-    let manifest = result.context("no backup was made")?;
+    let backup = result.context("no backup was made")?;
     eprintln!("Backed up in {:.1?}.", start_time.elapsed());
     if is_key_stored {
         eprintln!("Keep it private: its {CLUSTER_KEY_FILE} can forge any token of this cluster.");
@@ -65,15 +66,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
     }
     let mut report = None;
-    if !manifest.salvaged_timelines.is_empty() {
+    if !backup.manifest.salvaged_timelines.is_empty() {
         eprintln!("Searching the record for partial transactions.");
-        warn_of_partial_transactions(report.insert(find_partial_transactions(&client, &manifest).await));
+        let search = find_partial_transactions(&client, &backup, |timeline, run, indexes| {
+            describe_history(timeline, run, indexes, &ClassNames::default()).collect()
+        });
+        warn_of_partial_transactions(report.insert(search.await));
     }
-    print_summary(&cluster, &location, &manifest, report.as_ref())
+    print_summary(&cluster, &location, &backup.manifest, report.as_ref())
 }
 
 fn warn_of_partial_transactions(
-    SalvageReport { partial_transactions, searched_since, unsearched_timelines }: &SalvageReport,
+    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }: &SalvageReport,
 ) {
     for partial in partial_transactions {
         let turn = &partial.turns[0];
@@ -87,7 +91,8 @@ fn warn_of_partial_transactions(
     }
     if !unsearched_timelines.is_empty() {
         eprintln!(
-            "warning: some turns of these timelines could not be searched: {}",
+            "warning: some turns of these timelines could not be searched, so {} transaction(s) may be whole or partial: {}",
+            uncertain_transactions.len(),
             format_list(unsearched_timelines, 20)
         );
     }

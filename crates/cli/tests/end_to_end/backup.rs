@@ -395,3 +395,21 @@ fn a_backup_needs_no_link_to_a_node_that_its_peers_reach() {
     cluster.run(&["backup", &path]);
     assert_eq!(restore_cluster(&path, 1, &[]).run(&["query", &account, "getBalance"]), "70");
 }
+
+#[test]
+fn a_row_that_is_read_in_several_parts_is_restored_whole() {
+    let cluster = TestCluster::start(1);
+    let source_path = get_backup_path(&cluster, "notes.ts");
+    let source = r#"import { Persistent } from "vatline";
+        export default class Notes extends Persistent {
+          [name: `note${number}`]: string;
+          fill() { for (let index = 0; index < 6; index++) this[`note${index}`] = `${index}`.repeat(1_000_000); }
+          check() { return [0, 1, 2, 3, 4, 5].every((index) => this[`note${index}`] === `${index}`.repeat(1_000_000)); }
+        }"#;
+    fs::write(&source_path, source).unwrap();
+    cluster.run(&["deploy", &source_path]);
+    cluster.run(&["call", "root", "fill"]);
+    let path = get_backup_path(&cluster, "backup");
+    cluster.run(&["backup", &path]);
+    assert_eq!(restore_cluster(&path, 1, &[]).run(&["query", "root", "check"]), "true");
+}

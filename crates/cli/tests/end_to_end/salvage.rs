@@ -16,7 +16,7 @@ use vatline_model::{
 use vatline_server::ClusterDirectory;
 
 use crate::{
-    backup::restore_cluster,
+    backup::{LEDGER_PATH, restore_cluster},
     harness::{TestCluster, reserve_ports, wait_until},
 };
 
@@ -85,7 +85,7 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
 
     let location = Location::Directory(cluster.temporary_directory.path().join("salvage"));
     let options = BackupOptions { cluster_key: [0; 32], stored_key_file: None, mode: BackupMode::Salvage };
-    let manifest = take_backup(&client, &location, &options, &|_| {}).await.unwrap();
+    let manifest = take_backup(&client, &location, &options, &|_| {}).await.unwrap().manifest;
     assert!(manifest.timelines.get(timeline.0 as usize).is_some_and(|record| record.row_count > 0));
 }
 
@@ -123,8 +123,8 @@ fn a_refuted_disk_keeps_its_only_copy_for_a_salvage() {
     assert_eq!(query_salvaged_balance(&cluster, &account), "70");
 }
 
-#[tokio::test]
-async fn a_salvage_has_a_vat_that_was_moving_to_lost_nodes() {
+/// Returns a cluster of five nodes, and an account whose vat is moving to nodes 1, 4 and 5. The last two are down.
+async fn start_cluster_with_stuck_move() -> (TestCluster, String) {
     let cluster = TestCluster::start(5);
     cluster.deploy_bank();
     let account = cluster.open_account(70);
@@ -138,7 +138,61 @@ async fn a_salvage_has_a_vat_that_was_moving_to_lost_nodes() {
         .send_admin_request::<Progress>(Destination::Node(NodeId(1)), &request)
         .await
         .unwrap();
+    (cluster, account)
+}
+
+#[tokio::test]
+async fn a_salvage_has_a_vat_that_was_moving_to_lost_nodes() {
+    let (cluster, account) = start_cluster_with_stuck_move().await;
     kill_nodes(&cluster, &[3]);
     wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
     assert_eq!(query_salvaged_balance(&cluster, &account), "70");
+}
+
+#[test]
+fn a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk() {
+    let cluster = TestCluster::start(2);
+    cluster.restart_with_setting(2, "storage.checkpoint_interval = '1h'");
+    cluster.run(&["deploy", LEDGER_PATH]);
+    let [(payer, _), (payee, timeline)] = ["1", "2"].map(|node| {
+        let account = cluster.run(&["call", "root", "openAccount"]);
+        let timeline = parse_token(&account).unwrap().reference.timeline;
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", node]);
+        (account, timeline)
+    });
+    cluster.run(&["call", &payer, "transfer", &payee, "10"]);
+    cluster.run(&["call", &payee, "credit", "1"]);
+    let (data_path, copy_path) = (cluster.path.join("nodes/2/data"), cluster.path.join("copy"));
+    kill_nodes(&cluster, &[2]);
+    cluster.run(&["cluster", "stop", "--node", "2"]);
+    assert!(Command::new("cp").arg("-R").args([&data_path, &copy_path]).status().unwrap().success());
+    cluster.run(&["cluster", "start", "--node", "2"]);
+    cluster.run(&["call", &payee, "credit", "1"]);
+    cluster.run(&["cluster", "stop", "--node", "2"]);
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(copy_path, data_path).unwrap();
+    cluster.try_run(&["cluster", "start", "--node", "2"]);
+    wait_until(|| cluster.run_json(&["status"])["lost_timelines"].as_array().unwrap().contains(&json!(timeline)));
+
+    let path = cluster.temporary_directory.path().join("salvage");
+    let report =
+        &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
+    assert!(report.is_object() && !report.to_string().contains("transfer"), "{report}");
+}
+
+#[tokio::test]
+async fn a_vat_that_commits_during_a_move_to_lost_nodes_needs_no_salvage() {
+    let (cluster, account) = start_cluster_with_stuck_move().await;
+    let timeline = parse_token(&account).unwrap().reference.timeline;
+    cluster.run(&["call", &account, "deposit", "7"]);
+    // Other vats can have lost their majority.
+    let path = cluster.temporary_directory.path().join("backup");
+    let errors = String::from_utf8(cluster.try_run(&["backup", path.to_str().unwrap()]).stderr).unwrap();
+    let listed = errors.split_once("no backup was made").map_or("", |(_, cause)| cause.split_once('[').unwrap().1);
+    assert!(listed.split([',', ']']).all(|id| id.trim() != timeline.to_string()), "{errors}");
+    let path = cluster.temporary_directory.path().join("salvage");
+    let summary = cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
+    assert!(!summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
+    let restored = restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]);
+    assert_eq!(restored.run(&["query", &account, "getBalance"]), "77");
 }

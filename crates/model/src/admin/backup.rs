@@ -59,6 +59,16 @@ pub enum BackupRequest {
         #[serde(with = "base64_encoding")]
         start: Bytes,
         is_salvage: bool,
+        /// The number of bytes of the page that earlier answers had.
+        #[serde(default)]
+        offset: usize,
+    },
+    /// Like [`Self::ReadRows`] for a salvage, but the page is a `Vec<Bytes>` with the encoded runs of the log entries
+    /// that it applies to the stored rows. The record lacks the turns of those that are not known to be committed.
+    ReadHistory {
+        id: BackupId,
+        timeline: TimelineId,
+        offset: usize,
     },
     End {
         id: BackupId,
@@ -105,9 +115,11 @@ pub enum CutState {
 pub struct RowPage {
     /// The last entry in the cut. It is the same on every sealed replica.
     pub position: ChainPosition,
-    /// A `Vec<(Key, Row)>` in postcard, in ascending order of key.
+    /// A `Vec<(Key, Row)>` in postcard, in ascending order of key, from the request's `offset` on.
     #[serde(with = "base64_encoding")]
     pub rows: Bytes,
+    /// What follows `rows`. One row can exceed a frame.
+    pub remaining_bytes: usize,
     pub is_last: bool,
 }
 

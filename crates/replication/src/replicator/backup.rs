@@ -26,7 +26,7 @@ use crate::{
     ExportJob,
     entry::Payload,
     entry_log::{AppliedState, EntryLog, EntryRun},
-    export::{Overlay, payloads_in_cut},
+    export::{ExportContent, Overlay, payloads_in_cut},
 };
 
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -166,8 +166,14 @@ impl Replicator {
                 encode_document(&replicas)
             }
             BackupRequest::Renew { id } => self.renew_pin(id).map(|_| encode_document(&()))?,
-            BackupRequest::ReadRows { id, timeline, start, is_salvage } => {
-                return self.create_export_job(id, timeline, Key::from(&*start), is_salvage).map(BackupReply::Export);
+            BackupRequest::ReadRows { id, timeline, start, is_salvage, offset } => {
+                let content = ExportContent::Rows { start: Key::from(&*start) };
+                return self.create_export_job(id, timeline, content, offset, is_salvage).map(BackupReply::Export);
+            }
+            BackupRequest::ReadHistory { id, timeline, offset } => {
+                return self
+                    .create_export_job(id, timeline, ExportContent::History, offset, true)
+                    .map(BackupReply::Export);
             }
             BackupRequest::End { id } => {
                 let pin = self.pins.remove(&id);
@@ -350,7 +356,8 @@ impl Replicator {
         &mut self,
         id: BackupId,
         timeline: TimelineId,
-        start: Key,
+        content: ExportContent,
+        offset: usize,
         is_salvage: bool,
     ) -> Result<ExportJob, Failure> {
         self.renew_pin(id)?;
@@ -358,7 +365,7 @@ impl Replicator {
         if let (Some(cut), Some(replica)) = (pin.cut, pin.refuted_replicas.get(&timeline).filter(|_| is_salvage)) {
             let (view, runs) =
                 (Some((pin.view.clone(), replica.get_row_slot().get_store_id(timeline))), replica.list_runs());
-            return Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), start });
+            return Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), content, offset });
         }
         let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get_mut(&timeline)) else {
             return refuse_request(format!("node={node} has no cut of timeline={timeline}"));
@@ -377,7 +384,7 @@ impl Replicator {
             }
         }
         let view = pinned.store_id.map(|store_id| (pin.view.clone(), store_id));
-        Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), start })
+        Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), content, offset })
     }
 
     /// Passes the runs that a checkpoint has just taken to the pins that need them.

@@ -125,7 +125,8 @@ fn take_disturbed_backup(
             for PinnedReplica { timeline, state, .. } in replicas.unwrap_or_default() {
                 *is_late.entry(timeline).or_insert(true) &= state == CutState::Late;
                 if matches!(state, CutState::Sealed | CutState::Empty | CutState::Late) {
-                    let request = BackupRequest::ReadRows { id: ID, timeline, start: Bytes::new(), is_salvage: false };
+                    let request =
+                        BackupRequest::ReadRows { id: ID, timeline, start: Bytes::new(), is_salvage: false, offset: 0 };
                     let page: RowPage = ask_node(simulation, node, request)?.expect("a sealed replica answers");
                     assert!(page.is_last && (state != CutState::Empty || *page.rows == [0]));
                     assert_eq!(*pages.entry(timeline).or_insert_with(|| page.clone()), page, "replicas differ");
