@@ -11,7 +11,7 @@ replicas, so the command must still reach one replica of each timeline itself.
 
 **Cost.** If a node is silent, each cut takes one more round trip, or 3 s if the relaying node does not suspect it.
 
-**What remains.** With the cut link and unbroken moves, 7 of 11 attempts left one or two timelines unsealed, and 1 of 5 backups failed.
-The others restored correctly. An unconfirmed guess is that replicas move during the 3 s between the pins and the cut.
+**What remained.** With the cut link and unbroken moves, 7 of 11 attempts left one or two timelines unsealed, and 1 of 5 backups failed.
+The others restored correctly. [A later fix](bug-backup-blocked-by-unfinished-move.md) removed the 3 s between the pins and the cut.
 
 **Test.** `a_backup_needs_no_link_to_a_node_that_its_peers_reach` in `crates/cli/tests/end_to_end/backup.rs` failed before the change.

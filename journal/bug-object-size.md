@@ -22,7 +22,7 @@ without room commits alone.
 
 The leader cannot simply refuse every row above the limit. The engine does not check small declared fields and counters, so their retries would never end.
 
-An object that 0.2.0 let grow above 24 MiB must still be shrunk before a backup succeeds. Deleting its fields is never refused.
+An object that 0.2.0 let grow can be read, shrunk and [backed up](bug-oversized-object-fails-backup.md).
 
 ## Cost
 

@@ -44,10 +44,9 @@ pub(crate) struct Pins {
 
 impl Pins {
     pub fn new(client: Client) -> Self {
-        let id = BackupId(crate::generate_random_number() as u32);
         Self {
             client,
-            id,
+            id: generate_id(),
             nodes: Vec::new(),
             directory_destination: Destination::AnyNode,
             failed_nodes: RefCell::default(),
@@ -139,6 +138,13 @@ impl Pins {
                 }
             }
         }
+        if refusal.is_some() || !self.relays.is_empty() {
+            // The pins are a timeout old, and lack the replicas that have moved since. A failure shows in the hold.
+            self.release().await;
+            self.id = generate_id();
+            let request = BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION };
+            self.broadcast::<IgnoredAny>(request).await;
+        }
         Ok(refusal)
     }
 
@@ -216,6 +222,10 @@ impl Pins {
         }
         Err(anyhow!("cannot read timeline={id}: {}", causes.join("; ")))
     }
+}
+
+fn generate_id() -> BackupId {
+    BackupId(crate::generate_random_number() as u32)
 }
 
 /// Returns the first of `candidates` for which `ask_relay` succeeds, and the reply.
