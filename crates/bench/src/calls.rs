@@ -99,7 +99,8 @@ pub fn run(config: &ClientConfig, options: &Options) -> Result<Report> {
         Ok(Measurement::new(&plan, Calls::KINDS, &statistics, &samples))
     })?;
     let (ledgers, mut violations) = generator.finish();
-    violations.merge(check_balances(&ledgers, &runtime.block_on(workload.shards.read_wallets(&cluster))?));
+    violations
+        .check_ledger(|| Ok(check_balances(&ledgers, &runtime.block_on(workload.shards.read_wallets(&cluster))?)))?;
     runtime.block_on(cluster.client.close());
     Ok(Report::new(measurement, trials, json!({"options": options}), violations))
 }

@@ -350,7 +350,10 @@ impl<W: Workload> Context<W> {
             }
             Err(error) => format!("no outcome: {error}"),
         };
-        self.records.lock().violations.record("outcome", format!("timeline={}: {error}", target.reference.timeline));
+        self.records
+            .lock()
+            .violations
+            .record_unresolved_call(&format!("timeline={}: {error}", target.reference.timeline));
     }
 
     fn record_answer(&self, operation: &W::Operation, answer: Result<Value, Error>, span: Span) {

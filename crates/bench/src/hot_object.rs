@@ -167,7 +167,7 @@ pub fn run(config: &ClientConfig, options: &Options) -> Result<Report> {
     let commits: Vec<_> = ledgers.into_iter().flat_map(|ledger| ledger.commits).collect();
     let release_state = parse_integers(&runtime.block_on(cluster.query(release, "getState", &[]))?)?;
     let wallet_states = runtime.block_on(workload.shards.read_wallets(&cluster))?;
-    violations.merge(check_state(&commits, options.second_hot_object, release_state, &wallet_states));
+    violations.check_ledger(|| Ok(check_state(&commits, options.second_hot_object, release_state, &wallet_states)))?;
     runtime.block_on(cluster.client.close());
     Ok(Report::new(measurement, trials, json!({"options": options, "hot_timeline": hot_timeline}), violations))
 }

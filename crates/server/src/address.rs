@@ -1,6 +1,6 @@
 //! The address of a node or of its HTTP API, as a configuration names it.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,23 @@ impl Address {
         };
         SocketAddr::new(address, self.port)
     }
+
+    /// Like [`Self::get_default_listen_address`], but a name that others can reach only by IPv6 listens on IPv6.
+    pub fn resolve_listen_address(&self) -> SocketAddr {
+        // A machine need not know the name by which others reach it.
+        let resolved = (self.host(), self.port).to_socket_addrs().into_iter().flatten();
+        self.choose_listen_address(resolved.map(|address| address.ip()))
+    }
+
+    fn choose_listen_address(&self, resolved: impl Iterator<Item = IpAddr>) -> SocketAddr {
+        let mut address = self.get_default_listen_address();
+        // Many systems also map their own name to a loopback address.
+        let best = resolved.min_by_key(|ip| (ip.is_loopback(), ip.is_ipv6()));
+        if address.ip().is_unspecified() && best.is_some_and(|ip| ip.is_ipv6()) {
+            address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+        }
+        address
+    }
 }
 
 impl std::str::FromStr for Address {
@@ -74,5 +91,25 @@ impl std::fmt::Display for Address {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self { host, port } = self;
         if host.contains(':') { write!(formatter, "[{host}]:{port}") } else { write!(formatter, "{host}:{port}") }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_listens_on_ipv6_if_others_reach_it_only_there() {
+        for (host, resolved, expected) in [
+            ("node", &["fd00::1"][..], "[::]:1"),
+            ("node", &["127.0.1.1", "fd00::1"], "[::]:1"),
+            ("node", &["fd00::1", "10.0.0.1"], "0.0.0.0:1"),
+            ("node", &["::1", "127.0.1.1"], "0.0.0.0:1"),
+            ("node", &[], "0.0.0.0:1"),
+            ("localhost", &["::1"], "127.0.0.1:1"),
+        ] {
+            let resolved = resolved.iter().map(|ip| ip.parse().unwrap());
+            assert_eq!(Address::new(host, 1).unwrap().choose_listen_address(resolved).to_string(), expected);
+        }
     }
 }

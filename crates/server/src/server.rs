@@ -118,8 +118,10 @@ impl Server {
 
         // Both ports are bound now, so that a conflict is reported at once, and listen only after recovery, so that
         // clients and peers are refused instead of kept waiting.
-        let node_socket = bind_socket(config.get_listen_address())?;
-        let http_socket = bind_socket(config.http.get_listen_address())?;
+        let node_listen_address = config.listen_address.unwrap_or_else(|| config.address.resolve_listen_address());
+        let http_listen_address =
+            config.http.listen_address.unwrap_or_else(|| config.http.address.resolve_listen_address());
+        let (node_socket, http_socket) = (bind_socket(node_listen_address)?, bind_socket(http_listen_address)?);
         let http_thread_count = thread::available_parallelism().map_or(1, usize::from).min(MAX_HTTP_THREAD_COUNT);
         let (console, memory) = (ConsoleLog::new(), options.memory.clone());
 
@@ -141,7 +143,7 @@ impl Server {
         let handle = ServerHandle { inbox: inbox.clone(), is_stopping, console };
         let mut server = Self { handle, protocol_thread: Some(protocol_thread), http_runtime: None };
 
-        let listener = start_listening(http_socket, config.http.get_listen_address())?;
+        let listener = start_listening(http_socket, http_listen_address)?;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(http_thread_count)
             .thread_name("http")

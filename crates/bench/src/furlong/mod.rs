@@ -168,9 +168,10 @@ fn coordinate_run(
         ledger.merge(other_ledger);
         violations.merge(other_violations);
     }
-    match runtime.block_on(verify_run(cluster, data_set, mix, &initial, &ledger)) {
-        Ok(state_violations) => violations.merge(state_violations),
-        Err(error) => violations.record("unreadable_state", format!("{error:#}")),
+    if let Err(error) =
+        violations.check_ledger(|| runtime.block_on(verify_run(cluster, data_set, mix, &initial, &ledger)))
+    {
+        violations.record("unreadable_state", format!("{error:#}"));
     }
     let audit_latency_ms = auditor.map(|auditor| auditor.finish(&mut violations));
     let details = json!({

@@ -14,6 +14,7 @@ use crate::{
     driver::{LoadGenerator, Plan, Request, Span, Workload},
     probes::{Shards, list_tokens},
     statistics::Kind,
+    violations::Violations,
 };
 
 const WALLETS_PER_VAT: usize = 17;
@@ -103,9 +104,11 @@ pub fn time_audit(
         balances[transfer.sender] -= transfer.amount;
         balances[transfer.receiver] += transfer.amount;
     }
+    let mut differences = Violations::default();
     for (index, [balance, _]) in runtime.block_on(shards.read_wallets(cluster))?.into_iter().enumerate() {
-        violations.check_equal("balance", ("wallet", index), balances[index], balance);
+        differences.check_equal("balance", ("wallet", index), balances[index], balance);
     }
+    violations.check_ledger(|| Ok(differences))?;
     recorder.report.violations.merge(violations);
     Ok(())
 }
