@@ -12,7 +12,12 @@ use vatline_model::{
     MemoryBudget, SessionId, TimelineId,
     client::{RequestBody, ResponseBody},
 };
-use vatline_simulator::{Simulation, checker::Violation, clients::Route, workload::Step};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::Route,
+    workload::{Set, Step},
+};
 
 use crate::support::*;
 
@@ -142,5 +147,23 @@ fn handler_of_a_large_message_runs_at_any_pressure_since_it_holds_memory() -> Te
         |simulation: &Simulation| sum_reports(simulation, None, |report| report.messages_delivered_total) == 1;
     assert!(simulation.run_until(TIMEOUT, is_delivered)?);
     usage.store(0, Ordering::Relaxed);
+    simulation.verify()
+}
+
+#[test]
+fn backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.replication.max_unsynced_bytes = 1)?;
+    let leader = simulation.find_leader(A)?;
+    simulation.cluster.set_disk_stalled(leader, true);
+    let mut count_commits = |call_count, steps: Vec<Step>| -> Result<u64, Violation> {
+        let initial_count = sum_reports(&simulation, None, |report| report.single_timeline_commits_total);
+        (0..call_count).for_each(|_| _ = simulation.submit_call(A, steps.clone()));
+        simulation.run_for(Duration::from_millis(20))?;
+        Ok(sum_reports(&simulation, None, |report| report.single_timeline_commits_total) - initial_count)
+    };
+    assert_eq!([count_commits(1, vec![append(A, 0)])?, count_commits(1, vec![append(A, 0)])?], [1, 1]);
+    assert_eq!(count_commits(1, (0..5000).map(|element| Step::Insert { set: Set::Rows(A), element }).collect())?, 0);
+    assert!(count_commits(200, vec![append(A, 0)])? < 64);
+    simulation.cluster.set_disk_stalled(leader, false);
     simulation.verify()
 }

@@ -160,7 +160,16 @@ impl Executor {
     ) {
         match execution {
             Execution::Returned(result) => {
-                if let Err(failure) = self.admit_commit(context, &transaction, workspace.get_written_byte_count()) {
+                let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
+                if transaction.is_on_log_reserve
+                    && transaction.lane == Lane::Inline
+                    && context.host.timelines.is_log_backlogged(root)
+                    && !self.log_reserve.take_bytes(root, written_bytes)
+                {
+                    // The background lane waits for the end of the backlog.
+                    return self.handle_execution(context, transaction, Execution::OverBudget, workspace, freshness);
+                }
+                if let Err(failure) = self.admit_commit(context, &transaction, written_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
                 self.submit(context, transaction, workspace, Ok(result), freshness);

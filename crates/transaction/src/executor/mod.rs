@@ -60,7 +60,7 @@ use self::{
 };
 use crate::{
     Requester, Settings,
-    admission::{CongestionWindow, FairQueue},
+    admission::{CongestionWindow, FairQueue, LogReserve},
     cells::{Fetched, Footprints},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
@@ -185,6 +185,8 @@ struct Transaction {
     has_checked_deploy: bool,
     /// It has waited in vain for spare vats, so the execution that confirms the failure does not wait again.
     has_vat_timeout: bool,
+    /// It has started on the [`LogReserve`].
+    is_on_log_reserve: bool,
     has_timer: bool,
     has_renewal_timer: bool,
     /// It is in [`Executor::originals`].
@@ -266,6 +268,7 @@ pub(crate) struct Executor {
     attempt_windows: attempt_windows::AttemptWindows,
     large_commits: LargeCommits,
     backlog: Backlog,
+    log_reserve: LogReserve,
     long_queries: long_queries::LongQueries,
     slow_calls: slow_calls::SlowCallLog,
 }
@@ -293,6 +296,7 @@ impl Executor {
             attempt_windows: attempt_windows::AttemptWindows::new(),
             large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
+            log_reserve: LogReserve::default(),
             long_queries: Default::default(),
         }
     }

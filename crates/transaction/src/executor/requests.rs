@@ -202,6 +202,7 @@ impl Executor {
             reservation_count: 0,
             timer_offset_ms: 0,
             pending_commit: None,
+            is_on_log_reserve: false,
             has_timer: false,
             has_renewal_timer: false,
             is_original: false,

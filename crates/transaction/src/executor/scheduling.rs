@@ -70,6 +70,7 @@ impl Executor {
         for (turn, overload) in self.turns.begin_review(context.host.now.monotonic) {
             self.refuse_turn(context, turn, overload);
         }
+        self.log_reserve.refill_shares(context.host.timelines);
         self.review_jobs(context);
         self.review_attempt_windows(context);
     }
@@ -126,12 +127,23 @@ impl Executor {
         let can_start = |flow: FlowId, turn: &QueuedTurn| match turn {
             QueuedTurn::Resumed(_) => true,
             // An upgrade runs in the slot of the query that waits for it.
-            QueuedTurn::New(new) => (has_room || matches!(new.origin, Origin::Upgrade { .. })) && !is_paused(flow),
+            QueuedTurn::New(new) if !(has_room || matches!(new.origin, Origin::Upgrade { .. })) => false,
+            QueuedTurn::New(new) => {
+                !is_paused(flow)
+                    || (!services.settings.memory.is_exhausted()
+                        && self.log_reserve.can_start_turn(flow.timeline, new.invocation.arguments.len()))
+            }
         };
-        let Some((flow, turn)) = self.turns.pop(can_start) else {
+        let Some((flow, mut turn)) = self.turns.pop(can_start) else {
             self.turns.end_backlog();
             return false;
         };
+        if let QueuedTurn::New(transaction) = &mut turn
+            && is_paused(flow)
+        {
+            transaction.is_on_log_reserve = true;
+            self.log_reserve.start_turn(flow.timeline, transaction.invocation.arguments.len());
+        }
         if let QueuedTurn::New(handler) = &turn
             && can_drain
         {
