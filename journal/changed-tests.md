@@ -32,3 +32,6 @@ of two minimal frames, which are now 16 KiB instead of 8. No tester has compared
 
 `a_migration_can_be_removed_once_no_object_needs_it` expects the same refusal with [its new wording](bug-idle-object-skips-step.md). The fixture of the
 unreleased bundle format 3 was generated again, with the added fields.
+
+`a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
+timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged. No tester has compared that change.

@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    sync::atomic::{AtomicUsize, Ordering},
     thread,
     time::Duration,
 };
@@ -22,6 +23,7 @@ struct LimitedNode {
     cluster: TestCluster,
     root: Json,
     node_count: u16,
+    commit_count: AtomicUsize,
 }
 
 impl LimitedNode {
@@ -32,20 +34,27 @@ impl LimitedNode {
     fn start_nodes(node_count: u16) -> Self {
         let cluster = TestCluster::start(node_count);
         cluster.restart_with_setting(node_count, &format!("memory_limit_bytes = {LIMIT_BYTES}"));
-        Self { root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(), cluster, node_count }
+        Self {
+            root: cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take(),
+            cluster,
+            node_count,
+            commit_count: AtomicUsize::new(0),
+        }
     }
 
     /// Repeats the request while it is refused as `overloaded`, and returns the document of the response.
+    /// The wait fails only if no other call commits either, so it does not measure the speed of the whole load.
     fn send_request(&self, path: &str, target: &Json, method: &str, arguments: Json) -> Json {
         let body = json!({"ref": target, "method": method, "args": arguments, "timeout_ms": 120_000});
-        let mut response = (0, Json::Null);
-        wait_until(|| {
-            response = self.cluster.post(1, path, body.clone());
-            if response.0 == 429 {
-                println!("method={method} was refused: {}", response.1["error"]["message"]);
-            }
-            response.0 != 429
-        });
+        let mut response = (429, Json::Null);
+        while response.0 == 429 {
+            let commit_count = self.commit_count.load(Ordering::Relaxed);
+            wait_until(|| {
+                response = self.cluster.post(1, path, body.clone());
+                response.0 != 429 || self.commit_count.load(Ordering::Relaxed) > commit_count
+            });
+        }
+        self.commit_count.fetch_add(usize::from(response.1["outcome"] == "committed"), Ordering::Relaxed);
         response.1
     }
 
@@ -114,7 +123,7 @@ fn large_writers_and_handlers_all_commit() {
     let items = node.call(&node.root, "createItems", json!([0, 150, 0, true]));
     run_concurrently(150, |index| drop(node.call(&items[index], "overwrite", json!([4 * MEGABYTE]))));
     node.call(&node.root, "sendOverwrites", json!([items[0], 600, MEGABYTE]));
-    wait_until(|| node.send_request("/v1/query", &items[0], "getCount", json!([]))["result"] == 601);
+    node.wait_for_count(&items[0], "getCount", 601);
 }
 
 #[test]
