@@ -20,7 +20,7 @@ test what it reads.
 |---|---|
 | Built-in functions | The engine's one entry for native calls reports a read of each `Map`, `Set`, `Date` and buffer among the operands of a method or constructor. Five functions that use one key are exempt. A view stands for its buffer |
 | Jobs | Every job starts a strand, unless it is known only to resume or settle something. So does a request to an async generator that is not awaited at once |
-| A test within an update | If such updates ran out of serial order, the engine executes the call in sequence, and then once more as at first. The last execution commits only if both make as many writes, and each affected location gets as many writes and ends with the same number (`races/replay.rs`) |
+| A test within an update | If such updates ran out of serial order, and one function may have made two, the engine executes the call in sequence, and then once more as at first. The last execution commits only if both make as many writes, and each affected location gets as many writes and ends with the same number (`races/replay.rs`) |
 | A caller that overtakes its call | Recording starts with any call that is not awaited at once, if a variable may hold a field's object. An overtaking write races unless both are sums |
 | The keys `1` and `"1"` | A location includes the type of its key |
 
@@ -40,6 +40,9 @@ function reads or writes them, and requires a race for each that does.
 
 Reporting each element that `length = 0` removes was not enough: if the later buyer truncates first, the earlier one removes nothing. The assignment is now an update of the length.
 
+The first version compared every reordered execution, and only computed numbers. Of 17 correct programs it aborted three: two whose functions each make one update that does
+not commute, and one that mixes `+=` with a helper's sum. Single updates of separate async functions are a serial order as they are, and are no longer compared.
+
 ## Tests
 
 In `crates/script/tests/engine/races.rs`: `every_builtin_function_reports_what_it_reads_and_writes`,
@@ -47,8 +50,8 @@ In `crates/script/tests/engine/races.rs`: `every_builtin_function_reports_what_i
 
 ## Costs and limits
 
-- A call with reordered updates executes three or four times. Each execution has the whole CPU limit, and the watchdog's 30 s cover all of them.
+- A call that is compared executes three or four times. Each execution has the whole CPU limit, and the watchdog's 30 s cover all of them.
 - A method that makes calls under `Promise.all` and has used an array or object in a field now records its accesses until those calls end.
-- Reordered updates that do not commute now abort, as do those that depend on the order of `Math.random()` and those of functions that wait for each other.
+- Interleaved updates that do not commute now abort, as do those that depend on the order of `Math.random()` and those of functions that wait for each other.
 - Locations of two executions are matched by their numbers, since new objects have other ids. A difference that changes no number of those locations and no count of writes passes.
 - A race on a local variable, and the order in which concurrent functions `push`, give the result of Node.js. Both are documented, and worker pools and logs rely on them.

@@ -38,8 +38,10 @@ pub enum StrandEvent {
 pub enum ObjectAccess {
     Read,
     Write {
-        /// The written [number](Value::to_comparable_number), if it is [computed](Context::is_operand_computed).
-        computed_number: Option<f64>,
+        /// The written [number](Value::to_comparable_number).
+        number: Option<f64>,
+        /// Whether that number is [computed](Context::is_operand_computed).
+        is_computed: bool,
         /// Whether a method of an array writes an element.
         is_move: bool,
     },
@@ -128,9 +130,8 @@ unsafe extern "C" fn track_access(
         let access = match access {
             ACCESS_READ => ObjectAccess::Read,
             _ => ObjectAccess::Write {
-                computed_number: (access & ACCESS_NUMBER_WRITE != 0)
-                    .then(|| context.borrow(value).to_comparable_number(&context))
-                    .flatten(),
+                number: context.borrow(value).to_comparable_number(&context),
+                is_computed: access & ACCESS_NUMBER_WRITE != 0,
                 is_move: access & ACCESS_MOVE_FLAG != 0,
             },
         };

@@ -118,6 +118,8 @@ fn race_aborts_and_names_its_location() {
         ("const time = this.date.getTime(); WAIT; this.date.setTime(time + n);", "Root.date"),
         ("if (this.bytes[0]) return; WAIT; this.bytes[0] = 1;", "Root.bytes"),
         ("if (this.numbers[0] === undefined) return; WAIT; this.numbers.length = 0;", "Root.numbers"),
+        ("if (this.numbers[3] === undefined) return; WAIT; this.numbers.splice(3);", "Root.numbers"),
+        ("if (!this.map.has(0)) return; WAIT; this.map.clear();", "Root.map"),
         ("if (Object.keys(this).includes('owner')) return; WAIT; this.owner = n;", "Root"),
         ("const old = await this.counter.get(); WAIT; await this.counter.set(old + n);", "Root.counter"),
         ("if (await this.counter.get()) return; WAIT; this.counter.add(1);", "Root.counter"),
@@ -180,6 +182,12 @@ fn test_within_an_update_gives_the_sequential_result_or_aborts() {
 #[test]
 fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
     for (body, expected) in [
+        ("await Promise.all([1, 2].map(async (n) => { await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", "21"),
+        (
+            "const add = (sum, n) => sum + n, addLast = async (n) => { await self.touch(); await self.touch(); this.total = add(this.total, n); };
+             await Promise.all([addLast(1), this.addTwice(2), this.addTwice(3)]);",
+            "11",
+        ),
         ("await Promise.all([1, 2].map(() => { this.total++; return self.touch().then(() => this.total++); }));", "4"),
         (
             "const running = new Set();
@@ -279,6 +287,7 @@ fn race_without_a_call_or_an_async_function_aborts() {
         "await Promise.all([1, 2].map(() => this.isSold || new Promise((end) => queueMicrotask(() => end(this.isSold = true)))));",
         "await Promise.all([1, 2].map(() => this.isSold || Promise.resolve({ then: (end) => end(this.isSold = true) })));",
         "const copy = Promise.resolve(this.numbers).then(JSON.stringify); this.numbers[0]++; await copy;",
+        "await Promise.all([1, 2].map(() => Promise.resolve().then(() => this.total < 2 && ++this.total).then((n) => n && this.total++)));",
         "const move = async () => { this.total--; await null; this.#other++; };
          await Promise.all([move(), (async () => this.total + this.#other)()]);",
     ] {

@@ -2,7 +2,7 @@
 
 use std::mem::Discriminant;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_model::{Key, ObjectId, Reference};
 
 use super::order::{Position, Strands};
@@ -44,7 +44,7 @@ pub enum Access {
     Observation,
     Write,
     /// A write of a number that the code has computed, and that may therefore accumulate, unlike an enum member.
-    NumberWrite(f64),
+    NumberWrite,
     /// A read and a write that accumulate, with the amount for a `Counter`.
     Update(i64),
     /// An update of an array by one of its methods, after which the elements are in the order of execution.
@@ -74,6 +74,11 @@ pub struct History {
     /// Whether the code has obtained a value in an update, and may therefore have tested it.
     has_read_in_update: bool,
     has_reordered_write: bool,
+    first_write: Option<Position>,
+    /// The start times of the branches, as seen from `first_write`, that have written.
+    writing_branches: FxHashSet<u32>,
+    /// Whether one function may have written in two segments. Otherwise any order of the updates is a serial one.
+    has_repeated_writer: bool,
 }
 
 impl History {
@@ -82,6 +87,19 @@ impl History {
         if let Some(read) = self.unclassified_read.take() {
             self.add_access(strands, read, Access::Observation);
         }
+    }
+
+    /// Must be called for the first write of each segment.
+    fn add_writer(&mut self, strands: &Strands, position: Position) {
+        let Some(first_write) = self.first_write else { return self.first_write = Some(position) };
+        let [branch, _] = strands.find_branches([position, first_write]);
+        let is_separate = |write: Position| {
+            write.strand != branch.strand && strands.get(write.strand).is_some_and(|strand| !strand.is_within_callback)
+        };
+        // A function that starts after a write may be the next step of the writer.
+        self.has_repeated_writer = self.has_repeated_writer
+            || !(is_separate(position) && is_separate(first_write) && branch.time < first_write.time)
+            || !self.writing_branches.insert(branch.time);
     }
 
     fn add_access(&mut self, strands: &Strands, position: Position, access: Access) {
@@ -99,10 +117,13 @@ impl History {
                 self.has_race |= self.latest_write.is_some_and(is_later);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Write | Access::NumberWrite(_) | Access::Update(_) | Access::Move => {
+            Access::Write | Access::NumberWrite | Access::Update(_) | Access::Move => {
                 let follows_read = self.unclassified_read.take().is_some();
                 let accumulates = matches!(access, Access::Update(_) | Access::Move);
                 let is_update = follows_read || self.is_written_in_segment || accumulates;
+                if !self.is_written_in_segment {
+                    self.add_writer(strands, position);
+                }
                 self.has_read_in_update |= follows_read;
                 self.has_accumulated |= accumulates;
                 self.has_race |= self.latest_observation.is_some_and(is_later);
@@ -117,7 +138,7 @@ impl History {
                     self.has_race |=
                         source.iter().chain(replacement).any(|&source| strands.compare(source, branch).is_ge());
                     // The caller has overtaken its own call. No JavaScript engine has that order, so only sums may take it.
-                    let is_sum = is_update && matches!(access, Access::NumberWrite(_) | Access::Update(_));
+                    let is_sum = is_update && matches!(access, Access::NumberWrite | Access::Update(_));
                     self.has_race |= later_write.strand == position.strand && !is_sum;
                 }
                 if is_update && matches!(access, Access::Write) && !self.is_written_in_segment {
@@ -127,7 +148,7 @@ impl History {
                 self.is_written_in_segment = true;
             }
         }
-        if !matches!(access, Access::Write | Access::NumberWrite(_)) {
+        if !matches!(access, Access::Write | Access::NumberWrite) {
             strands.advance(&mut self.latest_read, position);
         }
     }
@@ -177,20 +198,33 @@ impl Detector {
         history.rank == rank
     }
 
+    /// Classifies the last reads. Must precede the following methods.
+    pub fn finish_histories(&mut self, strands: &Strands) {
+        self.histories.values_mut().for_each(|history| history.end_segment(strands));
+    }
+
     /// Returns the locations whose updates may have acted on a value that no serial execution has.
     pub fn iter_reordered_updates(&self) -> impl Iterator<Item = &Location> {
-        let mut histories: Vec<_> = self
-            .histories
-            .iter()
-            .filter(|(_, history)| history.has_read_in_update && history.has_reordered_write)
+        // The second removal of an observed element writes only the length, and so does not race with the observation.
+        let get_object =
+            |location: &Location| if let Location::Nested(identity, _) = location { Some(*identity) } else { None };
+        let observed_objects: FxHashSet<_> = (self.histories.iter())
+            .filter(|(_, history)| history.latest_observation.is_some() && history.latest_write.is_some())
+            .filter_map(|(location, _)| get_object(location))
             .collect();
+        let needs_replay = |(location, history): &(&Location, &History)| {
+            history.has_read_in_update
+                && history.has_reordered_write
+                && (history.has_repeated_writer
+                    || get_object(location).is_some_and(|object| observed_objects.contains(&object)))
+        };
+        let mut histories: Vec<_> = self.histories.iter().filter(needs_replay).collect();
         histories.sort_unstable_by_key(|(_, history)| history.rank);
         histories.into_iter().map(|(location, _)| location)
     }
 
     /// Returns the first location that has a race.
-    pub fn find_race(mut self, strands: &Strands) -> Option<Location> {
-        self.histories.values_mut().for_each(|history| history.end_segment(strands));
+    pub fn find_race(self) -> Option<Location> {
         let races = self.histories.into_iter().filter(|(_, history)| history.has_race);
         races.min_by_key(|(_, history)| history.rank).map(|(location, _)| location)
     }

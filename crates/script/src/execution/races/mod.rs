@@ -11,7 +11,7 @@
 //! # Invariants
 //! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
 //! - Writes depart from that order only if no update is lost. So `this.paid += amount` can run in any order.
-//!   An update may also test what it reads, so such an execution must [match a serial one](replay).
+//!   An update may also test what it reads, so if a function makes two, the execution must [match a serial one](replay).
 //! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
@@ -120,7 +120,7 @@ impl Runner<'_> {
             self.context.budget().charge_heap(size_of::<Strand>());
             let start = state.enter_strand(parent).position;
             state.enter_strand(parent).running_strand_count += 1;
-            state.strands.add(start, frame.depth)
+            state.strands.add(start, frame.depth, function.is_undefined())
         });
         strand.unwrap_or(0)
     }
@@ -236,7 +236,7 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_access(&self, access: Access, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
-            self.add_counted_access(&get_location(), access);
+            self.add_counted_access(&get_location(), access, None);
         }
     }
 
@@ -245,8 +245,12 @@ impl Runner<'_> {
     pub(super) fn record_write(&self, value: Option<&Value>, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
             let number = value.and_then(|value| value.to_comparable_number(self.context));
-            let computed_number = number.filter(|_| self.context.is_operand_computed());
-            self.add_counted_access(&get_location(), computed_number.map_or(Access::Write, Access::NumberWrite));
+            let is_computed = number.is_some() && self.context.is_operand_computed();
+            self.add_counted_access(
+                &get_location(),
+                if is_computed { Access::NumberWrite } else { Access::Write },
+                number,
+            );
         }
     }
 
@@ -276,8 +280,8 @@ impl Runner<'_> {
     }
 
     /// Returns whether `location` is new to a detector or to the replay.
-    fn add_counted_access(&self, location: &Location, access: Access) -> bool {
-        self.add_access(location, access) | self.count_write(location, access)
+    fn add_counted_access(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
+        self.add_access(location, access) | self.count_write(location, access, number)
     }
 
     /// Returns whether `location` is new to a detector.
@@ -306,12 +310,18 @@ impl Runner<'_> {
         let locate = |member| Location::Nested(identity, member);
         let is_new = match access {
             ObjectAccess::Read => self.add_access(&locate(member.unwrap_or(Member::All)), Access::Read),
-            ObjectAccess::Write { computed_number, is_move } => {
-                let write = computed_number.map_or(Access::Write, Access::NumberWrite);
+            ObjectAccess::Write { number, is_computed, is_move } => {
+                let write = if is_computed { Access::NumberWrite } else { Access::Write };
                 // The number of elements that a method moves depends on the order of harmless updates.
-                let add_access = if is_move { Self::add_access } else { Self::add_counted_access };
-                member.is_some_and(|member| add_access(self, &locate(member), write))
-                    | add_access(self, &locate(Member::All), if is_move { Access::Move } else { Access::Update(0) })
+                let add_access = |location: &Location, access| {
+                    if is_move {
+                        self.add_access(location, access)
+                    } else {
+                        self.add_counted_access(location, access, number)
+                    }
+                };
+                member.is_some_and(|member| add_access(&locate(member), write))
+                    | add_access(&locate(Member::All), if is_move { Access::Move } else { Access::Update(0) })
             }
         };
         if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
@@ -347,9 +357,10 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
         let race = self.with_detector(|state| {
-            let detector = state.detectors.pop()?;
+            let mut detector = state.detectors.pop()?;
+            detector.finish_histories(&state.strands);
             self.add_reordered_updates(detector.iter_reordered_updates());
-            detector.find_race(&state.strands)
+            detector.find_race()
         });
         race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))
     }

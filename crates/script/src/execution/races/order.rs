@@ -14,6 +14,8 @@ pub struct Strand {
     start: Position,
     ancestor_count: u32,
     pub frame_depth: u32,
+    /// Whether it or an ancestor is a callback or a generator's step, and may therefore continue the work of a sibling.
+    pub is_within_callback: bool,
 }
 
 /// The tree of strands, without its root.
@@ -30,8 +32,9 @@ impl Strands {
     }
 
     /// Returns the id of a new strand. No other position may have the time of `start`.
-    pub fn add(&mut self, start: Position, frame_depth: u32) -> u32 {
-        self.0.push(Strand { start, ancestor_count: self.count_ancestors(start) + 1, frame_depth });
+    pub fn add(&mut self, start: Position, frame_depth: u32, is_callback: bool) -> u32 {
+        let is_within_callback = is_callback || self.get(start.strand).is_some_and(|parent| parent.is_within_callback);
+        self.0.push(Strand { start, ancestor_count: self.count_ancestors(start) + 1, frame_depth, is_within_callback });
         self.0.len() as u32
     }
 

@@ -31,7 +31,7 @@ enum Mode {
 #[derive(Clone, Copy, Default)]
 struct Tally {
     write_count: u64,
-    /// The last value if it was a computed number, or the sum of the additions to a `Counter`.
+    /// The last value if it was a number, or the sum of the additions to a `Counter`.
     number: f64,
     /// A bound of the difference that another order of rounding makes to `number`.
     tolerance: f64,
@@ -124,7 +124,7 @@ impl Runner<'_> {
     }
 
     /// Adds `access` to the tally of `location` if it is a write. Returns whether that tally is new.
-    pub(in crate::execution) fn count_write(&self, location: &Location, access: Access) -> bool {
+    pub(in crate::execution) fn count_write(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
         if !self.races.replay.is_counting() {
             return false;
         }
@@ -132,8 +132,7 @@ impl Runner<'_> {
         let previous = tallies.get(location).copied().unwrap_or_default();
         let number = match access {
             Access::Read | Access::QueuedRead | Access::Observation | Access::Move => return false,
-            Access::Write => 0.0,
-            Access::NumberWrite(number) => number,
+            Access::Write | Access::NumberWrite => number.unwrap_or(0.0),
             Access::Update(amount) => previous.number + amount as f64,
         };
         let is_exact = !number.is_finite() || number.fract() == 0.0 && number.abs() * f64::EPSILON < 2.0;
