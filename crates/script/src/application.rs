@@ -9,6 +9,7 @@ use vatline_model::{ClassId, DeployNumber, ErrorCode, Failure, Key, Lane};
 use crate::{
     Limits,
     layout::{self, Header},
+    load_time::{get_load_time_ms, is_loading_library},
     migrations::{Generations, hash_initializers},
     native::Native,
     quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Snapshot, Thrown, Value},
@@ -216,9 +217,10 @@ impl Application {
             let message = format!("cannot map a JavaScript heap: {error}; raise the node's RLIMIT_AS or RLIMIT_DATA");
             Failure::new(ErrorCode::Overloaded, message)
         })?;
-        let mut application = context.enter(&LoadingHost(&context), &limits, Instant::now(), || {
-            Self::evaluate(&context, deploy, bundle).map_err(|Thrown| describe_load_failure(&context, bundle))
-        })?;
+        let mut application =
+            context.enter(&LoadingHost(&context, get_load_time_ms(bundle)), &limits, Instant::now(), || {
+                Self::evaluate(&context, deploy, bundle).map_err(|Thrown| describe_load_failure(&context, bundle))
+            })?;
         application.initial_heap_bytes = context.collect_garbage();
         drop(context);
         application.snapshot = application.context.take_snapshot();
@@ -277,13 +279,14 @@ impl Application {
     }
 }
 
-/// The host while modules are evaluated, when there is no transaction.
-struct LoadingHost<'a>(&'a Context);
+/// The host while modules are evaluated, when there is no transaction. It has the load time in milliseconds.
+struct LoadingHost<'a>(&'a Context, f64);
 
 impl Host for LoadingHost<'_> {
     fn call_function(&self, function_id: u16, _data: &Value, _this: &Value, arguments: &[Value]) -> JsResult<Value> {
         match Native::from_id(function_id) {
             Native::HasConsole => {}
+            Native::GetTime if is_loading_library(self.0)? => return Ok(self.0.new_number(self.1)),
             native => return crate::pure_natives::call_pure_native(self.0, native, arguments),
         }
         self.0.check_interrupt().map(|()| self.0.new_undefined())

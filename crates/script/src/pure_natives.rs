@@ -55,14 +55,6 @@ pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) 
             let parts = [origin.as_str()].into_iter().chain(URL_PARTS.map(|get_part| get_part(&url)));
             context.new_array(parts.map(|part| context.new_string(part)).collect::<JsResult<Vec<_>>>()?)
         }
-        // lodash reads the clock while it loads. Nodes load at different times, so there is no valid answer.
-        (Native::GetTime, _) if is_loading_library(context)? => Ok(context.new_number(f64::NAN)),
         _ => Err(context.throw_type_error("time, randomness and the vatline API are available only in methods")),
     }
-}
-
-/// Returns whether no code of the application itself is on the stack.
-fn is_loading_library(context: &Context) -> JsResult<bool> {
-    let stack = context.new_error()?.get_named("stack")?.to_text()?;
-    Ok(stack.lines().all(|frame| frame.contains("node_modules/") || frame.ends_with("(native)")))
 }

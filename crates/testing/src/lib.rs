@@ -19,6 +19,7 @@ use std::path::Path;
 use vatline_model::admin::directory::Application;
 
 pub use runner::{TestFile, TestResult};
+pub use session::START_TIME;
 
 /// Compiles the application at a path.
 pub type LoadApplication<'a> = dyn FnMut(&Path) -> anyhow::Result<Application> + 'a;

@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// `Date.now()` at the start of a test: 2030-01-01T00:00:00Z.
-pub(crate) const START_TIME: Duration = Duration::from_secs(1_893_456_000);
+pub const START_TIME: Duration = Duration::from_secs(1_893_456_000);
 /// The virtual time for which a command waits for the cluster. It exceeds the interval at which nodes check timers.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, anyhow, ensure};
@@ -14,7 +14,7 @@ use vatline_model::{
     DeployNumber, Engine, Lane,
     admin::directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
 };
-use vatline_script::ScriptEngine;
+use vatline_script::{ScriptEngine, add_load_time};
 use vatline_server::{ClusterDirectory, read_text_file, replace_secret_file};
 
 use crate::{
@@ -76,7 +76,12 @@ pub fn compile_with_warnings(entry_path: &Path) -> vatline_compiler::Compilation
 
 /// Loads `bundle` in a local engine first, so that an error in its top-level code never reaches the cluster.
 pub fn build_application(bundle: &Bundle) -> anyhow::Result<Application> {
-    let application = bundle.to_application();
+    build_application_at(bundle, UNIX_EPOCH.elapsed()?)
+}
+
+/// Like [`build_application`], with the `load_time` after the Unix epoch that libraries read while they load.
+pub fn build_application_at(bundle: &Bundle, load_time: Duration) -> anyhow::Result<Application> {
+    let application = add_load_time(bundle, load_time).to_application();
     let byte_count = application.bundle.len();
     ensure!(byte_count <= MAX_BUNDLE_BYTES, "bundle_bytes={byte_count} exceeds max_bundle_bytes={MAX_BUNDLE_BYTES}");
     let mut engine = ScriptEngine::new(Lane::Background);

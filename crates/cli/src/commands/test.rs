@@ -12,7 +12,7 @@ use vatline_testing::TestFile;
 use walkdir::WalkDir;
 
 use crate::{
-    commands::deploy::build_application,
+    commands::deploy::build_application_at,
     output::{escape_control_characters, print_line},
 };
 
@@ -42,7 +42,8 @@ pub fn run(Arguments { paths, entry_path, filter, seed, is_output_shown }: Argum
     let mut load_application = |path: &Path| match applications.entry(path.to_owned()) {
         Entry::Occupied(entry) => Ok(entry.get().clone()),
         Entry::Vacant(entry) => {
-            Ok(entry.insert(build_application(&super::deploy::compile_with_warnings(path).result?)?).clone())
+            let bundle = super::deploy::compile_with_warnings(path).result?;
+            Ok(entry.insert(build_application_at(&bundle, vatline_testing::START_TIME)?).clone())
         }
     };
     let (mut test_count, mut failure_count) = (0, 0);

@@ -7,6 +7,7 @@ use crate::harness::*;
 const LIBRARY: &str = "const listeners = [];
     export const on = (listener) => listeners.push(listener), emit = () => listeners.forEach((listener) => listener());
     export const parse = (value) => value;
+    export const loadTimes = [Date.now(), +new Date()];
     export const withDefault = (value) => () => ({ ...value });
     let precision = 2, memoized;
     export const getMemoized = () => (memoized ??= { tags: [] });
@@ -36,6 +37,7 @@ fn deploy_with_library(source: &str) -> Harness {
     let bundle =
         vatline_compiler::compile_file(&directory.path().join("app.ts")).unwrap_or_else(|error| panic!("{error}"));
     let mut harness = Harness::new("export default class Root extends Persistent {}");
+    let bundle = vatline_script::add_load_time(&bundle, std::time::Duration::from_secs(7));
     harness.engine.install_deploy(DeployNumber(2), &bundle.encode()).unwrap();
     harness
 }
@@ -204,4 +206,11 @@ fn objects_share_no_changed_value_that_a_library_retains() {
         expect_json(harness.call("run", &[1.into(), false.into()]), r#"["US"]"#);
         expect_json(deploy(&format!("structuredClone({terms})")).call("run", &[2.into(), false.into()]), "[]");
     }
+}
+
+#[test]
+fn a_library_loads_at_the_time_of_its_deploy() {
+    let source = "import { loadTimes } from 'library';
+                  export default class Root extends Persistent { run() { return loadTimes; } }";
+    deploy_with_library(source).expect_result("run", "[7000, 7000]");
 }
