@@ -12,7 +12,8 @@ voter can only help: the majority is 2 either way.
 **Fix.**
 - With two voters and a larger target, the leader adds the third at once. For a node that is down it takes the disk that the map or its
   own witness names. A wrong guess is a lost member, which is replaced as usual.
-- A voter without a leader sends the membership to a member that has no replica, as it did for founders. That member votes without rows.
+- A replica without a leader sends a snapshot to a voter that has no rows, which votes only afterwards. The first version let it vote
+  without rows, like a founder. That is safe too, but we promise that an empty disk catches up before it votes.
 - A sole voter gains both others in one entry, once one has caught up. Those two are a majority without it. So it proposes and
   confirms nothing while the entry is pending, and after a restart it commits the entry before it campaigns.
 - A move neither ends nor removes a working replica while such a voter is still being filled.

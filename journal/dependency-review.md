@@ -26,10 +26,10 @@ reading.
 | The count of running transactions bounds memory | Each can have 16 MiB of arguments. | 256 MiB in all | Yes |
 | A second `send` of a `PreparedCall` repeats the answer | After the acknowledgement it returned `undefined`. | The Rust client keeps the response | Yes |
 | A job without a thread is the turn's failure | It aborted calls for good, and made dead letters of messages. | `overloaded`; a message waits | |
-| `raft` keeps `next_idx` above `matched` | Release 0.7 does not after a late rejection, and our probes would then never resume the follower. | Clamped. **It has no test**: it needs a failed snapshot, a stale rejection and a lost append. | |
-| A purge's cursor belongs to the next purge | After `destroy`, the object's wider prefix started at the cursor of one collection, and leaked the rows before it. | The cursor names its purge. No test of its own. | |
+| `raft` keeps `next_idx` above `matched` | Release 0.7 does not after a late rejection, and our probes would then never resume the follower. | Clamped. A unit test was added later. | |
+| A purge's cursor belongs to the next purge | After `destroy`, the object's wider prefix started at the cursor of one collection, and leaked the rows before it. | The cursor names its purge. A unit test was added later. | |
 | Operator and client input is small and sane | A backup cut of 2^64 - 1 overflowed the clock. A token passed as a method name was stored in the turn. | Both refused | |
-| Every directory entry is synced | A new cluster directory was not synced into its parent, and neither was a file with a bare relative name. | Synced. Not testable without a power loss. | |
+| Every directory entry is synced | A new cluster directory was not synced into its parent, and neither was a file with a bare relative name. | Synced. Later unit tests check which directories are synced. | |
 
 ## Warnings that stood in for a default
 
@@ -128,7 +128,7 @@ only our side, and the context in the patches. It found nothing that loses a com
 | Some replica reports every timeline | If all of them were silent for 1 s, finding the end of the record succeeded and left that position at 0. The follower then got the whole history. | It fails with `timeline_unavailable` | Yes |
 | A dead node's turns are gone | It can return. `record_expired` told the follower to skip turns that still existed. | They are unavailable until the node returns or is drained | Yes |
 | An address names one key of a `Map` | QuickJS frees a deleted key at once, and a later key can get its address. The race detector then saw a race that depended on the allocator. | It retains the keys | |
-| A reopened segment of the record has a durable entry | Its creator may have been killed before it synced the directory. | Synced. Not testable without a power loss. | |
+| A reopened segment of the record has a durable entry | Its creator may have been killed before it synced the directory. | Synced. Later unit tests check which directories are synced. | |
 
 For the counters, the other order needs no deferral, but a withdrawal can depend on an applied part, so its total would
 be out of bounds. Making additions conflict during the application does not stop those that are already prepared.

@@ -117,6 +117,7 @@ fn describe_node(
     working_timelines.sort_unstable();
     StatusAnswer {
         working_timelines,
+        lagging_timelines: replicator.list_lagging_timelines(),
         led_timelines: context.led_timelines.iter().copied().collect(),
         version: env!("CARGO_PKG_VERSION").into(),
         has_map: context.map.version() > Version(0),

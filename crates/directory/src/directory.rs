@@ -253,6 +253,11 @@ impl Directory {
         self.accepted_credentials = credentials;
     }
 
+    /// Returns `None` until this node's map has a deploy.
+    pub fn get_root(&self) -> Option<vatline_model::Reference> {
+        self.context.map.deploy().map(|deploy| deploy.root)
+    }
+
     /// Returns true if this node's map has `timeline`.
     #[inline]
     pub fn has_timeline(&self, timeline: TimelineId) -> bool {

@@ -227,6 +227,8 @@ pub struct Load {
 pub struct StatusAnswer {
     /// The timelines in which the sender is a voter that can reach a majority, in ascending order.
     pub working_timelines: Vec<TimelineId>,
+    /// See [`vatline_replication::Replicator::list_lagging_timelines`].
+    pub lagging_timelines: Vec<TimelineId>,
     pub led_timelines: Vec<TimelineId>,
     /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
     pub missing_timelines: Vec<TimelineId>,

@@ -34,6 +34,8 @@ pub struct Condition {
 
 #[derive(Debug, Default)]
 pub struct FailureDetector {
+    /// A lower bound of the duration of a log sync on the median node. It is zero unless most disks are very slow.
+    pub slow_sync_time: Duration,
     /// With the start of the suspicion.
     suspected_nodes: BTreeMap<NodeId, Duration>,
     suspicion_ends: BTreeMap<NodeId, Duration>,

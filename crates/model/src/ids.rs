@@ -65,9 +65,34 @@ impl TimelineId {
     pub const DIRECTORY: Self = Self(0);
 }
 
-/// An object within its timeline: 96 random bits, so that an id is never reused after `destroy`.
+/// An object within its timeline: 80 random bits, so that an id is never reused after `destroy`, and a **founding tag**.
+///
+/// Each object inherits its tag from the root. So a cluster can tell the tokens of an earlier one that had the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(pub [u8; 12]);
+
+impl ObjectId {
+    const TAG_OFFSET: usize = 10;
+    /// Begins the id of a root if all objects have its tag. Releases up to 0.2.0 drew all bits of every id at random.
+    const TAGGED_ROOT_PREFIX: [u8; 7] = *b"vatroot";
+
+    /// Returns the id of the root of a new cluster.
+    pub fn new_root(mut random_bytes: [u8; 12]) -> Self {
+        random_bytes[..Self::TAGGED_ROOT_PREFIX.len()].copy_from_slice(&Self::TAGGED_ROOT_PREFIX);
+        Self(random_bytes)
+    }
+
+    /// Returns the id of a new object in the cluster of `self`.
+    pub fn derive_child(self, mut random_bytes: [u8; 12]) -> Self {
+        random_bytes[Self::TAG_OFFSET..].copy_from_slice(&self.0[Self::TAG_OFFSET..]);
+        Self(random_bytes)
+    }
+
+    /// Returns true if the cluster of `root` cannot have created this object.
+    pub fn is_foreign_to(self, root: Self) -> bool {
+        self.0[Self::TAG_OFFSET..] != root.0[Self::TAG_OFFSET..] && root.0.starts_with(&Self::TAGGED_ROOT_PREFIX)
+    }
+}
 
 impl std::str::FromStr for ObjectId {
     type Err = crate::Failure;

@@ -18,6 +18,7 @@ pub enum Degradation {
     Stalls,
     CutLinks,
     StealTime,
+    StalledCheckpoint,
 }
 
 impl fmt::Display for Degradation {
@@ -28,6 +29,7 @@ impl fmt::Display for Degradation {
             Self::Stalls => "stalls",
             Self::CutLinks => "cut links",
             Self::StealTime => "steal time",
+            Self::StalledCheckpoint => "stalled checkpoint",
         })
     }
 }

@@ -33,6 +33,8 @@ pub struct Settings {
     pub replication: vatline_replication::Config,
     pub directory: vatline_directory::Settings,
     pub transaction: vatline_transaction::Settings,
+    /// Whether the engine creates every object with [`vatline_model::ObjectId::derive_child`]. The simulator has fixed ids.
+    pub are_objects_tagged: bool,
 }
 
 impl Settings {
@@ -48,7 +50,7 @@ impl Settings {
 impl Default for Settings {
     fn default() -> Self {
         let replication = vatline_replication::Config::new(NodeId::default(), 0);
-        Self { replication, directory: Default::default(), transaction: Default::default() }
+        Self { replication, directory: Default::default(), transaction: Default::default(), are_objects_tagged: true }
     }
 }
 

@@ -23,6 +23,7 @@ use crate::{
     keys::KeyTable,
     request::{
         AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat, get_target_vat,
+        has_foreign_target,
     },
 };
 
@@ -75,13 +76,14 @@ impl Node {
             replicator.cover_directory();
         }
         let keys = KeyTable::new(cluster_key);
+        let create_root = if settings.are_objects_tagged { ObjectId::new_root } else { ObjectId };
         let directory_config = vatline_directory::Config {
             node_id,
             initial_members,
             last_known_members,
             settings: settings.directory,
             seed: u64::from_le_bytes(derive_seed(&seed, "directory")),
-            root_object: ObjectId(derive_seed(&seed, "root object")),
+            root_object: create_root(derive_seed(&seed, "root object")),
             sign_reference: keys.create_signer(),
         };
         let mut node = Self {
@@ -159,6 +161,11 @@ impl Node {
                 if self.directory.get_report().deploy == 0 =>
             {
                 ResponseBody::NotLeader { leader: None }
+            }
+            Ok(AuthorizedRequest::Transaction(request)) if has_foreign_target(&request, self.directory.get_root()) => {
+                let message = "the token is from another cluster with the same key; if this cluster was installed again by \
+                               mistake, return the original data directories or restore a backup";
+                ResponseBody::Refused(Failure::new(ErrorCode::InvalidReference, message))
             }
             Ok(AuthorizedRequest::Transaction(request)) => {
                 let is_unknown =

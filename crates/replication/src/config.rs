@@ -21,7 +21,8 @@ pub struct Config {
     pub max_clock_error: Duration,
     /// The delay between the campaigns of successive voters, and the base of the retry backoff. Default 120 ms.
     pub election_delay: Duration,
-    /// A node whose log has not synced for this long gives up its leaderships and is suspected. Default 1.25 s.
+    /// A node whose log has not synced for this long, and for three times as long as its recent syncs took, gives up its
+    /// leaderships and is suspected. Default 1.25 s.
     pub disk_stall_timeout: Duration,
     /// How long a batch with `Urgency::Deferred` stays open, and the longest time that a message for which nobody
     /// waits is deferred. Default 400 ms.

@@ -23,6 +23,7 @@ use crate::{
     peers::Peers,
     replica::Leader,
     row_cache::{CacheAccount, RowCache},
+    sync_progress::SyncProgress,
 };
 
 /// A tick with fewer row reads and log records is idle. The directory and the expiry of results cause a few.
@@ -59,6 +60,7 @@ pub(crate) struct Context {
     pub is_ready: bool,
     /// The disk was a copy at this start or an earlier one, and some replica has not finished its survey since.
     pub is_disk_copied: bool,
+    pub sync_progress: SyncProgress,
     pub is_disk_stalled: bool,
     /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
     pub logged_fence: Timestamp,
@@ -137,6 +139,7 @@ impl Context {
             queues: Queues::default(),
             is_ready: false,
             is_disk_copied: config.is_disk_copied,
+            sync_progress: SyncProgress::default(),
             is_disk_stalled: false,
             logged_fence: Timestamp::default(),
             is_stopping: false,
@@ -174,9 +177,12 @@ impl Context {
 
     /// Returns true if the log or the checkpoints are too far behind for new work.
     pub fn is_disk_backlogged(&self) -> bool {
-        self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes
-            || self.outbox.bytes_since_checkpoint + self.outbox.get_pending_padding_bytes()
-                > self.get_max_bytes_since_checkpoint()
+        self.outbox.get_unsynced_bytes() > self.config.max_unsynced_bytes || self.are_checkpoints_backlogged()
+    }
+
+    pub fn are_checkpoints_backlogged(&self) -> bool {
+        self.outbox.bytes_since_checkpoint + self.outbox.get_pending_padding_bytes()
+            > self.get_max_bytes_since_checkpoint()
             || (self.outbox.checkpointing_bytes > 0 && self.has_rows_for_checkpoint())
     }
 

@@ -15,6 +15,8 @@ const OUTLIER_RATIO: u32 = 3;
 const MIN_EXCESS: Duration = Duration::from_millis(25);
 /// Steal time is an outlier if it makes work take this many percent longer than at the median peer.
 const MIN_SLOWDOWN_PERCENT: u32 = 60;
+/// Under a bulk load, any node waits this long for a checkpoint.
+const MIN_CHECKPOINT_WAIT_TIME: Duration = Duration::from_secs(2);
 /// Fewer cut links do not show which end is at fault.
 const MIN_CUT_LINK_COUNT: u32 = 3;
 /// A node is busy above 1.5 times the median peer's operations per second plus this many.
@@ -32,6 +34,10 @@ pub(crate) struct Scores {
     /// To the median peer. The transport retransmits, so packet loss appears here too.
     pub round_trip: Duration,
     pub sync_time: Duration,
+    /// See [`crate::sync_progress::SyncProgress::last_duration`]. Timeouts follow it.
+    pub slow_sync_time: Duration,
+    /// For how long the node has refused work because it waits for the same checkpoint.
+    pub checkpoint_wait_time: Duration,
     /// How late the tick ran.
     pub stall_time: Duration,
     pub processor: ProcessorScore,
@@ -62,6 +68,8 @@ pub(crate) struct DegradationDetector {
     pub is_serving_cluster: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,
+    /// The median [`Scores::slow_sync_time`] of this node and its peers.
+    pub median_sync_time: Duration,
     /// One bit for each tick of the window, the latest lowest.
     outlier_bits: u32,
     backoff_exponent: u32,
@@ -89,10 +97,11 @@ impl DegradationDetector {
             round_trip: sample.round_trip.max(previous.round_trip * 3 / 4),
             sync_time: sample.sync_time.max(previous.sync_time * 3 / 4),
             stall_time: sample.stall_time.max(previous.stall_time * 3 / 4),
-            processor: sample.processor,
-            cut_link_count: sample.cut_link_count,
             operation_rate: (previous.operation_rate * 3 + sample.operation_rate) / 4,
+            ..sample
         };
+        let reports = [peers, &[self.report]].concat();
+        self.median_sync_time = compute_median(&reports, |scores| scores.slow_sync_time).unwrap_or_default();
         let outlier = self.find_outlier(sample, peers);
         self.outlier_bits = (self.outlier_bits << 1 | u32::from(outlier.is_some())) % (1 << WINDOW_TICK_COUNT);
         self.normal_tick_count = self.normal_tick_count.saturating_add(1);
@@ -131,6 +140,13 @@ impl DegradationDetector {
             > 100 + max_slowdown_percent
         {
             return Some(Degradation::StealTime);
+        }
+        // Followers checkpoint the same writes, so load does not explain this either.
+        let peer_wait_time = compute_median(peers, |scores| scores.checkpoint_wait_time)?;
+        if sample.checkpoint_wait_time >= MIN_CHECKPOINT_WAIT_TIME
+            && is_outlier(sample.checkpoint_wait_time, peer_wait_time)
+        {
+            return Some(Degradation::StalledCheckpoint);
         }
         // The queue of a busy node would move with its leaderships. It raises round trips and syncs alike, and a
         // round trip can wait in it several times.

@@ -37,6 +37,7 @@ mod replica;
 mod replicator;
 mod restore;
 mod row_cache;
+mod sync_progress;
 
 pub use checkpoint_job::CheckpointJob;
 pub use config::Config;

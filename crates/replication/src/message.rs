@@ -43,7 +43,7 @@ pub(crate) enum NodeMessage {
         absent: Vec<(TimelineId, bool)>,
         existing: Vec<TimelineId>,
     },
-    /// The membership of a timeline that exists, for a voter that has no replica of it yet.
+    /// The membership of a timeline that exists, for a founder that has no replica of it yet.
     InitialMembership {
         timeline: TimelineId,
         membership: Arc<Membership>,

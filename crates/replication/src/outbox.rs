@@ -47,9 +47,6 @@ pub(crate) struct Outbox {
     pub bytes_since_checkpoint: usize,
     /// The log space that the running checkpoint will free.
     pub checkpointing_bytes: usize,
-    /// The ticks at which a batch was waiting, since the last sync. Unlike a duration, it does not blame the disk for a
-    /// slow protocol thread.
-    pub stalled_tick_count: u32,
     batch: LogBatch,
     unsynced_batches: VecDeque<UnsyncedBatch>,
     submitted_bytes: usize,
@@ -76,7 +73,6 @@ impl Outbox {
             durable_sequence,
             bytes_since_checkpoint: replayed_bytes,
             checkpointing_bytes: 0,
-            stalled_tick_count: 0,
             batch: LogBatch::new(durable_sequence.next()),
             unsynced_batches: VecDeque::new(),
             submitted_bytes: 0,
@@ -112,8 +108,8 @@ impl Outbox {
         self.unsynced_batches.front().map_or(0, |batch| MIN_FRAME_BYTES.saturating_sub(batch.byte_count))
     }
 
-    pub fn handle_tick(&mut self) {
-        self.stalled_tick_count += u32::from(!self.unsynced_batches.is_empty());
+    pub fn is_syncing(&self) -> bool {
+        !self.unsynced_batches.is_empty()
     }
 
     pub fn take_batch(&mut self) -> LogBatch {
@@ -133,7 +129,6 @@ impl Outbox {
         let mut synced_bytes = 0;
         while let Some(batch) = self.unsynced_batches.pop_front_if(|batch| batch.last_sequence <= durable_sequence) {
             self.durable_record_count = batch.record_count;
-            self.stalled_tick_count = 0;
             synced_bytes += batch.byte_count;
         }
         self.submitted_bytes -= synced_bytes;

@@ -53,5 +53,41 @@ pub(crate) fn replace_file(path: &Path, contents: &str, mode: u32) -> anyhow::Re
 }
 
 pub(crate) fn sync_directories<'a>(paths: impl IntoIterator<Item = &'a Path>) -> anyhow::Result<()> {
+    #[cfg(test)]
+    let paths = paths.into_iter().inspect(|path| tests::SYNCED_PATHS.with_borrow_mut(|paths| paths.push(path.into())));
     Ok(paths.into_iter().try_for_each(vatline_storage::sync_directory)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::RefCell, path::PathBuf};
+
+    use super::*;
+    use crate::{ClusterDirectory, NodePlan};
+
+    thread_local!(pub static SYNCED_PATHS: RefCell<Vec<PathBuf>> = const { RefCell::new(Vec::new()) });
+
+    #[test]
+    fn file_with_a_bare_name_is_synced_into_the_working_directory() {
+        let file = tempfile::NamedTempFile::new_in(".").unwrap();
+        replace_secret_file(Path::new(file.path().file_name().unwrap()), "secret").unwrap();
+        assert_eq!(SYNCED_PATHS.take(), [std::env::current_dir().unwrap()]);
+    }
+
+    #[test]
+    fn new_cluster_directory_is_synced_into_its_ancestors() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("parent/cluster");
+        ClusterDirectory::create(
+            &path,
+            &[NodePlan::new(vatline_model::NodeId(1), "127.0.0.1", 7000, "").unwrap()],
+            None,
+        )
+        .unwrap();
+        let synced_paths = SYNCED_PATHS.take();
+        assert!(
+            path.ancestors().take(3).all(|path| synced_paths.iter().any(|synced| synced == path)),
+            "{synced_paths:?}"
+        );
+    }
 }

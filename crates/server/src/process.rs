@@ -62,3 +62,12 @@ mod tests {
         assert!(table_size >= DESCRIPTOR_TABLE_SIZE.min(get_connection_quota() as u64 * 4), "table_size={table_size}");
     }
 }
+
+/// Makes a failed read of the state store end the process with status 1, like any other disk error, and not as a crash.
+pub fn exit_on_read_errors() {
+    let previous_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload().is::<vatline_storage::StorageError>() {
+        true => std::process::exit(1),
+        false => previous_hook(panic),
+    }));
+}

@@ -106,12 +106,17 @@ pub struct Server {
     http_runtime: Option<Runtime>,
 }
 
+/// Lowers the sizes that the server owns to their shares of the memory budget.
+fn limit_buffer_sizes(Config { network, storage, .. }: &mut Config, limit_bytes: usize) {
+    network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(limit_bytes / 8);
+    storage.block_cache_bytes = storage.block_cache_bytes.min(limit_bytes as u64 / 8);
+}
+
 impl Server {
     /// Recovers the data directory, and returns when the node listens. It may not have joined the cluster yet.
     pub fn start(mut config: Config, options: ServerOptions) -> anyhow::Result<Self> {
         config.validate()?;
-        let network = &mut config.network;
-        network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(options.memory.get_limit_bytes() / 8);
+        limit_buffer_sizes(&mut config, options.memory.get_limit_bytes());
         process::raise_file_descriptor_limit();
         let secrets = InstalledSecrets::load(&config)?;
         let http_secrets = secrets.watch_http_secrets();

@@ -2,6 +2,7 @@
 //!
 //! Each is a number of measured round trips, and at least its value in [`Settings`], which covers the stalls of a process
 //! and of a disk. A request that all nodes can repeat to the same one also waits longer on a larger cluster.
+//! A wait that includes log syncs grows with their measured duration.
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(150);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timeouts {
     round_trip: Duration,
+    sync_time: Duration,
     node_count: usize,
     /// Between the checks of a transaction that waits.
     pub poll_interval: Duration,
@@ -54,12 +56,14 @@ pub(crate) struct Timeouts {
 }
 
 impl Timeouts {
-    pub fn new(settings: &Settings, round_trip: Duration, node_count: usize) -> Self {
+    pub fn new(settings: &Settings, round_trip: Duration, sync_time: Duration, node_count: usize) -> Self {
         let cover = |minimum: Duration, count: u32| minimum.max(round_trip.min(MAX_ROUND_TRIP) * count);
-        let (probe_delay, recovery) = (cover(settings.probe_delay, 4), cover(settings.recovery_timeout, 16));
+        let (probe_delay, recovery) =
+            (cover(settings.probe_delay, 4), cover(settings.recovery_timeout, 16) + sync_time * 8);
         let repeat_interval = probe_delay.max(settings.probe_delay * node_count as u32 / NODES_PER_PROBE_DELAY);
         Self {
             round_trip,
+            sync_time,
             node_count,
             poll_interval: probe_delay / 2,
             probe_delay,
@@ -73,7 +77,7 @@ impl Timeouts {
             stream_latency: probe_delay * 7 / 4,
             attempt_latency: recovery / 2,
             witness_interval: recovery / 2,
-            reservation: cover(settings.reservation_timeout, 8),
+            reservation: cover(settings.reservation_timeout, 8) + sync_time * 4,
             recovery,
             ballot_interval: recovery / 3,
             branch: recovery * 3 / 2,
@@ -83,9 +87,9 @@ impl Timeouts {
         }
     }
 
-    pub fn update(&mut self, settings: &Settings, round_trip: Duration, node_count: usize) {
-        if (round_trip, node_count) != (self.round_trip, self.node_count) {
-            *self = Self::new(settings, round_trip, node_count);
+    pub fn update(&mut self, settings: &Settings, round_trip: Duration, sync_time: Duration, node_count: usize) {
+        if (round_trip, sync_time, node_count) != (self.round_trip, self.sync_time, self.node_count) {
+            *self = Self::new(settings, round_trip, sync_time, node_count);
         }
     }
 

@@ -50,6 +50,7 @@ pub fn run(
         return Ok(());
     }
     install_log_subscriber(config.logging);
+    vatline_server::exit_on_read_errors();
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
     tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), "starting");

@@ -135,8 +135,17 @@ fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
     let (status, body) = cluster.post(1, "/v1/outcome", json!({"ref": account, "id": "payment", "timeout_ms": 1000}));
     assert!(status != 200, "{body}");
     cluster.assert_failure(&["deploy", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/bank.ts")], "root.token");
+    let old_root = fs::read_to_string(cluster.path.join("root.token")).unwrap();
     fs::remove_file(cluster.path.join("root.token")).unwrap();
-    cluster.deploy_bank();
+    let new_root = cluster.deploy_bank();
+    // One in 65,536 clusters draws the tag of its predecessor.
+    let [old_id, new_id] =
+        [&old_root, &new_root].map(|token| vatline_client::parse_token(token.trim()).unwrap().reference.object);
+    if old_id.0[10..] != new_id.0[10..] {
+        cluster.assert_failure(&["outcome", &account, "payment"], "another cluster");
+        cluster.assert_failure(&["call", &account, "deposit", "7", "--id", "payment"], "another cluster");
+    }
+    assert_eq!(cluster.run(&["query", &cluster.open_account(5), "getBalance"]), "5");
 
     stop_and_rename(&cluster, &[1, 2, 3], "unmounted", "data");
     assert_payment_is_committed(&cluster, &account);

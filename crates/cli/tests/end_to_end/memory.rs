@@ -307,3 +307,15 @@ fn a_reverse_scan_past_a_full_page_of_unequal_entries_is_validated() {
     }
     assert_eq!(node.call(&node.root, "deleteEntriesAndFindLast", json!([[1, 2, 3, 4, 5, 6, 7]])), 0);
 }
+
+#[test]
+fn the_budget_limits_the_block_cache() {
+    const ENTRY_COUNT: usize = 2000;
+    let node = LimitedNode::start();
+    (0..ENTRY_COUNT).step_by(50).for_each(|key| drop(node.call(&node.root, "setEntries", json!([key, 50, 100_000]))));
+    node.cluster.restart_with_setting(1, "storage.block_cache_bytes = 1073741824\nstorage.row_cache_bytes = 1048576");
+    (0..ENTRY_COUNT)
+        .step_by(50)
+        .for_each(|key| assert_eq!(node.call(&node.root, "countEntriesFrom", json!([key, 50])), 50));
+    wait_until(|| node.read_metric("vatline_server_memory_used_bytes") < 140 * MEGABYTE);
+}

@@ -94,6 +94,10 @@ export default class Root extends Persistent {
     for (let key = firstKey; key < firstKey + entryCount; key++) this.entries.set(key, "x".repeat(length));
   }
 
+  async countEntriesFrom(start: number, limit: number) {
+    return (await this.entries.scan({ start, limit })).length;
+  }
+
   async buildIndex() {
     this.isIndexed = await this.entries.has(0);
   }

@@ -1,9 +1,12 @@
 //! Combines the nodes' answers into the status of the cluster.
 //!
-//! A replica counts only if its own node says that it works, so nothing here trusts a leader's view of a follower, and
-//! nothing needs the directory's majority.
+//! A replica counts only if its own node says that it works, and a leader's view of a follower can only add a problem.
+//! Nothing needs the directory's majority.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use vatline_model::{
     NodeId, TimelineId,
@@ -28,6 +31,9 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         let answers = nodes.iter().filter_map(|node| answers.get(node));
         answers.filter(|answer| answer.working_timelines.binary_search(&timeline).is_ok()).count()
     };
+    let lag_reports =
+        answers.iter().flat_map(|(&node, answer)| answer.lagging_timelines.iter().map(move |&id| (node, id)));
+    let lag_reports: BTreeSet<_> = lag_reports.collect();
     let (mut unavailable_timelines, mut under_replicated_timelines) = (Vec::new(), Vec::new());
     let (mut lost_timelines, mut leaderless_timeline_count) = (Vec::new(), 0);
     // The directory exists even if no node has a map that lists it.
@@ -56,7 +62,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         if !has_majority {
             unavailable_timelines.push(timeline);
         }
-        if !is_complete {
+        if !is_complete || assignment.hosts().iter().any(|&node| lag_reports.contains(&(node, timeline))) {
             under_replicated_timelines.push(timeline);
         }
         let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));

@@ -119,3 +119,25 @@ fn disk_from_before_the_cluster_grew_never_leads() {
         cluster.check_vats(&vats);
     }
 }
+
+#[test]
+fn device_snapshots_of_two_former_hosts_do_not_lead_a_vat_that_has_moved() {
+    let (mut cluster, vats, nodes) = start_cluster(3, 1);
+    let disks: Vec<_> = nodes[..2].iter().map(|&node| cluster.save_disk(node)).collect();
+    let replicas = cluster.get_replicas(TimelineId::DIRECTORY);
+    cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline: vats[0], replicas }).unwrap();
+    cluster.wait_until_healthy(30 * SECOND);
+    crash_nodes(&mut cluster, &nodes);
+    cluster.run_for(5 * SECOND);
+    for (&node, disk) in nodes.iter().zip(disks) {
+        cluster.restore_disk(node, disk);
+        cluster.start_node(node);
+    }
+    cluster.run_for(10 * SECOND);
+    for &node in &nodes[..2] {
+        let replicator = &cluster.get_process(node).replicator;
+        assert!(replicator.get_replica_status(vats[0]).is_none());
+        assert_eq!(replicator.get_report().old_disk_detections_total, 1);
+    }
+    cluster.check_vats(&vats);
+}

@@ -119,3 +119,25 @@ fn a_cluster_of_1000_nodes_and_120000_timelines_works() {
     });
     assert_eq!(cluster.get_status().under_replicated_timelines, []);
 }
+
+#[test]
+fn timeline_is_under_replicated_until_a_restarted_replica_has_caught_up() {
+    let mut cluster = Cluster::start(3, 1);
+    let leader = cluster.find_leader(ROOT).unwrap();
+    let follower = NodeId(leader.0 % 3 + 1);
+    cluster.crash_node(follower);
+    for index in 0..200 {
+        assert!(cluster.write_row(
+            ROOT,
+            Key::new(KeySpace::Object).with_suffix(&[index]),
+            Row::from_value(&[index; 300_000])
+        ));
+    }
+    cluster.start_node(follower);
+    cluster.wait_until(30 * SECOND, |cluster| cluster.get_status().under_replicated_timelines.is_empty());
+    let [expected, actual] = [leader, follower].map(|node| {
+        let request = admin::replication::ReplicationRequest::DescribeReplica { timeline: ROOT };
+        cluster.get_process(node).replicator.handle_request(&request).unwrap()["last_index"].as_u64().unwrap()
+    });
+    assert_eq!(actual, expected);
+}

@@ -48,6 +48,11 @@ impl RecordWriter {
 
     /// Makes the turns of `runs` durable, so that the log can drop them.
     pub fn append_history(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<()> {
+        self.write_runs(runs)
+            .with_context(|| format!("cannot append to a segment in {}", self.store.directory.display()))
+    }
+
+    fn write_runs(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<()> {
         let (mut block, mut block_bytes, mut has_turns) = (Vec::new(), 0, false);
         let is_enabled = self.store.max_bytes > 0;
         for (timeline, history) in runs.filter(|_| is_enabled) {

@@ -3,6 +3,8 @@
 //! A replica has a timer only while it has no live leader. Available voters campaign in a fixed order, one
 //! `election_delay` apart, so the first usually wins at once. Retries back off exponentially, so that overload does not
 //! feed itself. A replica with a live leader ignores pre-votes, which makes a false suspicion harmless.
+//!
+//! A retry would cancel an election whose votes are still being synced, so it also waits for the measured sync times.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -18,6 +20,8 @@ use crate::{
 };
 
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A vote can wait for the sync in progress and then for its own, first on the candidate and then on the voter.
+const SYNCS_PER_ELECTION: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct ElectionTimer {
@@ -25,6 +29,8 @@ pub(super) struct ElectionTimer {
     attempt_count: u32,
     /// This replica has just voted, or campaigned for the first time. The timer then is not moved forward.
     is_running: bool,
+    /// When the term or the vote last changed, or this replica stepped down for a successor.
+    vote_time: Option<Duration>,
 }
 
 impl Replica {
@@ -94,7 +100,7 @@ impl Replica {
         }
         if !self.election.is_running || self.election.deadline.is_none() {
             let rank = self.get_rank(context, self.member.id);
-            self.election = ElectionTimer::default();
+            self.election = ElectionTimer { vote_time: self.election.vote_time, ..ElectionTimer::default() };
             self.set_election_deadline(context, context.config.election_delay * rank + extra_delay * rank.min(1));
         }
     }
@@ -103,6 +109,7 @@ impl Replica {
         if self.leader.is_some() || self.get_live_leader(context).is_some() {
             self.election = ElectionTimer::default();
         } else if has_new_vote || self.election.deadline.is_none() {
+            self.election.vote_time = Some(context.now);
             self.election.attempt_count = self.election.attempt_count.max(1);
             self.election.is_running = true;
             self.schedule_retry(context);
@@ -125,6 +132,16 @@ impl Replica {
         }
     }
 
+    /// Returns true if slow disks explain why the latest election has not finished.
+    fn is_election_syncing(&self, context: &Context) -> bool {
+        let voters = self.list_available_voters(context).into_iter().filter_map(|voter| context.peers.get(voter.node));
+        let mut sync_times: Vec<_> = voters.map(|peer| peer.health.scores.slow_sync_time).collect();
+        sync_times.sort_unstable();
+        sync_times.truncate(self.membership().voters().count() / 2);
+        let sync_time = sync_times.into_iter().fold(context.sync_progress.last_duration, Duration::max);
+        self.election.vote_time.is_some_and(|time| context.now < time + sync_time * SYNCS_PER_ELECTION)
+    }
+
     pub fn handle_timer(&mut self, context: &mut Context) {
         if self.leader.is_some() {
             return self.request_change_step(context);
@@ -136,6 +153,11 @@ impl Replica {
         // Without a quorum the timer stops, until the health of a member changes.
         if !is_due || !context.is_ready || !self.has_quorum(context) {
             return;
+        }
+        let has_unsent_request =
+            self.election.attempt_count > 0 && self.last_sequence > context.outbox.durable_sequence;
+        if has_unsent_request || self.is_election_syncing(context) {
+            return self.schedule_retry(context);
         }
         let can_campaign = self.can_campaign(context);
         self.election.attempt_count += 1;
@@ -222,7 +244,7 @@ impl Replica {
             return false;
         }
         self.forget_leader(context, sender);
-        if self.get_live_leader(context).is_some() {
+        if self.get_live_leader(context).is_some() || self.is_election_syncing(context) {
             return false;
         }
         let own_last = self.get_last_position();

@@ -57,7 +57,9 @@ pub(crate) struct Leader {
     pub(super) queued_urgency: Option<Urgency>,
     /// Whether the leader is in `Queues::active_leaders`.
     is_active: bool,
-    last_index_at_tick: u64,
+    pub(super) last_index_at_tick: u64,
+    /// The consecutive ticks at which every majority has needed a snapshot.
+    blocked_tick_count: u32,
     /// This leader's part of `Context::uncommitted_bytes`, without the queued payloads.
     pub(super) uncommitted_bytes: usize,
 }
@@ -183,6 +185,7 @@ impl Replica {
             queued_urgency: None,
             is_active: false,
             last_index_at_tick: 0,
+            blocked_tick_count: 0,
             uncommitted_bytes: 0,
         }));
         self.survey = None;
@@ -375,6 +378,32 @@ impl Replica {
         if is_changing || commit_index < last_index {
             self.activate_leader(context);
             self.request_change_step(context);
+        }
+        self.review_blocking_snapshots(context);
+    }
+
+    /// Stops serving if nothing can commit before a long snapshot ends, so that new work is refused. The replica then
+    /// leads like a newly elected one, whose first entry is not committed.
+    fn review_blocking_snapshots(&mut self, context: &mut Context) {
+        let awaits_snapshot = |id: ReplicaId| {
+            self.get_progress(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
+                || context.queues.snapshot_requests.contains(&(self.timeline, id))
+        };
+        let count_working =
+            || self.list_available_voters(context).into_iter().filter(|id| !awaits_snapshot(*id)).count();
+        let is_blocked = !self.stream.is_active() && count_working() < self.membership().voters().count() / 2;
+        let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
+        leader.blocked_tick_count = if is_blocked { leader.blocked_tick_count + 1 } else { 0 };
+        if leader.blocked_tick_count < context.config.suspicion_tick_count {
+            return;
+        }
+        if leader.queued_payloads.is_empty() {
+            // The snapshots continue, because the term does.
+            self.drop_leader(context);
+            self.append_with_raft(context, &[]);
+        } else {
+            // Only a new term ends a batch of which some fragments are in the log.
+            self.step_down(context);
         }
     }
 

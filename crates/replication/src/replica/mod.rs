@@ -71,7 +71,7 @@ pub(crate) struct Replica {
     pub raft: Raft<EntryLog>,
     /// Present exactly while `raft` is the leader.
     pub leader: Option<Box<Leader>>,
-    /// See [`ReplicaImage::row_slot`]. Without rows, a replica votes but takes no entries and does not campaign.
+    /// See [`ReplicaImage::row_slot`]. Without rows, a replica takes no entries, and only a founder votes.
     pub row_slot: RowSlot,
     /// Whether the replica is in `Queues::dirty_replicas`.
     pub is_dirty: bool,
@@ -251,6 +251,16 @@ impl Replica {
                 }
                 false
             }
+            // A request with an older term passes, because its rejection tells the sender the current one.
+            &ReplicaMessage::VoteRequest { is_pre_vote, term, .. }
+                if !self.has_rows() && self.member.id.serial > 0 && term >= self.raft.term + u64::from(is_pre_vote) =>
+            {
+                self.forget_leader(context, sender);
+                if self.get_live_leader(context).is_none() {
+                    self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
+                }
+                false
+            }
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
                 (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
                     && (term < self.raft.term || self.can_support_log(context, last))
@@ -342,13 +352,20 @@ impl Replica {
         let progress = self.leader.as_ref().and(self.get_progress(sender));
         if context.peers.is_lost(member) {
             // The leader replaces the member.
-        } else if !is_hosted && member.is_voter && (membership.version == 0 || self.leader.is_none()) {
-            // Without a leader there is no snapshot, and the election may need the vote of this member.
+        } else if !is_hosted && sender.serial == 0 && (membership.version == 0 || self.leader.is_none()) {
+            // The election may need the vote of this founder, whose disk has lost nothing.
             let message = NodeMessage::InitialMembership { timeline: self.timeline, membership: membership.clone() };
             context.outbox.send_message(sender.node, message);
-        } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0) {
+        } else if progress.is_some_and(|progress| is_hosted || progress.matched == 0)
+            || (member.is_voter && self.can_send_leaderless_snapshot(context))
+        {
             context.queues.snapshot_requests.insert((self.timeline, sender));
         }
+    }
+
+    /// The election may need a voter that has no rows yet.
+    pub fn can_send_leaderless_snapshot(&self, context: &Context) -> bool {
+        self.has_rows() && self.get_live_leader(context).is_none()
     }
 
     /// Runs `action`, and then carries out everything that it made `raft` ask for.

@@ -4,8 +4,8 @@
 //! leader continues the work. A leader proposes a step only after the previous one and an entry of its own term are
 //! applied (Ongaro, "Consensus: Bridging Theory and Practice", section 4.1, with the correction of 2015).
 //!
-//! Two voters tolerate no failure, so a third joins without catching up first, even if its node is down. It can vote
-//! without rows, and then gets its snapshot from the leader that it has elected.
+//! Two voters tolerate no failure, so a third joins without catching up first, even if its node is down. It votes
+//! only when it has a snapshot, which it can also get from a replica that has no leader.
 
 use std::{cmp::Reverse, mem, time::Duration};
 
@@ -128,6 +128,18 @@ impl Replica {
             && member.id.serial > 0
             && member.generation == self.membership().generation
             && self.get_progress(member.id).is_some_and(|progress| progress.matched == 0)
+    }
+
+    /// Returns true if this replica leads, and a voter that is going to stay would delay commits if a majority needed it.
+    pub fn has_lagging_voter(&self) -> bool {
+        let Some(leader) = &self.leader else { return false };
+        let expected_index = leader.last_index_at_tick.min(self.raft.raft_log.committed);
+        let voters =
+            self.other_members().filter(|member| member.is_voter && self.membership().target.contains(&member.id.node));
+        voters.filter_map(|member| self.get_progress(member.id)).any(|progress| {
+            let max_lag = if progress.state == ProgressState::Replicate { MAX_LAG_ENTRY_COUNT } else { 0 };
+            progress.matched + max_lag < expected_index
+        })
     }
 
     /// Iterates over the voters that could take over the leadership.

@@ -118,6 +118,7 @@ impl Replicator {
         self.begin_input(now);
         let runs = self.checkpoints.job_runs.take().expect("a checkpoint job is outstanding");
         self.context.outbox.checkpointing_bytes = 0;
+        self.measurements.checkpoint_wait_time = Duration::ZERO;
         self.checkpoints.detached_runs.handle_checkpoint_done();
         self.visit_with_prefetch(
             runs,

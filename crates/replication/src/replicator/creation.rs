@@ -320,21 +320,14 @@ impl Replicator {
 
     pub(super) fn create_initial_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
         let Some(&member) = membership.find_member(self.context.config.node) else { return };
-        let is_hosted = self.replicas.get(&timeline).is_some_and(|replica| replica.member.id == member.id);
-        if !is_hosted && self.can_host(timeline, &member, &membership) {
-            // A voter that comes after a change of membership only votes, until it has received a snapshot.
+        if !self.has_hosted(timeline) && self.can_host(timeline, &member, &membership) {
+            // A founder that comes after a change of membership only votes, until it has received a snapshot.
             let is_empty = membership.version == 0 && !self.refuted_replicas.contains_key(&timeline);
             let row_slot = if is_empty { RowSlot::First } else { RowSlot::None };
             let run = EntryRun::new(AppliedState::new(membership));
             self.install_replica(timeline, ReplicaImage { member, hard_state: HardState::default(), row_slot, run });
             let standby_delay = self.context.config.election_delay * STANDBY_ELECTION_DELAY_COUNT;
-            self.with_replica(timeline, |replica, context| {
-                if context.is_disk_copied && !is_empty {
-                    // The original of the disk may have had this replica.
-                    replica.begin_survey();
-                }
-                replica.schedule_ranked_campaign(context, standby_delay);
-            });
+            self.with_replica(timeline, |replica, context| replica.schedule_ranked_campaign(context, standby_delay));
         }
     }
 

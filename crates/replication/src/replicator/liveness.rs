@@ -168,8 +168,7 @@ impl Replicator {
             self.end_disk_check();
         }
         let context = &mut self.context;
-        let stall_duration = context.config.tick_interval * context.outbox.stalled_tick_count.saturating_sub(1);
-        let is_disk_stalled = stall_duration >= context.config.disk_stall_timeout;
+        let is_disk_stalled = context.sync_progress.is_stalled(&context.config);
         if (is_ready, is_disk_stalled) != (context.is_ready, context.is_disk_stalled) {
             if is_disk_stalled != context.is_disk_stalled {
                 tracing::warn!(is_disk_stalled, timeout = ?context.config.disk_stall_timeout, "log sync progress changed");
@@ -228,7 +227,9 @@ impl Replicator {
         if mem::take(&mut self.context.peers.is_watch_set_stale) {
             self.unwatch_unrelated_peers();
         }
-        self.context.outbox.handle_tick();
+        if self.context.outbox.is_syncing() {
+            self.context.sync_progress.record_waiting_tick();
+        }
         let suspicion_timeout = self.context.config.tick_interval * self.context.config.suspicion_tick_count;
         self.context.followers.expire_requests(self.context.now, suspicion_timeout);
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);

@@ -237,6 +237,7 @@ impl Replicator {
     pub fn handle_log_sync(&mut self, now: Now, durable: LogSequence) {
         self.begin_input(now);
         self.context.outbox.handle_sync(durable);
+        self.context.sync_progress.record_sync(&self.context.config);
         self.measurements.record_log_sync(now.monotonic, durable);
         self.context.followers.record_own_sync(&self.context.config, self.context.now, durable);
         if self.context.fence_ceiling.handle_sync(durable) {
@@ -429,6 +430,12 @@ impl Replicator {
     /// Returns true if the replica of `timeline` is a copy that waits for another voter before it votes.
     pub fn is_vote_withheld(&self, timeline: TimelineId) -> bool {
         self.replicas.get(&timeline).is_some_and(|replica| replica.is_vote_withheld(&self.context))
+    }
+
+    /// Returns the timelines in which the local replica has not caught up since its start, or leads a voter that is behind.
+    pub fn list_lagging_timelines(&self) -> Vec<TimelineId> {
+        let lagging = self.replicas.values().filter(|replica| replica.is_surveying() || replica.has_lagging_voter());
+        lagging.map(|replica| replica.timeline).collect()
     }
 
     /// Iterates over all hosted replicas.

@@ -19,6 +19,7 @@ pub(super) struct Measurements {
     /// The last record and the submission time of the log batch that is being timed.
     timed_batch: Option<(LogSequence, Duration)>,
     sync_time: Duration,
+    pub checkpoint_wait_time: Duration,
     operation_count: u64,
 }
 
@@ -50,10 +51,15 @@ impl Replicator {
         round_trips.sort_unstable();
         let operation_count = context.count_operations();
         let new_count = operation_count.abs_diff(mem::replace(&mut measurements.operation_count, operation_count));
+        if self.checkpoints.is_busy() && context.are_checkpoints_backlogged() {
+            measurements.checkpoint_wait_time += context.config.tick_interval;
+        }
         let sample = Scores {
             // The lower median, so that one slow peer of two does not count.
             round_trip: round_trips.get(round_trips.len().saturating_sub(1) / 2).copied().unwrap_or_default(),
             sync_time: measurements.sync_time,
+            slow_sync_time: context.sync_progress.last_duration,
+            checkpoint_wait_time: measurements.checkpoint_wait_time,
             stall_time,
             processor: measurements.processor,
             cut_link_count: measurements.cut_link_count,
@@ -72,6 +78,7 @@ impl Replicator {
         let previous = detector.report.degradation;
         detector.record_tick(sample, &reports);
         context.peers.detector.record_message(context.config.node, detector.report.get_condition());
+        context.peers.detector.slow_sync_time = detector.median_sync_time;
         match (previous, detector.report.degradation) {
             (None, None) => return,
             (Some(_), None) => return tracing::info!("this node is no longer degraded"),

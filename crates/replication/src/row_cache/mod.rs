@@ -88,9 +88,13 @@ pub(crate) struct RowCache {
     deletion_count: u32,
 }
 
-/// A replica cannot answer without its rows, and the failure must not become the result of a turn.
+/// A replica cannot answer without its rows, and the failure must not become the result of a turn. The payload of
+/// the panic is the [`StorageError`].
 pub(crate) fn expect_readable<T>(result: Result<T, StorageError>) -> T {
-    result.unwrap_or_else(|error| panic!("cannot read the state store: {error}"))
+    result.unwrap_or_else(|error| {
+        tracing::error!(%error, "cannot read the state store");
+        std::panic::panic_any(error)
+    })
 }
 
 impl RowCache {

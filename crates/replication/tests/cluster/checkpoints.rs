@@ -78,3 +78,19 @@ fn many_small_rows_start_a_checkpoint_and_then_a_backlog() {
     cluster.get_machine(NODE_1).is_checkpoint_stalled = false;
     cluster.run_until(ms(200), |cluster| !cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
 }
+
+#[test]
+fn node_with_a_stalled_checkpoint_hands_over_its_leadership_unless_all_have_one() {
+    for stalled_nodes in [&[NODE_1][..], &[NODE_1, NODE_2, NODE_3]] {
+        let mut cluster = start_idle_cluster();
+        stalled_nodes.iter().for_each(|node| cluster.get_machine(*node).is_checkpoint_stalled = true);
+        cluster.step_probability = 0.05;
+        cluster.run_until(ms(10_000), |cluster| cluster.get_replicator(NODE_1).is_backlogged(TIMELINE));
+        cluster.run_for(ms(1_000));
+        cluster.step_probability = 0.0;
+        cluster.run_for(ms(6_000));
+        let is_alone = stalled_nodes.len() == 1;
+        assert_eq!(cluster.get_replicator(NODE_1).get_degradation().is_some(), is_alone);
+        assert_eq!(cluster.find_leader(TIMELINE), Some(if is_alone { NODE_2 } else { NODE_1 }));
+    }
+}

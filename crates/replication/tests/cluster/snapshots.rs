@@ -110,3 +110,19 @@ fn leadership_stays_with_the_sender_of_a_snapshot() {
     cluster.wait_until_settled(ms(60_000));
     assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2));
 }
+
+#[test]
+fn leader_does_not_serve_while_its_majority_needs_a_snapshot() {
+    let mut cluster = start_cluster(3, 1, use_slow_snapshots);
+    cluster.confirmation_probability = 0.05;
+    cluster.kill_node(NODE_3);
+    cluster.run_for(ms(8_000));
+    cluster.start_node(NODE_3);
+    cluster.run_for(ms(1_000));
+    cluster.kill_node(NODE_2);
+    cluster.run_until(ms(1_100), |cluster| cluster.find_leader(TIMELINE).is_none());
+    cluster.run_until(ms(30_000), |cluster| cluster.find_leader(TIMELINE).is_some());
+    assert_eq!((count_installations(&mut cluster, NODE_3), cluster.describe_replica(NODE_1, TIMELINE).term), (1, 1));
+    cluster.heal_faults();
+    cluster.verify_replicas();
+}

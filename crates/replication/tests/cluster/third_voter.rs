@@ -19,6 +19,9 @@ fn start_timeline(seed: u64, ids: &[u32]) -> Cluster {
 fn assert_available(mut cluster: Cluster) {
     cluster.wait_for_commits(ms(30_000));
     cluster.heal_faults();
+    cluster.run_until(ms(30_000), |cluster| {
+        cluster.replicators().all(|(_, node)| node.list_lagging_timelines().is_empty())
+    });
     cluster.verify_replicas();
 }
 
@@ -80,5 +83,7 @@ fn leader_can_fail_while_it_replaces_an_empty_disk() {
     assert_eq!(cluster.get_replicator(NODE_3).get_report().snapshots_installed_total, 0);
     assert!(!cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).unwrap().is_settled);
     cluster.kill_node(NODE_1);
+    cluster.run_until(ms(30_000), |cluster| cluster.get_replicator(NODE_3).get_report().snapshots_installed_total == 1);
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 0, "the empty disk voted without a snapshot");
     assert_available(cluster);
 }

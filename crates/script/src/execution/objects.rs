@@ -169,7 +169,7 @@ impl Runner<'_> {
         };
         let object = match placement {
             Placement::Root(root) => root.object,
-            _ => ObjectId(self.id_generator.generate_bytes()),
+            _ => self.invocation.target.object.derive_child(self.id_generator.generate_bytes()),
         };
         let row = RowAddress { timeline, key: Key::from_object(object) };
         if let Placement::Root(root) = placement {

@@ -35,7 +35,7 @@ impl Cluster {
             last_known_members: Vec::new(),
             cluster_key: self.key.clone(),
             seed: self.rng.random(),
-            settings: self.options.settings.clone(),
+            settings: vatline_node::Settings { are_objects_tagged: false, ..self.options.settings.clone() },
         };
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         match machine.start(&mut self.rng, self.time, config, self.create_engine) {

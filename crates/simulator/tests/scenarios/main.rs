@@ -26,6 +26,7 @@ mod queries;
 mod record;
 mod retries;
 mod scans;
+mod slow_disks;
 mod stream_faults;
 mod stream_losses;
 mod streams;

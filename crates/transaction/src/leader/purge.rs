@@ -21,6 +21,12 @@ const STEP_ROWS: u32 = 512;
 const STEP_BYTES: usize = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Returns the keys that the purge with the row `purge_key` has yet to delete, given [`Leader::purge_cursor`].
+fn get_remaining_range(purge_key: &Key, (continued_key, start): &(Key, Key)) -> KeyRange {
+    let range = KeyRange::from_prefix(&Key::from(&purge_key[1..]));
+    if purge_key == continued_key { KeyRange { start: start.clone(), ..range } } else { range }
+}
+
 impl Leader {
     pub(super) fn schedule_purge(&mut self, services: &mut Services, host: &Host) {
         if self.purge_cursor.is_none() {
@@ -30,7 +36,7 @@ impl Leader {
     }
 
     pub(super) fn purge_rows(&mut self, services: &mut Services, host: &mut Host) {
-        let (continued_key, cursor) = self.purge_cursor.take().unwrap_or_default();
+        let cursor = self.purge_cursor.take().unwrap_or_default();
         // A later part can still write rows that an earlier one has marked for the purge.
         if self.large_footprints.as_ref().is_some_and(|large| large.is_applying()) {
             return self.schedule_purge(services, host);
@@ -38,10 +44,7 @@ impl Leader {
         let scan = Scan::forward(KeyRange::from_space(KeySpace::Purge), STEP_ROWS);
         let (mut remaining_count, mut remaining_bytes) = (STEP_ROWS, STEP_BYTES);
         for (purge_key, _) in host.timelines.scan_rows(self.timeline, &scan) {
-            let mut range = KeyRange::from_prefix(&Key::from(&purge_key[1..]));
-            if purge_key == continued_key {
-                range.start = cursor.clone();
-            }
+            let range = get_remaining_range(&purge_key, &cursor);
             let timestamp = services.clock.tick(host.now);
             let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, remaining_count), remaining_bytes);
             let next_cursor = page.get_continuation().map(Key::get_successor);
@@ -94,5 +97,24 @@ impl Leader {
             self.request_commit(services, host, Urgency::Deferred);
         }
         (has_expired, next_start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn purge_of_an_object_does_not_start_at_the_cursor_of_its_collection() {
+        let get_key = |suffix: &[u8]| Key::new(KeySpace::Entry).with_suffix(b"object").with_suffix(suffix);
+        let [object, collection] =
+            [&b""[..], b"b"].map(|suffix| Key::new(KeySpace::Purge).with_suffix(&get_key(suffix)));
+        let cursor = (collection.clone(), get_key(b"b5"));
+        let list_covered = |purge_key| {
+            [b"a1", b"b4", b"b5", b"c1"]
+                .map(|suffix| get_remaining_range(purge_key, &cursor).contains(&get_key(suffix)))
+        };
+        assert_eq!(list_covered(&object), [true; 4]);
+        assert_eq!(list_covered(&collection), [false, false, true, false]);
     }
 }

@@ -60,7 +60,7 @@ impl Router {
             relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             random,
             mirroring_until: Duration::ZERO,
-            timeouts: Timeouts::new(settings, Duration::ZERO, 0),
+            timeouts: Timeouts::new(settings, Duration::ZERO, Duration::ZERO, 0),
             detours: Detours::default(),
             processes: Processes::default(),
             hints: FxHashMap::default(),
@@ -112,7 +112,12 @@ impl Router {
 
     /// Updates the timeouts and the relays.
     pub fn advance_time(&mut self, host: &mut Host, settings: &Settings) {
-        self.timeouts.update(settings, host.timelines.get_round_trip(), host.placement.get_node_count());
+        self.timeouts.update(
+            settings,
+            host.timelines.get_round_trip(),
+            host.timelines.get_failure_detector().slow_sync_time,
+            host.placement.get_node_count(),
+        );
         let detector = host.timelines.get_failure_detector_mut();
         self.condition = detector.get_condition(self.node);
         while let Some(node) = detector.poll_degraded_node() {

@@ -182,3 +182,25 @@ fn steady_state_path_decides_like_raft() {
     let [steady_count, other_count] = [0, 1].map(|path| counts.iter().map(|counts| counts[path]).sum::<u32>());
     assert!(steady_count > 2_000 && other_count > 2_000, "steady_count={steady_count} other_count={other_count}");
 }
+
+#[test]
+fn late_rejection_does_not_move_the_probe_below_the_matched_index() {
+    let nodes = [NodeId(1), NodeId(2)];
+    let TestReplica { mut replica, mut context, .. } = TestReplica::new(nodes[0], &nodes, true);
+    replica.drive_raft(&mut context, |raft| {
+        raft.become_candidate();
+        raft.become_leader();
+    });
+    (0..10).for_each(|_| replica.append_with_raft(&mut context, &[]));
+    // A failed snapshot leaves the probe at its index, which the follower had rejected before it acknowledged entry 5.
+    let follower = get_replica_id(nodes[1]);
+    let progress = replica.get_progress_mut(follower).unwrap();
+    (progress.matched, progress.next_idx) = (5, 9);
+    let hint = LogPosition { term: 1, index: 2 };
+    replica.handle_message(
+        &mut context,
+        follower,
+        ReplicaMessage::AppendRejected { term: 1, index: 8, commit_index: 0, hint },
+    );
+    assert_eq!(replica.get_progress(follower).unwrap().next_idx, 6);
+}

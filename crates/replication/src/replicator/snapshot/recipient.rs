@@ -2,7 +2,7 @@
 //!
 //! It first logs the index at which the snapshot begins, as a replica without rows. It then fills a slot, many chunks
 //! to a checkpoint job, and finally logs the index at which the snapshot ends, with that slot. After a crash in between
-//! it still has its term, its vote and a log position, so it can vote, and it asks for another snapshot. Discarding its
+//! it still has its term, its vote and a log position, so a founder can vote, and it asks for another snapshot. Discarding its
 //! log is safe, because it does so only if the log lacks the first of these entries, which is committed; such a replica
 //! cannot be elected anyway. Until the end, the previous replica stays in the other slot for a salvage.
 
@@ -20,6 +20,8 @@ use crate::{
 
 const MAX_SESSION_COUNT: usize = 256;
 const TIMEOUT_TICK_COUNT: u32 = 40;
+/// A session that has been silent for this long yields to any other.
+const MAX_PRECEDENCE_TICK_COUNT: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ChunkState {
@@ -93,6 +95,7 @@ impl Replicator {
             (Some(session), _) => Err(SnapshotReply::Accepted { number: session.number }),
             // The sender retransmits.
             (None, Some(_)) if sessions.len() >= MAX_SESSION_COUNT => return,
+            (None, Some(header)) if self.has_other_sender(timeline, sender, header.leader_term) => return,
             (None, Some(header)) => {
                 let sender = ReplicaId { node: sender, serial: route.sender_serial };
                 self.begin_installation(timeline, sender, session_id, header)
@@ -113,6 +116,16 @@ impl Replicator {
             let reply = SnapshotReply::Accepted { number };
             self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
         }
+    }
+
+    /// Returns true if a session precludes one from `sender`. Replicas without a leader would otherwise displace each other.
+    fn has_other_sender(&self, timeline: TimelineId, sender: NodeId, term: u64) -> bool {
+        self.snapshots.incoming.0.get(&timeline).is_some_and(|session| {
+            session.sender != sender
+                && session.silent_tick_count < MAX_PRECEDENCE_TICK_COUNT
+                && !self.context.peers.is_suspected(session.sender)
+                && term <= self.replicas[&timeline].raft.term
+        })
     }
 
     fn begin_installation(
@@ -174,6 +187,10 @@ impl Replicator {
         self.install_replica(timeline, image);
         self.with_replica(timeline, |replica, context| {
             replica.drive_raft(context, |raft| raft.become_follower(term, leader_id));
+            if context.is_disk_copied {
+                // The original of the disk may have acknowledged entries that the snapshot lacks.
+                replica.begin_survey();
+            }
         });
     }
 

@@ -1,4 +1,4 @@
-//! The leader's side of a snapshot transfer.
+//! The sender's side of a snapshot transfer. That is the leader, or any replica with rows while there is none.
 //!
 //! Only rows are throttled, and sessions take turns with them. Writes go first and at once, as they would to a
 //! follower, so that their entries can be freed however many sessions share the throttle.
@@ -31,6 +31,7 @@ struct Session {
     route: Route,
     recipient: ReplicaId,
     term: u64,
+    is_leaderless: bool,
     source: SnapshotSource,
     /// The latest chunk. It has no content yet if `is_chunk_due`.
     chunk: SnapshotChunk,
@@ -43,6 +44,10 @@ impl Session {
     /// Returns the replica, unless the session is obsolete.
     fn find_replica<'a>(&self, replicas: &'a mut Replicas) -> Option<&'a mut Replica> {
         let replica = replicas.get_mut(&self.route.timeline)?;
+        if self.is_leaderless {
+            let is_same_replica = replica.member.id.serial == self.route.sender_serial && replica.has_rows();
+            return (is_same_replica && replica.leader.is_none()).then_some(replica);
+        }
         let progress = replica.leader.as_ref().and(replica.get_progress(self.recipient))?;
         (replica.raft.term == self.term && progress.state == ProgressState::Snapshot).then_some(replica)
     }
@@ -56,8 +61,11 @@ impl Session {
     fn send_next_chunk(&mut self, replica: &mut Replica, context: &mut Context, mut writes: Vec<u8>) {
         self.source.read_writes(replica.log(), context.config.snapshot_chunk_bytes, &mut writes);
         (self.chunk.writes, self.chunk.final_state) = (writes.into(), self.source.get_final_state().cloned());
-        // This releases the entries up to the index, and is where replication resumes.
-        replica.get_progress_mut(self.recipient).expect("a member has a progress").pending_snapshot = self.source.index;
+        if !self.is_leaderless {
+            // This releases the entries up to the index, and is where replication resumes.
+            replica.get_progress_mut(self.recipient).expect("a member has a progress").pending_snapshot =
+                self.source.index;
+        }
         self.send_chunk(context);
     }
 
@@ -98,17 +106,23 @@ impl Replicator {
 
     fn start_outgoing_session(&mut self, timeline: TimelineId, recipient: ReplicaId) {
         let context = &mut self.context;
-        let Some(replica) = self.replicas.get_mut(&timeline).filter(|replica| replica.leader.is_some()) else { return };
+        let Some(replica) = self.replicas.get_mut(&timeline) else { return };
         let member = replica.membership().find_member(recipient.node).copied();
         let Some(member) = member.filter(|member| member.id == recipient && context.is_available(member)) else {
             return;
         };
         let (term, source) = (replica.raft.term, SnapshotSource::new(replica.log()));
-        let progress = replica.get_progress_mut(recipient).expect("a member has a progress");
-        if progress.state == ProgressState::Snapshot {
+        let (sessions, is_leaderless) = (&mut self.snapshots.outgoing.sessions, replica.leader.is_none());
+        let has_recipient = |session: &Session| (session.route.timeline, session.recipient) == (timeline, recipient);
+        if !is_leaderless {
+            let progress = replica.get_progress_mut(recipient).expect("a member has a progress");
+            if progress.state == ProgressState::Snapshot {
+                return;
+            }
+            progress.become_snapshot(source.index);
+        } else if !replica.can_send_leaderless_snapshot(context) || sessions.values().any(has_recipient) {
             return;
         }
-        progress.become_snapshot(source.index);
         let state = replica.log().open_run().base.clone();
         let header = Some(SnapshotHeader { leader_term: term, recipient: member, state });
         let session_id = context.rng.random();
@@ -116,13 +130,16 @@ impl Replicator {
             route: replica.get_route(recipient, Delivery::Immediate),
             recipient,
             term,
+            is_leaderless,
             source,
             chunk: SnapshotChunk { session_id, header, ..SnapshotChunk::default() },
             is_chunk_due: true,
             rows_sent_at: None,
             silent_tick_count: 0,
         };
-        self.snapshots.outgoing.sessions.insert(session_id, session);
+        // A late acknowledgement can have ended the state of an earlier snapshot, which the new state would revive.
+        sessions.retain(|_, earlier| !has_recipient(earlier));
+        sessions.insert(session_id, session);
     }
 
     /// Afterwards, each session that is still due has a source and waits only for the throttle.
@@ -184,7 +201,7 @@ impl Replicator {
     fn end_outgoing_session(&mut self, session_id: u64, is_complete: bool) {
         let Some(session) = self.snapshots.outgoing.sessions.remove(&session_id) else { return };
         self.context.counters.snapshots_sent_total += u64::from(is_complete);
-        let Some(replica) = session.find_replica(&mut self.replicas) else { return };
+        let Some(replica) = session.find_replica(&mut self.replicas).filter(|_| !session.is_leaderless) else { return };
         if !session.source.is_continued_by(replica.log()) {
             let (timeline, peer) = (replica.timeline, session.recipient.node);
             tracing::warn!(%timeline, %peer, "a snapshot starts again, because the peer stores less than the timeline writes");
@@ -200,7 +217,9 @@ impl Replicator {
         let mut obsolete = Vec::new();
         for (&session_id, session) in &mut self.snapshots.outgoing.sessions {
             session.silent_tick_count += 1;
-            if session.find_replica(&mut self.replicas).is_none()
+            let has_new_leader =
+                |replica: &mut Replica| session.is_leaderless && !replica.can_send_leaderless_snapshot(&self.context);
+            if session.find_replica(&mut self.replicas).is_none_or(has_new_leader)
                 || self.context.peers.is_suspected(session.recipient.node)
             {
                 obsolete.push(session_id);

@@ -1,0 +1,66 @@
+//! A cluster whose disks are all slow commits slowly.
+
+use std::time::Duration;
+
+use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
+
+use crate::support::*;
+
+const SYNC_DELAYS_MS: [u64; 4] = [800, 1150, 1600, 4000];
+
+fn start_slow_cluster(sync_delay: Duration) -> Result<Simulation, Violation> {
+    let mut simulation = start_cluster()?;
+    for node in simulation.cluster.list_nodes() {
+        simulation.cluster.get_machine(node).sync_delay = sync_delay;
+    }
+    // The first slow sync of a node can pass for a stall.
+    for _ in 0..20 {
+        for timeline in [A, B] {
+            simulation.submit_call(timeline, vec![append(timeline, 1)]);
+        }
+        simulation.run_for(sync_delay)?;
+    }
+    Ok(simulation)
+}
+
+fn verify_stable_leaders(mut simulation: Simulation, sync_delay: Duration) -> TestResult {
+    let count_elections = |simulation: &Simulation| -> u64 {
+        let reports = simulation.cluster.list_nodes().filter_map(|node| simulation.cluster.get_report(node));
+        reports.map(|report| report.replication.elections_total).sum()
+    };
+    simulation.cluster.list_nodes().for_each(|node| simulation.cluster.start_node(node));
+    simulation.run_for(60 * sync_delay)?;
+    let election_count = count_elections(&simulation);
+    simulation.run_for(20 * sync_delay)?;
+    assert_eq!(count_elections(&simulation), election_count, "sync_delay={sync_delay:?}");
+    // The queries of the checkers have a timeout of 5 s.
+    simulation.cluster.list_nodes().for_each(|node| simulation.cluster.get_machine(node).sync_delay = Duration::ZERO);
+    simulation.verify()
+}
+
+#[test]
+fn calls_over_two_vats_commit_within_a_few_syncs() -> TestResult {
+    for sync_delay in SYNC_DELAYS_MS.map(Duration::from_millis) {
+        let mut simulation = start_slow_cluster(sync_delay)?;
+        for object_index in 2..7 {
+            let (_, task) = simulation.submit_call(A, vec![append(A, object_index), append(B, object_index)]);
+            expect_commit_within(&mut simulation, task, 8 * sync_delay)?;
+        }
+        verify_stable_leaders(simulation, sync_delay)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn failover_takes_a_few_syncs() -> TestResult {
+    for sync_delay in SYNC_DELAYS_MS.map(Duration::from_millis) {
+        let mut simulation = start_slow_cluster(sync_delay)?;
+        let leader = simulation.find_leader(A)?;
+        simulation.cluster.crash_node(leader, Crash::PowerLoss);
+        simulation.run_for(12 * sync_delay)?;
+        let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+        expect_commit_within(&mut simulation, task, 4 * sync_delay)?;
+        verify_stable_leaders(simulation, sync_delay)?;
+    }
+    Ok(())
+}
