@@ -91,7 +91,10 @@ mod tests {
                 "[{$utf16: [55357]}, {$number: 'Infinity'}]".into(),
                 json!([{"$utf16": [55357]}, {"$number": "Infinity"}]),
             ),
-            ("{'$serde_json::private::RawValue': '[1]'}".into(), json!({"$serde_json::private::RawValue": "[1]"})),
+            (
+                "{'$serde_json::private::RawValue': '[1]'}".into(),
+                json!({"$object": [["$serde_json::private::RawValue", "[1]"]]}),
+            ),
             ("true".into(), json!(true)),
             ("undefined".into(), json!({"$undefined": true})),
             ("-12n".into(), json!({"$bigint": "-12"})),
