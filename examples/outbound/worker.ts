@@ -4,6 +4,7 @@
 //
 // It can be killed at any time. The index and the cursor are stored together, so the index reflects each turn once. A
 // payment cannot be part of that write, so it can be repeated, and its idempotency key makes the provider pay once.
+// It stops at a turn that exceeds the limits of the record, since that can lack a payout or its amount.
 
 /// <reference types="node" />
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
@@ -44,8 +45,17 @@ function saveState(cursor: RecordCursor) {
 
 const operatorCredential = readFileSync(`${clusterDirectory}/operator.credential`, "utf8");
 const client = new Client(await loadClientConfig(clusterDirectory), { operatorCredential });
+const positions = { ...state.cursor?.positions };
 for await (const { turns, cursor } of client.followRecord({ cursor: state.cursor })) {
   for (const turn of turns) {
+    if (turn.is_truncated && turn.error === null) {
+      saveState({ ...cursor, positions });
+      throw new Error(
+        `turn index=${turn.index} of timeline=${turn.timeline} is truncated, and none of its payouts was sent. Send them ` +
+          `yourself, and then set that timeline's position in ${statePath} to ${turn.index}`,
+      );
+    }
+    positions[turn.timeline] = turn.index;
     for (const change of turn.changes) {
       if (change.class === "Track" && (change.field === "title" || change.action === "destroy")) indexTitle(change);
       if (change.class === "Payout" && change.action === "create") await sendPayout(turn, change.object);

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -85,6 +85,30 @@ test("the example pays once and indexes every title while it and a leader are ki
   );
   assert.ok(lines.some((line) => line.startsWith("repeated ")));
   assert.deepEqual([...new Map(JSON.parse(readFileSync(statePath, "utf8")).index).keys()], ["amen", "brother"]);
+});
+
+test("the example stops at a truncated turn, and continues after it when its position is set", async (context) => {
+  const statePath = join(clusterDirectory, "worker.json");
+  const applicationPath = join(clusterDirectory, "app.ts");
+  const source = readFileSync(join(EXAMPLE_DIRECTORY, "app.ts"), "utf8");
+  writeFileSync(applicationPath, source.replace("addTrack(title: string", "$&, _notes?: string"));
+  runVatline("deploy", applicationPath);
+  await (shop as any).addTrack("Truncated", " ".repeat(5 << 20));
+  const provider = startExample("provider.ts");
+  context.after(() => provider.kill());
+  const [providerUrl] = await once(createInterface(provider.stdout), "line");
+  const startWorker = () => startExample("worker.ts", clusterDirectory, statePath, providerUrl);
+  let worker = startWorker();
+  context.after(() => worker.kill());
+  await waitUntil(() => worker.exitCode === 1);
+
+  const [state, { timeline }] = [JSON.parse(readFileSync(statePath, "utf8")), runVatline("locate", "root")];
+  state.cursor.positions[timeline]++;
+  writeFileSync(statePath, JSON.stringify(state));
+  await shop.addTrack("Latest");
+  worker = startWorker();
+  await waitUntil(() => readFileSync(statePath, "utf8").includes("latest"));
+  assert.equal(worker.exitCode, null);
 });
 
 test("a follower is refused without the credential, with a foreign cursor, and with one older than the record", async () => {
