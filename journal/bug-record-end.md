@@ -20,10 +20,7 @@ A test that passed without the fix showed a further case: the end omitted turns 
 After a restart, those can be all turns since the last checkpoint. Finding the end now waits up to 3 s for them, or fails; the test is in
 `record-follower.test.ts`, and the Rust client has none of its own.
 
-**Limits.** A transaction that is answered and still prepared gets its turns after the end's cursor.
-A search by id without a target does not confirm each vat's end, which would take requests for each. It waits for the
-nodes' prepared attempts and then 1.5 s, and only if it has found no call. A node that answers counts toward a majority even if it
-has lost its disk.
+**Limits.** It left three wrong answers; see [bug-record-end-without-leader.md](bug-record-end-without-leader.md).
 
 **Cost.** A search takes four more requests. One stuck prepared transaction makes the searches of its timelines fail after their
 output. An idle follower of all vats gets `timeline_unavailable` while any vat has no majority.

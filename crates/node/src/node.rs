@@ -7,7 +7,7 @@ use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest}
 use vatline_model::{
     ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, Placement,
     ProcessorScore, TimelineEvent, TimelineId, Timelines, Timestamp,
-    admin::backup::BackupRequest,
+    admin::{backup::BackupRequest, record::Leadership},
     client::{Request, Response, ResponseBody},
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
@@ -435,6 +435,20 @@ impl Node {
     /// Returns true once the node has checked its disk and its cluster map with its peers.
     pub fn is_ready(&self) -> bool {
         self.replicator.is_ready() && self.directory.is_ready()
+    }
+
+    pub fn describe_leadership(&self, is_listed: impl Fn(&TimelineId) -> bool, includes_prepared: bool) -> Leadership {
+        let report = self.directory.get_report();
+        let (map_version, timeline_count) = (report.map_version, report.timeline_count as u32);
+        let mut leadership = Leadership { map_version, timeline_count, ..Leadership::default() };
+        for (timeline, starts) in self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline)) {
+            leadership.led_timelines.push(timeline);
+            let starts = if includes_prepared { starts.collect() } else { Vec::new() };
+            if let Some((earliest, latest)) = starts.iter().min().zip(starts.iter().max()) {
+                leadership.prepared_ranges.push((timeline, *earliest, *latest));
+            }
+        }
+        leadership
     }
 
     pub fn get_report(&self, now: Now) -> NodeReport {

@@ -320,7 +320,7 @@ impl ProtocolThread {
                 }
                 AdminRequest::Record(request) => {
                     let sources = Sources {
-                        replicator: self.dispatcher.node.replicator(),
+                        node: &self.dispatcher.node,
                         archiver: self.disk.archive.get_archiver(),
                         resolve_id: &|text| select_calls(&self.dispatcher.id_keys, text),
                     };

@@ -12,7 +12,7 @@ use vatline_model::{
     admin::record::{CallSearch, PageRequest, RecordPage, RecordReport, RecordRequest, TurnCounts, TurnPosition},
     client::{Response, ResponseBody},
 };
-use vatline_node::{HistoryRun, Replicator};
+use vatline_node::{HistoryRun, Node, Replicator};
 use vatline_record::{CallSelector, ClassNames, PageReader, RecordStore, find_calls_in_history};
 
 use crate::{
@@ -38,7 +38,7 @@ pub struct RecordService {
 
 /// What a request needs from the rest of the node.
 pub struct Sources<'a> {
-    pub replicator: &'a Replicator,
+    pub node: &'a Node,
     pub archiver: Option<Archiver>,
     pub resolve_id: &'a dyn Fn(&str) -> Box<dyn CallSelector>,
 }
@@ -70,7 +70,8 @@ impl RecordService {
         request: RecordRequest,
         sources: Sources,
     ) {
-        let Sources { replicator, archiver, resolve_id } = sources;
+        let Sources { node, archiver, resolve_id } = sources;
+        let replicator = node.replicator();
         let (store, class_names) = (self.store.clone(), self.class_names.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
@@ -84,7 +85,8 @@ impl RecordService {
                     replicator.iter_turn_counts().collect()
                 };
                 counts.retain(|(timeline, _)| is_listed(timeline));
-                let body = build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts }));
+                let leadership = node.describe_leadership(is_listed, includes_pending);
+                let body = build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts, leadership }));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }
             RecordRequest::Read(request) => {

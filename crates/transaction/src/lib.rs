@@ -194,6 +194,12 @@ impl Transactions {
         self.leaders.get(&timeline).is_some_and(|leader| leader.is_busy())
     }
 
+    /// Iterates over the timelines that this node serves, each with the starts of its prepared attempts.
+    pub fn iter_prepared_starts(&self) -> impl Iterator<Item = (TimelineId, impl Iterator<Item = Timestamp>)> {
+        let leaders = self.leaders.values();
+        leaders.map(|leader| (leader.timeline, leader.iter_unapplied_attempts().map(|attempt| attempt.start)))
+    }
+
     pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {
         self.services.router.handle_disconnect(host, node);
     }

@@ -15,6 +15,8 @@ const COUNT_TIMEOUT_MS = 1000;
 const READ_TIMEOUT_MS = 60_000;
 /** Covers an election. */
 const COMMIT_TIMEOUT_MS = 3000;
+/** How long the search for the end waits for leaders, and for prepared transactions to become turns. */
+const DECISION_TIMEOUT_MS = 10_000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -110,6 +112,27 @@ interface Backlog {
   turnCount: number;
 }
 
+interface TurnCounts {
+  node: number;
+  cluster_id: string;
+  counts: [timeline: number, turnCount: number][];
+  leadership: {
+    map_version: number;
+    timeline_count: number;
+    led_timelines: number[];
+    prepared_ranges: [timeline: number, earliestStart: number, latestStart: number][];
+  };
+}
+
+interface Survey {
+  backlogs: Backlog[];
+  replies: TurnCounts[];
+  /** The reply of the node with the most recent map of the cluster. */
+  newest: TurnCounts;
+  /** That of a node that is not dead and has not answered. */
+  error: unknown;
+}
+
 interface Page {
   turns: RecordedTurn[];
   resumes_after: { turn_count: number } | null;
@@ -124,11 +147,17 @@ function isOverloaded(error: unknown): boolean {
   return error instanceof VatlineError && error.code === "overloaded";
 }
 
+function describeUnknownEnd(timeline: number, cause: string): RefusedError {
+  return new RefusedError({ code: "timeline_unavailable", message: `timeline=${timeline} may have further turns: ${cause}` });
+}
+
 export class RecordFollower {
   readonly #router: Router;
   readonly #cursor: RecordCursor;
   readonly #timelines: number[] | undefined;
   #members: Member[] = [];
+  /** The node that had the most recent map in the last survey. */
+  #mapNode: number | undefined;
 
   constructor(router: Router, { cursor, timelines }: FollowOptions) {
     this.#router = router;
@@ -136,25 +165,46 @@ export class RecordFollower {
     this.#timelines = timelines;
   }
 
-  /** Throws if a node does not answer, because a timeline that no other node reports would keep its position. */
+  /** Covers every acknowledged transaction. Throws unless each timeline's leader answers, and each node that is not dead. */
   async findEnd(): Promise<RecordCursor> {
-    // After a restart, no replica may know yet that its last turns are committed.
-    const loggedCounts = [...(await this.#countAllTurns(true))];
+    const loggedCounts = [...(await this.#countLoggedTurns())];
     for (const deadline = performance.now() + COMMIT_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
-      const counts = await this.#countAllTurns(false);
-      const pending = loggedCounts.find(([timeline, turnCount]) => (counts.get(timeline) ?? 0) < turnCount);
-      if (!pending) return { ...this.#cursor, positions: { ...this.#cursor.positions, ...Object.fromEntries(counts) } };
-      const message = `timeline=${pending[0]} has turns that are not known to be committed`;
-      if (performance.now() >= deadline) throw new RefusedError({ code: "timeline_unavailable", message });
+      const positions = { ...this.#cursor.positions };
+      for (const { timeline, turnCount } of (await this.#surveyTurns(false)).backlogs) positions[timeline] = turnCount;
+      const pending = loggedCounts.find(([timeline, turnCount]) => (positions[timeline] ?? 0) < turnCount);
+      if (!pending) return { ...this.#cursor, positions };
+      if (performance.now() >= deadline) throw describeUnknownEnd(pending[0], "its last ones are not known to be committed");
     }
   }
 
-  /** Returns the turn count of each timeline that has unread turns. */
-  async #countAllTurns(includesPending: boolean): Promise<Map<number, number>> {
-    const { backlogs, answeredNodes, error } = await this.#findBacklogs(includesPending);
-    if (error) throw error;
-    await this.#requireMajorities(answeredNodes);
-    return new Map(backlogs.map(({ timeline, turnCount }) => [timeline, turnCount]));
+  /** Returns the turn count in the log of each timeline's leader, once the attempts that are now prepared there have ended. */
+  async #countLoggedTurns(): Promise<Map<number, number>> {
+    const [loggedCounts, latestStarts] = [new Map<number, number>(), new Map<number, number>()];
+    for (const deadline = performance.now() + DECISION_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+      const survey = await this.#surveyTurns(true);
+      if (survey.error) throw survey.error;
+      await this.#requireMajorities(survey);
+      // A leader that has not yet noticed its successor reports the timeline too.
+      const [ledCounts, undecided] = [new Map<number, number>(), new Set<number>()];
+      for (const { counts, leadership } of survey.replies) {
+        const turnCounts = new Map(counts);
+        for (const timeline of leadership.led_timelines) {
+          ledCounts.set(timeline, Math.max(turnCounts.get(timeline) ?? 0, ledCounts.get(timeline) ?? 0));
+        }
+        for (const [timeline, earliestStart, latestStart] of leadership.prepared_ranges) {
+          if (!latestStarts.has(timeline)) latestStarts.set(timeline, latestStart);
+          if (earliestStart <= latestStarts.get(timeline)!) undecided.add(timeline);
+        }
+      }
+      for (const [timeline, turnCount] of ledCounts) {
+        if (!undecided.has(timeline) && !loggedCounts.has(timeline)) loggedCounts.set(timeline, turnCount);
+      }
+      const timeline = await this.#findUncoveredVat(survey, loggedCounts);
+      if (timeline === null) return loggedCounts;
+      if (performance.now() < deadline) continue;
+      const cause = undecided.has(timeline) ? "its transactions have not finished" : "no leader has answered";
+      throw describeUnknownEnd(timeline, `${cause} within timeout_ms=${DECISION_TIMEOUT_MS}`);
+    }
   }
 
   /** Throws a retryable error only after `timeoutMs` of nothing but failures. */
@@ -165,9 +215,9 @@ export class RecordFollower {
       let turns: RecordedTurn[] = [];
       try {
         if (backlogs.length === 0) {
-          const found = await this.#findBacklogs(false);
-          backlogs = found.backlogs;
-          if (backlogs.length === 0) await this.#requireMajorities(found.answeredNodes);
+          const survey = await this.#surveyTurns(false);
+          backlogs = survey.backlogs;
+          if (backlogs.length === 0) await this.#checkCoverage(survey);
         }
         turns = await this.#readPages(backlogs);
         deadline = undefined;
@@ -184,14 +234,38 @@ export class RecordFollower {
     return this.#cursor.positions[timeline] ?? 0;
   }
 
-  /** Throws if a followed timeline can have turns that none of `nodes` has. */
-  async #requireMajorities(nodes: number[]): Promise<void> {
-    if (nodes.length === this.#members.length) return;
-    const request = { directory: { find_vat_without_majority: { nodes, timelines: this.#timelines } } };
-    const timeline = await this.#askAnyNode<number | null>(request);
-    if (timeline === null) return;
-    const message = `timeline=${timeline} may have further turns: no majority of its replicas has answered`;
-    throw new RefusedError({ code: "timeline_unavailable", message });
+  /** Throws unless each followed timeline has a majority among the nodes that have answered, and a leader. */
+  async #checkCoverage(survey: Survey): Promise<void> {
+    await this.#requireMajorities(survey);
+    const ledTimelines = new Set(survey.replies.flatMap(({ leadership }) => leadership.led_timelines));
+    for (;;) {
+      const timeline = await this.#findUncoveredVat(survey, ledTimelines);
+      if (timeline === null) return;
+      // A leader that only this client cannot reach still sends its turns to the nodes that answer.
+      const request = { directory: { locate: { timeline } } };
+      const hasLeader = survey.error && (await this.#askAnyNode<{ leader: number | null }>(request)).leader !== null;
+      if (!hasLeader) throw describeUnknownEnd(timeline, "no leader has answered");
+      ledTimelines.add(timeline);
+    }
+  }
+
+  async #requireMajorities(survey: Survey): Promise<void> {
+    if (survey.replies.length === this.#members.length) return;
+    const nodes = survey.replies.map(({ node }) => node);
+    const timeline = await this.#findVatWithoutMajority(survey, nodes, this.#timelines);
+    if (timeline !== null) throw describeUnknownEnd(timeline, "no majority of its replicas has answered");
+  }
+
+  /** Returns a followed vat that is in use and not in `covered`. */
+  async #findUncoveredVat(survey: Survey, covered: { has(timeline: number): boolean }): Promise<number | null> {
+    const timelineCount = survey.newest.leadership.timeline_count;
+    const followed = this.#timelines ?? Array.from({ length: timelineCount - 1 }, (_, index) => index + 1);
+    const uncovered = followed.filter((timeline) => !covered.has(timeline));
+    return uncovered.length === 0 && timelineCount > 0 ? null : this.#findVatWithoutMajority(survey, [], uncovered);
+  }
+
+  #findVatWithoutMajority({ newest }: Survey, nodes: number[], timelines: number[] | undefined): Promise<number | null> {
+    return this.#askNode(newest.node, { directory: { find_vat_without_majority: { nodes, timelines } } }, COMMIT_TIMEOUT_MS);
   }
 
   /** Reads a page of each of the first `backlogs`. A timeline that is unavailable does not hold up the others. */
@@ -256,24 +330,26 @@ export class RecordFollower {
     throw new RefusedError({ code: "record_expired", message });
   }
 
-  /** `error` is that of a node that is not dead and has not answered, if others have. */
-  async #findBacklogs(includesPending: boolean): Promise<{ backlogs: Backlog[]; answeredNodes: number[]; error: unknown }> {
+  async #surveyTurns(includesPending: boolean): Promise<Survey> {
     type Membership = { member: { id: number }; state: string };
-    const members = await this.#askAnyNode<Membership[]>({ directory: "list_members" });
+    const [mapNode, listRequest] = [this.#mapNode, { directory: "list_members" }];
+    const listMembers = () => this.#askAnyNode<Membership[]>(listRequest);
+    const members = await (mapNode === undefined
+      ? listMembers()
+      : this.#askNode<Membership[]>(mapNode, listRequest, COUNT_TIMEOUT_MS).catch(listMembers));
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
     if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
 
     const backlogs = new Map<number, Backlog>();
-    const answeredNodes: number[] = [];
+    const replies: TurnCounts[] = [];
     const request = { record: { count_turns: { timelines: this.#timelines, includes_pending: includesPending } } };
     const countTurns = async ({ id: node }: Member) => {
-      type TurnCounts = { cluster_id: string; counts: [number, number][] };
-      const { cluster_id, counts } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
+      const { cluster_id, counts, leadership } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
       if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
         const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
         throw new RefusedError({ code: "invalid_request", message });
       }
-      answeredNodes.push(node);
+      replies.push({ node, cluster_id, counts, leadership });
       for (const [timeline, turnCount] of counts) {
         const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
         // The second criterion spreads the reads over the replicas.
@@ -287,9 +363,12 @@ export class RecordFollower {
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
+    const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
+    this.#mapNode = newest.node;
     return {
       backlogs: [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline),
-      answeredNodes,
+      replies,
+      newest,
       error: failures.find(({ state }) => state !== "dead")?.reason,
     };
   }

@@ -21,16 +21,22 @@ function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
   return { type: "refused", failure: { code, message: code } };
 }
 
-/** Timeline 1 has one committed turn. `handleRead` answers the requests for pages. */
-function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0): RecordFollower {
+/** Timeline 1 has one committed turn and the leader 2, unless `getState` differs. `handleRead` answers the requests for pages. */
+function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0, getState = () => ({})): RecordFollower {
   const exchange = async (node: number, body: Buffer) => {
     const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
     if (directory === "list_members") {
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
     }
-    if (directory) return createReply(null);
-    const turnCount = 1 + (record.count_turns?.includes_pending ? pendingTurnCount : 0);
-    if (record.count_turns) return createReply({ cluster_id: "mock", counts: [[1, turnCount]] });
+    if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
+    if (record.count_turns) {
+      const state = { leader: 2, turnCount: 1, isPrepared: false, ...getState() };
+      const turnCount = state.turnCount + (record.count_turns.includes_pending ? pendingTurnCount : 0);
+      const led_timelines = node === state.leader ? [1] : [];
+      const prepared_ranges = node === state.leader && state.isPrepared ? [[1, 7, 7]] : [];
+      const leadership = { map_version: 1, timeline_count: 2, led_timelines, prepared_ranges };
+      return createReply({ cluster_id: "mock", counts: [[1, turnCount]], leadership });
+    }
     return handleRead(node, Object.keys(record)[0]!);
   };
   const getConnection = (node: number) => ({
@@ -78,4 +84,17 @@ test("the end is found although the first seed is dead", async () => {
 test("the end is unknown while logged turns are not known to be committed", async () => {
   const follower = createFollower(() => assert.fail("no page is needed"), undefined, 1);
   await assert.rejects(follower.findEnd(), { code: "timeline_unavailable" });
+});
+
+test("the end follows the turn of a prepared transaction", async () => {
+  let replyCount = 0;
+  const getState = () => (++replyCount <= 3 * NODES.length ? { isPrepared: true } : { turnCount: 2 });
+  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
+  assert.deepEqual((await follower.findEnd()).positions, { 1: 2 });
+});
+
+test("a follower fails if all nodes answer and none leads a timeline", async () => {
+  const getState = () => ({ leader: undefined, turnCount: 0 });
+  const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
+  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
 });

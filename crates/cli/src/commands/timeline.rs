@@ -64,12 +64,20 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
     }
     let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
     let timeline = TimelineId(timeline);
-    let mut reader = PageReader { client, timeline, fixed_node: node.map(NodeId), node: None };
+    let mut reader =
+        PageReader { client, timeline, fixed_node: node.map(NodeId), node: None, end_leader: None, is_following };
+    let (mut last_index, mut is_failing, mut outage) = (is_following.then_some(u64::MAX), false, None);
+    if !is_following && node.is_none() {
+        match reader.client.find_timeline_end(timeline).await {
+            Ok(end) => (reader.end_leader, last_index) = (Some(end.leader), Some(end.last_index)),
+            Err(error) => outage = Some(error),
+        }
+    }
     let mut next_index = match from_index {
         Some(index) => index.max(1),
         None => reader.find_first_index().await.map_err(explain_error)?,
     };
-    let (mut last_index, mut is_failing) = (is_following.then_some(u64::MAX), false);
+    let mut has_start = from_index.is_some();
     while last_index.is_none_or(|last_index| next_index <= last_index) {
         let may_read_follower = reader.node.is_some();
         let page = match reader.read_page(next_index, true).await {
@@ -89,7 +97,9 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
             print_line(serde_json::to_string(turn)?)?;
         }
         match page.resumes_after {
-            _ if page.next_index > next_index => next_index = page.next_index,
+            _ if page.next_index > next_index => (next_index, has_start) = (page.next_index, true),
+            // The oldest turns have expired since the search for them.
+            Some(end) if !has_start && !is_following => next_index = end.turn_count + 1,
             // The command reads the archive itself, in order to verify its digests.
             Some(end) if print_dropped_turns(&reader.client, timeline, next_index, end).await? => {
                 next_index = end.turn_count + 1
@@ -101,10 +111,11 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
             None if is_following => tokio::time::sleep(POLL_INTERVAL).await,
             // The next read goes to the leader.
             None if may_read_follower => {}
-            None => break,
+            None if node.is_some() || outage.is_some() => break,
+            None => bail!("no reachable node has turn index={next_index} of timeline={timeline}"),
         }
     }
-    Ok(())
+    outage.map_or(Ok(()), |error| Err(explain_error(error)))
 }
 
 struct PageReader {
@@ -113,6 +124,9 @@ struct PageReader {
     fixed_node: Option<NodeId>,
     /// The node that answered last.
     node: Option<NodeId>,
+    /// The node that has confirmed the end.
+    end_leader: Option<NodeId>,
+    is_following: bool,
 }
 
 impl PageReader {
@@ -148,13 +162,18 @@ impl PageReader {
                 Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)))
             };
         }
-        let node = match self.node.take() {
-            Some(node) => node,
-            None => self.client.list_replica_nodes(timeline).await?[0],
+        let (node, leader_error) = match self.node.take().or(self.end_leader) {
+            Some(node) => (node, None),
+            None if !self.is_following => (self.client.list_replica_nodes(timeline).await?[0], None),
+            None => match self.client.find_confirmed_leader(timeline).await {
+                Ok(leader) => (leader, None),
+                Err(error) => (self.client.list_replica_nodes(timeline).await?[0], Some(error)),
+            },
         };
         let found = self.client.read_record_page(node, &request).await?;
+        let is_at_end = found.page.next_index <= from_index && found.page.resumes_after.is_none();
         // A replica without new turns may be cut off, so the leader is looked up again.
         self.node = (!found.page.turns.is_empty()).then_some(found.node);
-        found.outage.filter(|_| needs_turns).map_or(Ok(found.page), Err)
+        found.outage.or(leader_error.filter(|_| is_at_end)).filter(|_| needs_turns).map_or(Ok(found.page), Err)
     }
 }

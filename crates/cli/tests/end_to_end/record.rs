@@ -323,6 +323,10 @@ fn a_replica_without_a_majority_does_not_end_a_search() {
     let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
     assert!(!output.status.success() && message.contains("may have further turns"), "{message}");
     assert!(printed.contains("early"), "{printed}");
+    let output = cluster.try_run(&read_first_node[..3]);
+    let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    assert!(!output.status.success() && message.contains("may have further turns"), "{message}");
+    assert!(printed.contains("early"), "{printed}");
     cluster.assert_failure(&["record", "--id", "unknown"], "may be incomplete");
     cluster.assert_failure(&["record", &account, "--id", "unknown"], "may be incomplete");
     assert_eq!(cluster.run_json(&["record", &account, "--id", "early"])[0]["result"], 1);
@@ -364,6 +368,44 @@ fn a_search_waits_for_an_answered_large_transaction() {
         cluster.run(&["call", &sender, "importNotes", &receiver, "60000"]);
         assert!(cluster.run(&["record", &receiver]).contains("importNotes"));
     }
+}
+
+#[test]
+fn the_end_follows_an_answered_large_transaction() {
+    let cluster = start_cluster(3, "");
+    let [sender, receiver] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    cluster.run(&["timeline", "move", &get_timeline(&sender), "--to", "1,2,3"]);
+    cluster.run(&["timeline", "move", &get_timeline(&receiver), "--to", "2,3,1"]);
+    cluster.run(&["call", &sender, "importNotes", &receiver, "60000"]);
+    let mut cursor = Json::Null;
+    wait_until(|| {
+        cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
+        !cursor.is_null()
+    });
+    assert_eq!(cursor["positions"][get_timeline(&receiver)], 2);
+}
+
+#[test]
+fn a_stale_replica_and_an_empty_disk_do_not_end_the_record() {
+    let cluster = start_cluster(5, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["timeline", "move", &get_timeline(&account), "--to", "3,4,5"]);
+    cluster.run(&["cluster", "stop", "--node", "5"]);
+    cluster.run(&["call", &account, "credit", "1"]);
+    for node in ["3", "4"] {
+        cluster.run(&["cluster", "stop", "--node", node]);
+    }
+    fs::remove_dir_all(cluster.path.join("nodes/4/data")).unwrap();
+    for node in ["5", "4"] {
+        cluster.run(&["cluster", "start", "--node", node]);
+    }
+    let timeline = describe_token(&account)["$ref"]["timeline"].clone();
+    let request = json!({"timelines": [timeline], "cursor": {"positions": {timeline.to_string(): 1}}});
+    wait_until(|| {
+        let (status, reply) = read_record(&cluster, request.clone());
+        assert_eq!(status, 503, "{reply}");
+        reply.to_string().contains("no leader has answered")
+    });
 }
 
 #[test]

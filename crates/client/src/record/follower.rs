@@ -6,23 +6,21 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
-    admin::{
-        AdminRequest,
-        directory::MemberState,
-        record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts},
-    },
+    admin::record::{PageRequest, RecordPage, RecordedTurn, TurnCounts},
 };
 
-use super::{FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error, end::RETRY_TIME};
+use super::{
+    FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error,
+    end::RETRY_TIME,
+    survey::{COUNT_TIMEOUT, TurnSurvey, describe_unknown_end},
+};
 use crate::{Client, Error};
 
-/// Another replica reports the same turns, so a silent node must not hold up the follower for long.
-const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read requests no further page after this much JSON.
 const MAX_READ_BYTES: usize = 4 << 20;
 
@@ -42,15 +40,6 @@ struct Backlog {
     timeline: TimelineId,
     node: NodeId,
     turn_count: u64,
-}
-
-/// Who has answered a request for turn counts.
-struct CountCoverage {
-    answered_nodes: BTreeSet<NodeId>,
-    /// Every node that can have a followed timeline has answered.
-    is_complete: bool,
-    /// A node that was asked and has not answered.
-    failure: Option<(NodeId, Error)>,
 }
 
 pub struct RecordFollower {
@@ -73,36 +62,17 @@ impl RecordFollower {
         &self.cursor
     }
 
-    /// Moves the cursor past the turns that exist now. It fails if a node does not answer, because a timeline that no other
-    /// node reports would keep its position.
+    /// Moves the cursor past the turns of every transaction that has been acknowledged. It fails unless each followed timeline
+    /// has a leader. A follower of all vats also needs each node that is not dead.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
-        // After a restart, no replica may know yet that its last turns are committed.
-        let (logged_counts, start_time) = (self.count_all_turns(true).await?, Instant::now());
-        loop {
-            let counts = self.count_all_turns(false).await?;
-            let Some((timeline, _)) = logged_counts.iter().find(|(timeline, count)| counts.get(timeline) < Some(count))
-            else {
-                self.cursor.positions.extend(counts);
-                return Ok(());
-            };
-            if start_time.elapsed() >= RETRY_TIME {
-                return Err(build_outage_error(format!(
-                    "timeline={timeline} has turns that are not known to be committed"
-                )));
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Returns the turn count of each timeline that has unread turns.
-    async fn count_all_turns(&mut self, includes_pending: bool) -> Result<BTreeMap<TimelineId, u64>, Error> {
-        let coverage = self.find_backlogs(includes_pending).await?;
-        let counts = self.backlogs.drain(..).map(|backlog| (backlog.timeline, backlog.turn_count)).collect();
-        if let Some((node, error)) = coverage.failure {
+        let survey = self.client.find_record_end(self.timelines.as_deref()).await?;
+        let backlogs = self.list_backlogs(&survey)?;
+        if let Some((node, error)) = survey.failure.filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
-        self.check_coverage(coverage).await?;
-        Ok(counts)
+        self.backlogs.clear();
+        self.cursor.positions.extend(backlogs.into_iter().map(|backlog| (backlog.timeline, backlog.turn_count)));
+        Ok(())
     }
 
     /// Returns at most `limit` further turns, in order per timeline, or none if there is none within `wait_time`. It
@@ -120,12 +90,38 @@ impl RecordFollower {
         }
     }
 
-    /// Fails if a followed timeline can have turns that no answering node has.
-    async fn check_coverage(&self, coverage: CountCoverage) -> Result<(), Error> {
-        if coverage.is_complete {
-            return Ok(());
+    /// If it finds none, it fails unless each followed timeline has a majority among the answering nodes, and a leader.
+    async fn find_backlogs(&mut self) -> Result<(), Error> {
+        let (mut led_timelines, mut map_node, start_time) = (BTreeSet::new(), None, Instant::now());
+        loop {
+            let survey = self.client.survey_turns(self.timelines.as_deref(), false, map_node).await?;
+            self.backlogs = self.list_backlogs(&survey)?.into();
+            if !self.backlogs.is_empty() {
+                return Ok(());
+            }
+            let is_first_survey = map_node.replace(survey.get_map_node()).is_none();
+            match self.check_coverage(&survey, &mut led_timelines).await {
+                Err(_) if is_first_survey => {}
+                Err(error) if error.is_retryable() && start_time.elapsed() < RETRY_TIME => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
         }
-        self.client.require_majorities(coverage.answered_nodes, self.timelines.as_deref()).await
+    }
+
+    /// Adds to `led_timelines`, so that elections in different timelines at different times are no failure.
+    async fn check_coverage(&self, survey: &TurnSurvey, led_timelines: &mut BTreeSet<TimelineId>) -> Result<(), Error> {
+        let (client, timelines) = (&self.client, self.timelines.as_deref());
+        client.require_majorities(survey, timelines).await?;
+        led_timelines.extend(survey.replies.iter().flat_map(|(_, reply)| &reply.leadership.led_timelines));
+        while let Some(timeline) = client.find_uncovered_vat(survey, timelines, |id| led_timelines.contains(id)).await?
+        {
+            // A leader that only this client cannot reach still sends its turns to the nodes that answer.
+            if survey.failure.is_none() || client.find_confirmed_leader(timeline).await.is_err() {
+                return Err(describe_unknown_end(timeline, "no leader has answered"));
+            }
+            led_timelines.insert(timeline);
+        }
+        Ok(())
     }
 
     fn get_position(&self, timeline: TimelineId) -> u64 {
@@ -135,10 +131,7 @@ impl RecordFollower {
     /// Reads at most one page of each timeline. One that is unavailable does not hold up the others.
     async fn read_available_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {
         if self.backlogs.is_empty() {
-            let coverage = self.find_backlogs(false).await?;
-            if self.backlogs.is_empty() {
-                self.check_coverage(coverage).await?;
-            }
+            self.find_backlogs().await?;
         }
         let (mut turns, mut byte_count, mut unfinished, mut last_error) = (Vec::new(), 0, Vec::new(), None);
         while !self.backlogs.is_empty() && turns.len() < limit && byte_count < MAX_READ_BYTES {
@@ -185,46 +178,18 @@ impl RecordFollower {
         Ok((Backlog { node, ..backlog }, page))
     }
 
-    /// Returns the nodes to ask, and whether that omits dead ones.
-    async fn list_nodes(&self) -> Result<(BTreeSet<NodeId>, bool), Error> {
-        if let Some(timelines) = self.timelines.as_ref().filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES) {
-            let lists: Vec<_> = timelines.iter().map(|timeline| self.client.list_replica_nodes(*timeline)).collect();
-            return Ok((try_join_all(lists).await?.into_iter().flatten().collect(), false));
-        }
-        let members = self.client.list_record_nodes().await?;
-        let nodes: BTreeSet<_> =
-            members.iter().filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| *node).collect();
-        let has_dead_nodes = nodes.len() < members.len();
-        Ok((nodes, has_dead_nodes))
-    }
-
-    async fn find_backlogs(&mut self, includes_pending: bool) -> Result<CountCoverage, Error> {
-        let request =
-            AdminRequest::Record(RecordRequest::CountTurns { timelines: self.timelines.clone(), includes_pending });
-        let (mut answered_nodes, has_dead_nodes) = self.list_nodes().await?;
-        let requests: Vec<_> = answered_nodes.iter().map(|node| (*node, request.clone())).collect();
-        let mut replies = self.client.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;
-        if replies.iter().all(|(_, reply)| reply.is_err())
-            && let Some((_, Err(error))) = replies.pop()
-        {
-            return Err(error);
-        }
-        let (mut backlogs, mut failure) = (Vec::new(), None);
-        for (node, reply) in replies {
-            let Ok(TurnCounts { cluster_id, counts }) = reply else {
-                failure = reply.err().map(|error| (node, error));
-                answered_nodes.remove(&node);
-                continue;
-            };
+    fn list_backlogs(&mut self, survey: &TurnSurvey) -> Result<Vec<Backlog>, Error> {
+        for (_, TurnCounts { cluster_id, .. }) in &survey.replies {
             let expected = self.cursor.cluster_id.get_or_insert_with(|| cluster_id.clone());
-            if *expected != cluster_id {
+            if expected != cluster_id {
                 let message =
                     format!("the cursor belongs to cluster_id={expected:.64}, and this is cluster_id={cluster_id}");
                 return Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)));
             }
-            let unread = counts.into_iter().filter(|&(timeline, turn_count)| turn_count > self.get_position(timeline));
-            backlogs.extend(unread.map(|(timeline, turn_count)| Backlog { timeline, node, turn_count }));
         }
+        let unread = survey.iter_counts().filter(|&(timeline, turn_count, _)| turn_count > self.get_position(timeline));
+        let mut backlogs: Vec<_> =
+            unread.map(|(timeline, turn_count, node)| Backlog { timeline, node, turn_count }).collect();
         // The last part of the key spreads the reads over the replicas.
         backlogs.sort_by_key(|&Backlog { timeline, node, turn_count }| {
             (timeline, Reverse(turn_count), node.0 ^ timeline.0)
@@ -232,7 +197,6 @@ impl RecordFollower {
         backlogs.dedup_by_key(|backlog| backlog.timeline);
         // Each HTTP request has a new follower, so an order by id would starve the last timelines.
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
-        self.backlogs = backlogs.into();
-        Ok(CountCoverage { answered_nodes, is_complete: failure.is_none() && !has_dead_nodes, failure })
+        Ok(backlogs)
     }
 }

@@ -6,9 +6,11 @@
 mod end;
 mod follower;
 mod search;
+mod survey;
 
 use std::{collections::BTreeSet, time::Duration};
 
+pub use end::TimelineEnd;
 pub use follower::{RecordCursor, RecordFollower};
 use futures_util::{StreamExt, stream};
 pub use search::{CallMatches, TimelineScan};
@@ -23,7 +25,7 @@ use vatline_model::{
     },
 };
 
-use crate::{Client, Destination, Error};
+use crate::{Client, Destination, Error, Seed};
 
 /// How long a read waits for a node that answers no ping.
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,16 +58,16 @@ impl Client {
         {
             return Ok(FoundPage { node, page, outage: None });
         }
-        let mut found = self.find_record_page(request).await?;
+        let mut found = self.find_record_page(request, replica.map(|_| preferred_node)).await?;
         found.page.replica = replica.or(found.page.replica);
         Ok(found)
     }
 
     /// Asks every node, and then the archive.
-    async fn find_record_page(&self, request: &PageRequest) -> Result<FoundPage, Error> {
+    async fn find_record_page(&self, request: &PageRequest, map_node: Option<NodeId>) -> Result<FoundPage, Error> {
         let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
         let read_node = |node| self.ask_node::<RecordPage>(node, RecordRequest::Read(request.clone()));
-        let members = self.list_record_nodes().await?;
+        let members = self.list_record_nodes(map_node).await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
         let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);
         let (mut pages, mut failure) = (Vec::new(), None);
@@ -123,10 +125,18 @@ impl Client {
         Ok(replicas)
     }
 
-    async fn list_record_nodes(&self) -> Result<Vec<(NodeId, MemberState)>, Error> {
+    /// Reads the map of `map_node`, or else of any node, which can be stale.
+    async fn list_record_nodes(&self, map_node: Option<NodeId>) -> Result<Vec<(NodeId, MemberState)>, Error> {
         let request = AdminRequest::Directory(DirectoryRequest::ListMembers);
-        let members: Vec<Membership> = self.send_admin_request(Destination::AnyNode, &request).await?;
+        let members: Vec<Membership> = match map_node {
+            Some(node) => self.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(node), &request).await?,
+            None => self.send_admin_request(Destination::AnyNode, &request).await?,
+        };
         let current = members.iter().filter(|membership| membership.state != MemberState::Removed);
+        let unknown = current.clone().filter(|known| self.shared.router.get_connection(known.member.id).is_none());
+        self.add_nodes(
+            unknown.map(|Membership { member, .. }| Seed { id: member.id, address: member.client_address.clone() }),
+        );
         Ok(current.map(|membership| (membership.member.id, membership.state)).collect())
     }
 

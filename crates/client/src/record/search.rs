@@ -3,11 +3,9 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    time::Duration,
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
@@ -17,12 +15,13 @@ use vatline_model::{
     },
 };
 
-use super::{FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error, end::TimelineEnd};
+use super::{
+    FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error, end::TimelineEnd,
+    survey::describe_unknown_end,
+};
 use crate::{Client, Destination, Error};
 
 const PAGE_TURN_COUNT: usize = 100;
-/// A call is answered before its timelines have logged their turns. Without a failure they need less than this.
-const COMMIT_DELAY: Duration = Duration::from_secs(2);
 
 /// Reads the selected turns of one timeline, oldest first, up to at least those of the calls that were answered before it.
 pub struct TimelineScan {
@@ -131,32 +130,11 @@ impl Client {
     ) -> Result<CallMatches, Error> {
         vatline_value::parse_transaction_id(id)?;
         let filter = TurnFilter { id: Some(id.into()), ..filter };
-        let mut matches = CallMatches::default();
-        let mut search = self.search_nodes(id, timeline).await?;
-        if search.positions.is_empty() {
-            // The call may have been answered before its turn was committed.
-            let (result, delays) = match timeline {
-                Some(timeline) => (self.find_timeline_end(timeline).await.map(drop), vec![Duration::ZERO]),
-                None => (
-                    self.wait_for_all_decisions(&search.answered_nodes).await,
-                    vec![COMMIT_DELAY / 4, COMMIT_DELAY / 2],
-                ),
-            };
-            matches.outage = result.err();
-            for delay in delays {
-                sleep(delay).await;
-                search = self.search_nodes(id, timeline).await?;
-                if !search.positions.is_empty() {
-                    matches.outage = None;
-                    break;
-                }
-            }
-        }
-        if !search.unreachable_nodes.is_empty() && (timeline.is_none() || search.positions.is_empty()) {
-            let timelines = timeline.as_ref().map(std::slice::from_ref);
-            matches.outage = self.require_majorities(search.answered_nodes, timelines).await.err().or(matches.outage);
-        }
-        matches.unreachable_nodes = search.unreachable_nodes;
+        let (search, outage) = match timeline {
+            Some(timeline) => self.search_timeline(id, timeline).await?,
+            None => self.search_all_vats(id).await?,
+        };
+        let mut matches = CallMatches { turns: Vec::new(), unreachable_nodes: search.unreachable_nodes, outage };
         let reads = stream::iter(search.positions).map(|(position, node)| self.read_match(node, position, &filter));
         let turns: Vec<_> = reads.buffered(MAX_CONCURRENT_TIMELINES).try_collect().await?;
         matches.turns.extend(turns.into_iter().flatten());
@@ -167,9 +145,47 @@ impl Client {
         Ok(matches)
     }
 
-    /// Looks up `id` in the index of every node.
-    async fn search_nodes(&self, id: &str, timeline: Option<TimelineId>) -> Result<IndexSearch, Error> {
-        let nodes = self.list_record_nodes().await?;
+    /// Also returns [`CallMatches::outage`].
+    async fn search_timeline(&self, id: &str, timeline: TimelineId) -> Result<(IndexSearch, Option<Error>), Error> {
+        let search = self.search_nodes(id, Some(timeline), None).await?;
+        if !search.positions.is_empty() {
+            return Ok((search, None));
+        }
+        // The call may have been answered before its turn was committed, or be on nodes that a stale map lacks.
+        let leader = match self.find_timeline_end(timeline).await {
+            Ok(end) => end.leader,
+            Err(error) => return Ok((search, Some(error))),
+        };
+        let search = self.search_nodes(id, Some(timeline), Some(leader)).await?;
+        let is_complete = !search.positions.is_empty() || search.answered_nodes.contains(&leader);
+        Ok((search, (!is_complete).then(|| describe_unknown_end(timeline, "its leader has not answered"))))
+    }
+
+    /// Also returns [`CallMatches::outage`].
+    async fn search_all_vats(&self, id: &str) -> Result<(IndexSearch, Option<Error>), Error> {
+        let end = match self.find_record_end(None).await {
+            Ok(end) => end,
+            Err(error) => return Ok((self.search_nodes(id, None, None).await?, Some(error))),
+        };
+        let search = self.search_nodes(id, None, Some(end.get_map_node())).await?;
+        // For each timeline, the highest count and whether a node with that count was searched.
+        let mut highest_counts = BTreeMap::<_, (u64, bool)>::new();
+        for (timeline, turn_count, node) in end.iter_counts() {
+            let highest = highest_counts.entry(timeline).or_default();
+            *highest = (turn_count, search.answered_nodes.contains(&node)).max(*highest);
+        }
+        let missed = highest_counts.into_iter().find(|(_, (_, is_searched))| !is_searched);
+        Ok((search, missed.map(|(timeline, _)| describe_unknown_end(timeline, "no current replica has answered"))))
+    }
+
+    /// Looks up `id` in the index of every node in the map of `map_node`, or else of any node.
+    async fn search_nodes(
+        &self,
+        id: &str,
+        timeline: Option<TimelineId>,
+        map_node: Option<NodeId>,
+    ) -> Result<IndexSearch, Error> {
+        let nodes = self.list_record_nodes(map_node).await?;
         let replies = stream::iter(nodes).map(|(node, _)| async move { (node, self.search_node(node, id).await) });
         let mut search = IndexSearch::default();
         for (node, reply) in replies.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {

@@ -103,6 +103,18 @@ pub struct TurnCounts {
     pub cluster_id: String,
     /// The number of committed turns of each replica that has any.
     pub counts: Vec<(TimelineId, u64)>,
+    pub leadership: Leadership,
+}
+
+/// For which of the requested timelines a node's counts are current. Any other replica can be stale or empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Leadership {
+    /// These two are from the node's map of the cluster.
+    pub map_version: u64,
+    pub timeline_count: u32,
+    pub led_timelines: Vec<TimelineId>,
+    /// Only with `includes_pending`: each led timeline that has prepared attempts, with their earliest and latest start.
+    pub prepared_ranges: Vec<(TimelineId, Timestamp, Timestamp)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

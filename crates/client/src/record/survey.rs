@@ -1,0 +1,136 @@
+//! Asks the nodes for their turn counts, and finds the vats for which the answers do not suffice.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures_util::future::try_join_all;
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, MemberState},
+        record::{RecordRequest, TurnCounts},
+    },
+};
+
+use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, build_outage_error};
+use crate::{Client, Destination, Error};
+
+/// Another replica reports the same turns, so a silent node must not hold up the follower for long.
+pub(super) const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct TurnSurvey {
+    /// Not empty. The last node has the most recent map of the cluster.
+    pub replies: Vec<(NodeId, TurnCounts)>,
+    /// A node that was asked and has not answered.
+    pub failure: Option<(NodeId, Error)>,
+    has_dead_nodes: bool,
+}
+
+impl TurnSurvey {
+    /// Returns the node with the most recent map.
+    pub fn get_map_node(&self) -> NodeId {
+        self.replies.last().expect("a survey has a reply").0
+    }
+
+    pub fn iter_counts(&self) -> impl Iterator<Item = (TimelineId, u64, NodeId)> {
+        let replies = self.replies.iter();
+        replies.flat_map(|(node, reply)| reply.counts.iter().map(|&(timeline, count)| (timeline, count, *node)))
+    }
+}
+
+impl Client {
+    /// Asks the nodes that can have `timelines`, or else any vat, according to the map of `map_node` or else of any node.
+    pub(super) async fn survey_turns(
+        &self,
+        timelines: Option<&[TimelineId]>,
+        includes_pending: bool,
+        map_node: Option<NodeId>,
+    ) -> Result<TurnSurvey, Error> {
+        let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node).await?;
+        let request =
+            AdminRequest::Record(RecordRequest::CountTurns { timelines: timelines.map(Vec::from), includes_pending });
+        let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
+        let (mut replies, mut failure) = (Vec::new(), None);
+        for (node, reply) in self.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await {
+            match reply {
+                Ok(reply) => replies.push((node, reply)),
+                Err(error) => failure = Some((node, error)),
+            }
+        }
+        if replies.is_empty() {
+            return Err(failure.map_or_else(|| build_outage_error("no node is known".into()), |(_, error)| error));
+        }
+        replies.sort_by_key(|(_, reply)| reply.leadership.map_version);
+        Ok(TurnSurvey { replies, failure, has_dead_nodes })
+    }
+
+    /// Also returns whether the nodes omit dead ones.
+    async fn list_survey_nodes(
+        &self,
+        timelines: Option<&[TimelineId]>,
+        map_node: Option<NodeId>,
+    ) -> Result<(BTreeSet<NodeId>, bool), Error> {
+        // A repeated survey asks all nodes, since a vat may have left those that a stale map names.
+        if let Some(timelines) =
+            timelines.filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES && map_node.is_none())
+        {
+            let lists: Vec<_> = timelines.iter().map(|timeline| self.list_replica_nodes(*timeline)).collect();
+            return Ok((try_join_all(lists).await?.into_iter().flatten().collect(), false));
+        }
+        let members = self.list_record_nodes(map_node).await?;
+        let nodes: BTreeSet<_> =
+            members.iter().filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| *node).collect();
+        let has_dead_nodes = nodes.len() < members.len();
+        Ok((nodes, has_dead_nodes))
+    }
+
+    /// Fails unless each of `timelines`, or else each vat, has a majority among the nodes that have answered.
+    pub(super) async fn require_majorities(
+        &self,
+        survey: &TurnSurvey,
+        timelines: Option<&[TimelineId]>,
+    ) -> Result<(), Error> {
+        if survey.failure.is_none() && !survey.has_dead_nodes {
+            return Ok(());
+        }
+        let timelines = timelines.map(|listed| listed.iter().copied().collect());
+        let nodes = survey.replies.iter().map(|(node, _)| *node).collect();
+        match self.find_vat_without_majority(survey, nodes, timelines).await? {
+            Some(timeline) => Err(describe_unknown_end(timeline, "no majority of its replicas has answered")),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns one of `timelines`, or else any vat, that is in use and fails `is_covered`.
+    pub(super) async fn find_uncovered_vat(
+        &self,
+        survey: &TurnSurvey,
+        timelines: Option<&[TimelineId]>,
+        is_covered: impl Fn(&TimelineId) -> bool,
+    ) -> Result<Option<TimelineId>, Error> {
+        let timeline_count = survey.replies.last().map_or(0, |(_, reply)| reply.leadership.timeline_count);
+        let mut uncovered: BTreeSet<_> = match timelines {
+            Some(listed) => listed.iter().copied().collect(),
+            None => (1..timeline_count).map(TimelineId).collect(),
+        };
+        uncovered.retain(|timeline| !is_covered(timeline));
+        if uncovered.is_empty() && timeline_count > 0 {
+            return Ok(None);
+        }
+        self.find_vat_without_majority(survey, BTreeSet::new(), Some(uncovered)).await
+    }
+
+    async fn find_vat_without_majority(
+        &self,
+        survey: &TurnSurvey,
+        nodes: BTreeSet<NodeId>,
+        timelines: Option<BTreeSet<TimelineId>>,
+    ) -> Result<Option<TimelineId>, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { nodes, timelines });
+        self.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(survey.get_map_node()), &request).await
+    }
+}
+
+pub(super) fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
+    build_outage_error(format!("timeline={timeline} may have further turns: {cause}"))
+}
