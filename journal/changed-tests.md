@@ -35,3 +35,12 @@ unreleased bundle format 3 was generated again, with the added fields.
 
 `a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
 timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged. No tester has compared that change.
+## With the [durable ballot 0](bug-locks-after-lost-timeline.md)
+
+| Test | Change |
+|---|---|
+| `ordinary_purchase_has_bounded_cost` | 12 trips, 65 frames and 12.5 entries instead of 9, 53 and 9. It is the cost of the fix |
+| `burst_causes_no_recovery_and_its_backlog_ends_within_2_s` | Its baseline ended when the burst began, and its last 40 ms now overlap that: 1 to 3 of those calls took up to 440 ms. A further second at the same rate lies in between, whose calls have a limit of 1 s instead of 250 ms. The other limits are unchanged |
+| `loss_of_a_participant_and_of_all_holders_fails_calls_until_the_participant_returns` | It asserted the bug. One successor expects no lock under that fault, and another the same refusal when the directory is lost too |
+| `no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call` | A crash alone no longer gives such a cut, so the root's last entry is lost too, and its successor recovers alone. The same assertions apply to the participant that has accepted the commit |
+| `query_that_follows_constantly_changing_references_has_a_bounded_execution_count` | Its client no longer repeats the query after a timeout. The repetition's job was counted as a sixth, in 3 of seeds 1 to 40 both before and after the fix |

@@ -1,5 +1,7 @@
 # A commit with one round of replication
 
+This is the protocol of 0.2.0. It was [replaced](bug-locks-after-lost-timeline.md), because it left locks in healthy timelines.
+
 ## Problem
 
 A purchase took 11 trips and two sequential syncs: each participant replicated its vote, and then two acceptor timelines

@@ -1,6 +1,7 @@
-//! Decides the attempts that release 0.1.0 left undecided in a data directory or a backup. Nothing starts such an attempt.
+//! Decides the attempts that earlier releases left undecided in a data directory or a backup. Nothing starts such an attempt.
+//! Those of release 0.2.0 first need [`polling`].
 //!
-//! That release logged ballot 0 at the acceptors, so a recovery needs no other evidence and proposes `Abort` by default.
+//! Release 0.1.0 logged ballot 0 at the acceptors, so a recovery needs no other evidence and proposes `Abort` by default.
 //!
 //! It also had **members**, which prepared all participants but one. That one, the **linker**, voted once for many
 //! members by preparing a **batch**. A batch and its members are one Paxos instance with several names:
@@ -12,14 +13,17 @@
 //!
 //! The caller's obligations are those of [`crate::ResourceManager`].
 
+pub mod polling;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{Epoch, TimelineId, Timestamp};
 
+use self::polling::Poll;
 use crate::{
-    Acceptor, Answer, AttemptId, Ballot, Decision, Gate, Participants, Proposal,
+    Acceptor, Answer, AttemptId, Ballot, Decision, Gate, Participants, Proposal, Vote,
     paxos::{BallotStatus, Proposer},
 };
 
@@ -80,7 +84,7 @@ pub struct Record {
     pub acceptor: Acceptor,
 }
 
-/// The variants mean what those of [`crate::CommitMessage`] do.
+/// `Decide`, `Inquire` and `Finished` mean what those of [`crate::CommitMessage`] do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
     Propose {
@@ -111,6 +115,16 @@ pub enum Message {
         attempt: AttemptId,
         participant: TimelineId,
     },
+    /// Asks for `Polled`, or for the `Decide` of a commit record.
+    Poll {
+        attempt: AttemptId,
+        participant: TimelineId,
+    },
+    /// `vote` is `None` if the sender is not prepared.
+    Polled {
+        attempt: AttemptId,
+        vote: Option<Vote>,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -125,12 +139,14 @@ pub enum Effect {
 struct StoredRecord {
     record: Record,
     unfinished: BTreeSet<(AttemptId, TimelineId)>,
+    /// Only in the commit record of a root of release 0.2.0.
+    committed_at: Option<Timestamp>,
 }
 
 impl StoredRecord {
     fn new(record: Record) -> Self {
         let unfinished = record.descriptor.iter_voters().map(|(attempt, timeline, _)| (attempt, timeline)).collect();
-        Self { record, unfinished }
+        Self { record, unfinished, committed_at: None }
     }
 }
 
@@ -142,6 +158,8 @@ pub struct ResourceManager {
     highest_round: u32,
     /// For each prepared attempt, the instance under whose name it is recovered: its own, or that of its batch.
     prepared: BTreeMap<AttemptId, Descriptor>,
+    /// For those of `prepared` that are of release 0.2.0.
+    polls: BTreeMap<AttemptId, Poll>,
     /// By instance.
     proposers: BTreeMap<AttemptId, (Descriptor, Proposer)>,
     records: BTreeMap<AttemptId, StoredRecord>,
@@ -159,9 +177,30 @@ impl ResourceManager {
             epoch,
             highest_round: 0,
             prepared: prepared.into_iter().map(|descriptor| (descriptor.id, descriptor)).collect(),
+            polls: BTreeMap::new(),
             proposers: BTreeMap::new(),
             records: records.into_iter().map(|record| (record.descriptor.id, StoredRecord::new(record))).collect(),
         }
+    }
+
+    /// Adds what release 0.2.0 has stored. A [`Record`] of the same attempt is newer, and takes precedence.
+    pub fn add_polled_attempts(
+        &mut self,
+        votes: impl IntoIterator<Item = polling::PreparedVote>,
+        records: impl IntoIterator<Item = polling::Record>,
+    ) {
+        for (descriptor, poll) in votes.into_iter().map(Poll::new) {
+            self.polls.insert(descriptor.id, poll);
+            self.prepared.insert(descriptor.id, descriptor);
+        }
+        for record in records {
+            self.records.entry(record.attempt).or_insert_with(|| record.into());
+        }
+    }
+
+    /// Returns true if no ballot can start for `attempt` until more participants have answered.
+    pub fn is_polling(&self, attempt: AttemptId) -> bool {
+        self.polls.get(&attempt).is_some_and(|poll| poll.permitted.is_none())
     }
 
     pub fn get_instance(&self, attempt: AttemptId) -> Option<&Descriptor> {
@@ -207,9 +246,22 @@ impl ResourceManager {
                 }
             }
             Message::Decide { attempt, decision, amendment } => {
+                self.polls.remove(&attempt);
                 if self.prepared.remove(&attempt).is_some() {
                     effects.push(Effect::ApplyDecision { attempt, decision, amendment });
                 }
+            }
+            Message::Poll { attempt, participant } => {
+                let message = match self.records.get(&attempt).and_then(|stored| stored.committed_at) {
+                    Some(timestamp) => {
+                        Message::Decide { attempt, decision: Decision::Commit(timestamp), amendment: None }
+                    }
+                    None => Message::Polled { attempt, vote: self.polls.get(&attempt).map(|poll| poll.vote) },
+                };
+                effects.push(Effect::Send(participant, message, Gate::Commit));
+            }
+            Message::Polled { attempt, vote } => {
+                self.polls.get_mut(&attempt).into_iter().for_each(|poll| poll.add_answer(vote))
             }
             Message::Inquire { attempt, acceptor } => {
                 let is_linker = |(&id, instance): (_, &Descriptor)| id == instance.id && instance.has_member(attempt);
@@ -228,9 +280,17 @@ impl ResourceManager {
     }
 
     fn continue_recovery(&mut self, instance: Descriptor, effects: &mut Vec<Effect>) {
+        let Some(default_decision) = self.polls.get(&instance.id).map_or(Some(Decision::Abort), |poll| poll.permitted)
+        else {
+            let root = instance.acceptors[0];
+            let timelines = if root == self.timeline { instance.participants.to_vec() } else { vec![root] };
+            let poll = Message::Poll { attempt: instance.id, participant: self.timeline };
+            return effects
+                .extend(timelines.into_iter().map(|timeline| Effect::Send(timeline, poll.clone(), Gate::Open)));
+        };
         let entry = self.proposers.entry(instance.id);
         let (descriptor, proposer) =
-            entry.or_insert_with(|| (instance, Proposer::new(self.timeline, self.epoch, Decision::Abort)));
+            entry.or_insert_with(|| (instance, Proposer::new(self.timeline, self.epoch, default_decision)));
         let proposal = proposer.renew_proposal(self.highest_round);
         self.highest_round = self.highest_round.max(proposal.ballot.round);
         send_proposal(descriptor, proposal, effects);

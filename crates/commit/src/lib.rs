@@ -1,51 +1,48 @@
-//! Paxos Commit (Gray and Lamport, "Consensus on Transaction Commit"), with timelines as participants.
+//! Paxos Commit (Gray and Lamport, "Consensus on Transaction Commit"), with timelines as participants. One Paxos instance
+//! chooses the decision of an attempt. Its acceptors are the participants and a witness.
 //!
 //! | Role | Runs on | Job |
 //! |---|---|---|
-//! | Participant ([`ResourceManager`]) | Each timeline of the attempt | Logs its vote, and applies the decision |
-//! | Holder ([`Holder`]) | The executor's process, and usually two others | Accepts ballot 0, in memory |
-//! | Root ([`ResourceManager`]) | The participant that has the outcome | Logs a commit first, and remembers it for the others |
-//! | Acceptor ([`ResourceManager`]) | The root and two other timelines | Accepts higher ballots. It is not used while nothing fails |
+//! | [`Initiator`] | The executor's process | Collects the votes, and proposes `Commit` in ballot 0 |
+//! | Participant ([`ResourceManager`]) | Each timeline of the attempt | Logs its vote, accepts ballots and applies the decision |
+//! | Root ([`ResourceManager`]) | The participant that has the outcome | Recovers the attempt with all participants |
+//! | [`Witness`] | The directory | Recovers it with any one participant. It is not used while nothing fails |
 //!
 //! All are plain values without time or I/O, so a model checker can enumerate their states. Attempts that share contended
 //! cells use a [`stream`] instead.
 //!
+//! # Quorums
+//! A quorum is **all participants**, or **the witness and any one participant**. Any two of these intersect.
+//!
 //! # Ballot 0
-//! Each participant logs its vote and sends it to the descriptor's holders. A holder that has every vote votes in turn to
-//! the executor's process. Once that has every holder's vote, `Commit` is chosen and the client is answered, after one
-//! round of replication. The root then logs the commit and sends it to the other participants. An `Aborted` vote goes only
-//! to the executor, because a durable refusal already fixes the decision.
+//! Each participant logs its vote and sends it to the initiator. With every vote, that proposes `Commit`, and each
+//! participant logs its acceptance. With every acceptance, `Commit` is chosen and the client is answered. A higher ballot
+//! proposes `Abort` unless it finds an accepted value, so an initiator that has proposed nothing can abort by itself.
 //!
-//! # Recovery
-//! A prepared participant first needs a decision that cannot contradict ballot 0. Any one of these gives it:
-//!
-//! | Evidence | Permits |
-//! |---|---|
-//! | A holder has every vote, or the root has polled every vote | `Commit` |
-//! | A holder is **fenced**, so that it takes no further vote | `Abort` |
-//! | A participant has finished while the root is still prepared | `Abort` |
-//! | An acceptor has accepted a decision | That one |
-//!
-//! Both can be permitted at once, so a Paxos ballot among the acceptors chooses. A holder that has lost its memory gives no
-//! evidence, which can delay a decision and never changes one.
+//! # Forgetting
+//! The initiator's decision leaves no record. A participant that has missed it needs to learn only that another has closed
+//! the attempt without a record. Then either every participant has accepted `Commit` or none ever will, so its own acceptor
+//! has the decision. A recovery's decision does leave a [`Record`], until every timeline that could ask for it has finished.
 //!
 //! # Invariants
-//! - A vote is durable before it is sent, and nothing prepares below the horizon of [`ResourceManager`].
-//! - A holder is one process. After a restart, a node never answers for a tally of an earlier process.
-//! - Unless a recovery has chosen it, no participant applies a commit before it is durable at the root.
-//! - A [`Record`] stays until every participant has finished. After that the attempt reads as aborted, which has no effect,
-//!   because a decision applies only where the attempt is still prepared.
+//! - A vote, a promise and an acceptance are durable before they are sent.
+//! - Nothing prepares below the horizon of [`ResourceManager`].
+//! - Only a prepared participant is an acceptor, and a decision applies only where the attempt is still prepared.
 
 mod closed;
-mod holder;
+mod initiator;
 pub mod legacy;
 mod messages;
 mod paxos;
+mod records;
 mod resource_manager;
+mod root_ballot;
 pub mod stream;
 mod tally;
+mod witness;
 
-pub use holder::Holder;
+pub use initiator::{Initiator, InitiatorStep};
 pub use messages::*;
 pub use paxos::{Acceptor, Answer, Ballot, Proposal, QUORUM_SIZE};
 pub use resource_manager::{Admission, ResourceManager};
+pub use witness::Witness;

@@ -1,8 +1,8 @@
-//! The identifiers, records, messages and effects of the protocol. [`PreparedVote`] and [`Record`] are part of the disk format.
+//! The identifiers, records, messages and effects of the protocol. [`PreparedVote`], [`Acceptor`] and [`Record`] are part of
+//! the disk format.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 use crate::{Acceptor, Answer, Ballot, Proposal};
@@ -63,26 +63,8 @@ pub struct Descriptor {
     pub id: AttemptId,
     /// At least two.
     pub participants: Participants,
-    /// Distinct timelines. The first is the root.
-    pub acceptors: [TimelineId; 3],
-    /// Distinct processes, without the executor's. If there are none, the participants vote to the executor's.
-    pub holders: SmallVec<[Process; 2]>,
-}
-
-impl Descriptor {
-    pub fn get_root(&self) -> TimelineId {
-        self.acceptors[0]
-    }
-
-    /// Returns the message that the executor sends after `conclusion`, and its recipients.
-    pub fn create_announcement(&self, conclusion: Conclusion) -> (CommitMessage, Vec<TimelineId>) {
-        let decide = |decision| CommitMessage::Decide { attempt: self.id, decision };
-        match conclusion {
-            Conclusion::Committed(timestamp) => (decide(Decision::Commit(timestamp)), vec![self.get_root()]),
-            Conclusion::Aborted => (decide(Decision::Abort), self.participants.to_vec()),
-            Conclusion::Unknown => (CommitMessage::Recover { attempt: self.id }, self.participants.to_vec()),
-        }
-    }
+    /// One of `participants`.
+    pub root: TimelineId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,11 +86,22 @@ impl Decision {
 pub enum Conclusion {
     /// Ballot 0 has chosen `Commit`.
     Committed(Timestamp),
-    /// A participant has durably refused.
+    /// A participant has refused, and the attempt will never commit.
     Aborted,
-    /// Ballot 0 will not settle the attempt, so its outcome has to be read from the root's log. A recovery reports only
-    /// this, because a late recovery of a forgotten attempt can choose anything.
+    /// Ballot 0 has failed, so the outcome has to be read from the root's log.
     Unknown,
+}
+
+/// A message to the [`crate::Initiator`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Report {
+    Prepared(Vote),
+    /// Phase 2b of ballot 0, with the commit timestamp.
+    Accepted(Vote),
+    /// The participant's validation has failed.
+    Refused,
+    /// The participant takes no further part in ballot 0.
+    Interrupted,
 }
 
 /// The durable part of a `Prepared` vote.
@@ -119,19 +112,15 @@ pub struct PreparedVote {
     pub timestamp: Timestamp,
 }
 
-/// What the root or an acceptor stores until every participant has finished.
+/// A value of a recovery. At the witness it is only accepted, and at a participant it is chosen and applied.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     pub attempt: AttemptId,
-    pub participants: Participants,
-    pub state: RecordState,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum RecordState {
-    /// The root has applied the commit. It then answers a proposal with the decision.
-    Committed(Timestamp),
-    Accepting(Box<Acceptor>),
+    /// The participants that may ask this timeline about the attempt. The record stays until they have finished.
+    pub dependents: Participants,
+    /// In which the witness has accepted `decision`. A participant stores the default.
+    pub ballot: Ballot,
+    pub decision: Decision,
 }
 
 /// One of the `count` voters whose votes complete a tally.
@@ -141,78 +130,73 @@ pub struct Voter {
     pub count: u32,
 }
 
-/// `Prepared`, from one participant, or from a holder on behalf of all participants.
+/// One participant's contribution to a tally.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote {
     pub voter: Voter,
     pub timestamp: Timestamp,
 }
 
-/// A message to one process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum HolderMessage {
-    /// `holder` identifies the recipient among the descriptor's holders. It is `None` for the executor's process.
-    Vote { attempt: AttemptId, vote: Vote, holder: Option<Voter> },
-    /// Ends the tally, and asks for [`CommitMessage::Permit`].
-    Fence { attempt: AttemptId, participant: TimelineId },
-}
-
 /// A message to the leader of a timeline.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CommitMessage {
-    /// Applies only where the attempt is still prepared.
+    /// Phase 2a of ballot 0, whose value is `Commit(timestamp)`.
+    Accept {
+        attempt: AttemptId,
+        timestamp: Timestamp,
+    },
+    /// Applies only where the attempt is still prepared. `is_recovered` is false for the initiator's decision.
     Decide {
         attempt: AttemptId,
         decision: Decision,
+        is_recovered: bool,
     },
-    /// `participant` is not prepared for the attempt and never will be again.
-    Finished {
+    /// Asks a participant to recover the attempt without waiting for its timeout.
+    Recover {
+        attempt: AttemptId,
+    },
+    /// Asks the root for `Decide` or `Closed`. If it is still prepared, this is `Recover`.
+    RequestDecision {
         attempt: AttemptId,
         participant: TimelineId,
+    },
+    /// The sender is a participant without a record, which is not prepared and never will be again.
+    Closed {
+        attempt: AttemptId,
+    },
+    /// From the root. A participant that is not prepared answers `Decide` or `Closed`.
+    Propose {
+        attempt: AttemptId,
+        proposal: Proposal,
+    },
+    Answer {
+        attempt: AttemptId,
+        ballot: Ballot,
+        voter: Voter,
+        answer: Answer,
+    },
+    /// Phase 1b of the witness's ballot that `acceptor` has promised.
+    PromiseWitness {
+        attempt: AttemptId,
+        participants: Participants,
+        participant: TimelineId,
+        acceptor: Box<Acceptor>,
+    },
+    /// Phase 2a of a ballot that the witness has accepted.
+    Witnessed {
+        attempt: AttemptId,
+        ballot: Ballot,
+        decision: Decision,
     },
     /// Asks a participant for `Finished`, on behalf of the record of `acceptor`.
     Inquire {
         attempt: AttemptId,
         acceptor: TimelineId,
     },
-    /// Asks a participant to recover the attempt without waiting for its timeout.
-    Recover {
-        attempt: AttemptId,
-    },
-    /// Asks the root for `Decide`.
-    RequestDecision {
+    /// `participant` is not prepared for the attempt and never will be again.
+    Finished {
         attempt: AttemptId,
         participant: TimelineId,
-    },
-    /// Asks a participant for `Prepared` or `Finished`.
-    Poll {
-        attempt: AttemptId,
-        root: TimelineId,
-    },
-    Prepared {
-        attempt: AttemptId,
-        vote: Vote,
-    },
-    /// Asks an acceptor for `Permit`, in case another participant has had evidence that no longer exists.
-    RequestPermit {
-        attempt: AttemptId,
-        participant: TimelineId,
-    },
-    /// `decision` does not contradict ballot 0.
-    Permit {
-        attempt: AttemptId,
-        decision: Decision,
-    },
-    Propose {
-        attempt: AttemptId,
-        participants: Participants,
-        proposal: Proposal,
-    },
-    Answer {
-        attempt: AttemptId,
-        ballot: Ballot,
-        acceptor: TimelineId,
-        answer: Answer,
     },
 }
 
@@ -230,13 +214,18 @@ pub enum Gate {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Outgoing {
     Timeline(TimelineId, CommitMessage),
-    Holder(Process, HolderMessage),
-    Executor(AttemptId, Conclusion),
+    Executor(AttemptId, Report),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Effect {
     Send(Outgoing, Gate),
+    /// `is_new` is true if no acceptor of the attempt is stored.
+    StoreAcceptor {
+        attempt: AttemptId,
+        acceptor: Acceptor,
+        is_new: bool,
+    },
     /// `is_new` is true if no record of the attempt is stored.
     StoreRecord {
         record: Record,
@@ -245,9 +234,20 @@ pub enum Effect {
     DeleteRecord {
         attempt: AttemptId,
     },
-    /// Delete the prepared vote, apply its writes if `decision` commits, and release its locks.
+    /// Delete the prepared vote and its acceptor, apply its writes if `decision` commits, and release its locks.
     ApplyDecision {
         attempt: AttemptId,
         decision: Decision,
+        is_recovered: bool,
     },
+}
+
+pub(crate) fn send(
+    timelines: impl IntoIterator<Item = TimelineId>,
+    message: &CommitMessage,
+    gate: Gate,
+    effects: &mut Vec<Effect>,
+) {
+    let create_effect = |timeline| Effect::Send(Outgoing::Timeline(timeline, message.clone()), gate);
+    effects.extend(timelines.into_iter().map(create_effect));
 }

@@ -1,11 +1,11 @@
-//! Single-decree Paxos among three acceptors, for the ballots above 0.
+//! Single-decree Paxos: the acceptor, and the proposer with which [`crate::legacy`] asks three of them.
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{Epoch, TimelineId};
 
 use crate::Decision;
 
-/// The number of acceptors that choose a value.
+/// The number of acceptors that choose a value for a [`crate::legacy`] attempt.
 pub const QUORUM_SIZE: usize = 2;
 
 /// The default is ballot 0. `epoch` keeps two leaders of one timeline apart.

@@ -1,4 +1,4 @@
-//! The leader of one timeline, as participant, root and acceptor.
+//! The leader of one timeline, as participant and root.
 //!
 //! # The horizon
 //! A resource manager that has finished with an attempt must never prepare it. It keeps such attempts in memory until the horizon
@@ -17,11 +17,9 @@ use std::collections::BTreeMap;
 use vatline_model::{Epoch, TimelineId, Timestamp, prefetch::prefetch_value};
 
 use crate::{
-    AttemptId, CommitMessage, Conclusion, Decision, Descriptor, Effect, Gate, HolderMessage, Outgoing, Participants,
-    PreparedVote, Proposal, Record, RecordState, Vote, Voter,
-    closed::ClosedIds,
-    paxos::{BallotStatus, Proposer},
-    tally::Tally,
+    Acceptor, Answer, AttemptId, Ballot, CommitMessage, Decision, Descriptor, Effect, Gate, Outgoing, Participants,
+    PreparedVote, Proposal, Record, Report, Vote, Voter, closed::ClosedIds, messages::send, paxos::BallotStatus,
+    records::Records, root_ballot::RootBallot,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,23 +31,36 @@ pub enum Admission {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-enum Recovery {
-    /// No decision is permitted yet. Only the root gets votes for the tally.
-    Polling(Tally),
-    Proposing(Proposer),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Prepared {
     vote: PreparedVote,
-    recovery: Option<Box<Recovery>>,
+    acceptor: Acceptor,
+    root_ballot: Option<Box<RootBallot>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct StoredRecord {
-    state: RecordState,
-    /// Sorted. It is not durable: a new leader inquires again.
-    unfinished: Vec<TimelineId>,
+impl Prepared {
+    fn get_voter(&self) -> Voter {
+        Voter { index: self.vote.participant_index, count: self.vote.descriptor.participants.get_count() as u32 }
+    }
+
+    fn send_vote(&self, effects: &mut Vec<Effect>) {
+        let report = Report::Prepared(Vote { voter: self.get_voter(), timestamp: self.vote.timestamp });
+        effects.push(Effect::Send(Outgoing::Executor(self.vote.descriptor.id, report), Gate::Commit));
+    }
+
+    /// Stores the acceptor if it differs from `previous`.
+    fn store_acceptor(&self, previous: &Acceptor, effects: &mut Vec<Effect>) {
+        if self.acceptor != *previous {
+            let (attempt, is_new) = (self.vote.descriptor.id, *previous == Acceptor::default());
+            effects.push(Effect::StoreAcceptor { attempt, acceptor: self.acceptor.clone(), is_new });
+        }
+    }
+
+    fn handle_proposal(&mut self, proposal: Proposal, effects: &mut Vec<Effect>) -> Answer {
+        let previous = self.acceptor.clone();
+        let answer = self.acceptor.handle_proposal(proposal);
+        self.store_acceptor(&previous, effects);
+        answer
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -59,7 +70,7 @@ pub struct ResourceManager {
     prepared: BTreeMap<AttemptId, Prepared>,
     /// The attempts that this resource manager will not prepare.
     closed: ClosedIds,
-    records: BTreeMap<AttemptId, StoredRecord>,
+    records: Records,
 }
 
 impl ResourceManager {
@@ -68,19 +79,17 @@ impl ResourceManager {
         timeline: TimelineId,
         epoch: Epoch,
         clock: Timestamp,
-        votes: impl IntoIterator<Item = PreparedVote>,
+        votes: impl IntoIterator<Item = (PreparedVote, Acceptor)>,
         records: impl IntoIterator<Item = Record>,
     ) -> Self {
-        let restore_vote = |vote: PreparedVote| (vote.descriptor.id, Prepared { vote, recovery: None });
-        let restore_record = |Record { attempt, participants, state }| {
-            (attempt, StoredRecord { state, unfinished: participants.to_vec() })
-        };
+        let restore_vote =
+            |(vote, acceptor): (PreparedVote, _)| (vote.descriptor.id, Prepared { vote, acceptor, root_ballot: None });
         Self {
             timeline,
             epoch,
             prepared: votes.into_iter().map(restore_vote).collect(),
             closed: ClosedIds::new(clock),
-            records: records.into_iter().map(restore_record).collect(),
+            records: Records::new(records),
         }
     }
 
@@ -88,10 +97,9 @@ impl ResourceManager {
         self.prepared.get(&attempt).map(|prepared| &prepared.vote)
     }
 
-    /// Returns true if `attempt` is being recovered here, and no evidence has permitted a decision yet.
-    pub fn is_polling(&self, attempt: AttemptId) -> bool {
-        let recovery = self.prepared.get(&attempt).and_then(|prepared| prepared.recovery.as_deref());
-        matches!(recovery, Some(Recovery::Polling(_)))
+    /// Returns the highest round that is promised for `attempt`. It exceeds 1 only after ballots have superseded each other.
+    pub fn get_promised_round(&self, attempt: AttemptId) -> u32 {
+        self.prepared.get(&attempt).map_or(0, |prepared| prepared.acceptor.promised.round)
     }
 
     pub fn get_horizon(&self) -> Timestamp {
@@ -99,17 +107,17 @@ impl ResourceManager {
     }
 
     pub fn has_record(&self, attempt: AttemptId) -> bool {
-        self.records.contains_key(&attempt)
+        self.records.get_record(attempt).is_some()
     }
 
     pub fn get_record_count(&self) -> usize {
-        self.records.len()
+        self.records.get_count()
     }
 
-    /// Loads the first entry of each table into the CPU cache. It has no other effect.
+    /// Loads the first prepared attempt into the CPU cache. It has no other effect.
     #[inline]
     pub fn prefetch_attempts(&self) {
-        [self.prepared.keys().next(), self.records.keys().next()].into_iter().flatten().for_each(prefetch_value);
+        self.prepared.keys().take(1).for_each(prefetch_value);
     }
 
     /// Closes every attempt that started at or before `horizon`. Any value is safe at any time.
@@ -120,10 +128,9 @@ impl ResourceManager {
     /// The first step of handling a request to prepare.
     pub fn admit_prepare(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) -> Admission {
         if let Some(prepared) = self.prepared.get(&attempt) {
-            send_vote(&prepared.vote, effects);
+            prepared.send_vote(effects);
         } else if self.closed.contains(attempt) {
-            // Not a vote: the resource manager may have prepared and committed the attempt before.
-            effects.push(Effect::Send(Outgoing::Executor(attempt, Conclusion::Unknown), Gate::Open));
+            effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Interrupted), Gate::Open));
         } else {
             return Admission::New;
         }
@@ -133,110 +140,110 @@ impl ResourceManager {
     /// The caller stores `vote` with the attempt's writes, and holds its locks until [`Effect::ApplyDecision`].
     pub fn vote_prepared(&mut self, vote: PreparedVote, effects: &mut Vec<Effect>) {
         self.assert_has_not_voted(vote.descriptor.id);
-        send_vote(&vote, effects);
-        self.prepared.insert(vote.descriptor.id, Prepared { vote, recovery: None });
+        let prepared = Prepared { vote, acceptor: Acceptor::default(), root_ballot: None };
+        prepared.send_vote(effects);
+        self.prepared.insert(prepared.vote.descriptor.id, prepared);
     }
 
     pub fn vote_aborted(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
         self.assert_has_not_voted(attempt);
         self.closed.insert(attempt);
-        effects.push(Effect::Send(Outgoing::Executor(attempt, Conclusion::Aborted), Gate::Commit));
+        // Safety does not need the gate. It lets the executor collect the conflicts of all participants for its retry.
+        effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Refused), Gate::Commit));
     }
 
-    /// Starts the recovery of `attempt` or repeats its current requests, if it is prepared here.
+    /// Starts or repeats the recovery by all participants, if `attempt` is prepared here.
     pub fn continue_recovery(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
-        let Some(Prepared { vote, recovery }) = self.prepared.get_mut(&attempt) else { return };
-        let (descriptor, participant) = (&vote.descriptor, self.timeline);
-        let root = descriptor.get_root();
-        if participant != root {
-            send([root], &CommitMessage::RequestDecision { attempt, participant }, Gate::Open, effects);
+        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let (voter, Descriptor { participants, root, .. }) = (prepared.get_voter(), &prepared.vote.descriptor);
+        if *root != self.timeline {
+            let request = CommitMessage::RequestDecision { attempt, participant: self.timeline };
+            return send([*root], &request, Gate::Open, effects);
         }
-        match &mut **recovery.get_or_insert_with(|| Box::new(Recovery::Polling(Tally::default()))) {
-            Recovery::Polling(tally) => {
-                for &holder in descriptor.holders.iter().chain([&attempt.get_process()]) {
-                    let fence = HolderMessage::Fence { attempt, participant };
-                    effects.push(Effect::Send(Outgoing::Holder(holder, fence), Gate::Open));
-                }
-                let request = CommitMessage::RequestPermit { attempt, participant };
-                send(descriptor.acceptors[1..].iter().copied(), &request, Gate::Open, effects);
-                if participant == root {
-                    tally.add_vote(create_vote(vote));
-                    let voters = (0..).zip(descriptor.participants.to_vec());
-                    let missing = voters.filter(|&(index, _)| !tally.has_vote(index)).map(|(_, timeline)| timeline);
-                    send(missing, &CommitMessage::Poll { attempt, root }, Gate::Open, effects);
-                }
-            }
-            Recovery::Proposing(proposer) => send_proposal(descriptor, proposer.renew_proposal(0), effects),
+        let first = Ballot { round: 1, timeline: self.timeline, epoch: self.epoch };
+        let ballot = prepared.root_ballot.get_or_insert_with(|| Box::new(RootBallot::new(first, voter)));
+        let proposal = ballot.renew_proposal(&prepared.acceptor);
+        // Phase 2 rests on the root's own promise.
+        let gate = if proposal.decision.is_some() { Gate::Commit } else { Gate::Open };
+        let missing = (0..).zip(participants.to_vec()).filter(|&(index, _)| !ballot.has_answer(index));
+        send(missing.map(|(_, timeline)| timeline), &CommitMessage::Propose { attempt, proposal }, gate, effects);
+    }
+
+    /// Starts or repeats the recovery with the witness, if `attempt` is prepared here. That supersedes a ballot of the root,
+    /// so the caller should omit it while the witness seems unavailable.
+    pub fn ask_witness(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
+        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let promised = prepared.acceptor.promised;
+        if promised.round == 0 || promised.timeline != TimelineId::DIRECTORY {
+            let ballot = Ballot { round: promised.round + 1, timeline: TimelineId::DIRECTORY, epoch: Epoch::default() };
+            prepared.handle_proposal(Proposal { ballot, decision: None }, effects);
         }
+        let (participants, acceptor) =
+            (prepared.vote.descriptor.participants.clone(), prepared.acceptor.clone().into());
+        let promise = CommitMessage::PromiseWitness { attempt, participants, participant: self.timeline, acceptor };
+        send([TimelineId::DIRECTORY], &promise, Gate::Commit, effects);
     }
 
     /// Asks the participants that are not known to have finished, if this resource manager has a record of `attempt`.
     pub fn inquire(&self, attempt: AttemptId, effects: &mut Vec<Effect>) {
-        let Some(record) = self.records.get(&attempt) else { return };
-        if matches!(record.state, RecordState::Committed(_)) {
-            self.send_logged_decision(attempt, record.unfinished.iter().copied(), effects);
-        }
-        let inquiry = CommitMessage::Inquire { attempt, acceptor: self.timeline };
-        send(record.unfinished.iter().copied(), &inquiry, Gate::Open, effects);
+        self.records.send_inquiries(attempt, self.timeline, effects);
     }
 
     pub fn handle_message(&mut self, message: CommitMessage, effects: &mut Vec<Effect>) {
         match message {
-            CommitMessage::Decide { attempt, decision } => self.apply_decision(attempt, decision, effects),
-            CommitMessage::Finished { attempt, participant } => self.handle_finished(attempt, participant, effects),
-            CommitMessage::Inquire { attempt, .. } if self.prepared.contains_key(&attempt) => {}
+            CommitMessage::Accept { attempt, timestamp } => {
+                let (report, gate) =
+                    match self.accept_value(attempt, Ballot::default(), Decision::Commit(timestamp), effects) {
+                        Some(voter) => (Report::Accepted(Vote { voter, timestamp }), Gate::Commit),
+                        None => (Report::Interrupted, Gate::Open),
+                    };
+                effects.push(Effect::Send(Outgoing::Executor(attempt, report), gate));
+            }
+            CommitMessage::Witnessed { attempt, ballot, decision } => {
+                if self.accept_value(attempt, ballot, decision, effects).is_some() {
+                    self.decide_after_commit(attempt, decision, true, effects);
+                }
+            }
+            CommitMessage::Closed { attempt } => {
+                let Some(prepared) = self.prepared.get(&attempt) else { return };
+                let decision = prepared.acceptor.accepted.map_or(Decision::Abort, |(_, decision)| decision);
+                self.decide_after_commit(attempt, decision, false, effects);
+            }
+            CommitMessage::Decide { attempt, decision, is_recovered } => {
+                self.apply_decision(attempt, decision, is_recovered, effects)
+            }
+            CommitMessage::Propose { attempt, proposal } => {
+                let ballot = proposal.ballot;
+                let Some(prepared) = self.prepared.get_mut(&attempt) else {
+                    return self.send_final_state(attempt, ballot.timeline, effects);
+                };
+                let (answer, voter) = (prepared.handle_proposal(proposal, effects), prepared.get_voter());
+                let message = CommitMessage::Answer { attempt, ballot, voter, answer };
+                send([ballot.timeline], &message, Gate::Commit, effects);
+            }
+            CommitMessage::Answer { attempt, ballot, voter, answer } => {
+                self.handle_answer(attempt, ballot, voter, answer, effects)
+            }
+            // The caller starts the recovery that the first two ask for.
+            CommitMessage::Recover { attempt }
+            | CommitMessage::RequestDecision { attempt, .. }
+            | CommitMessage::Inquire { attempt, .. }
+                if self.prepared.contains_key(&attempt) => {}
+            CommitMessage::Recover { attempt } => self.closed.insert(attempt),
+            CommitMessage::RequestDecision { attempt, participant } => {
+                self.send_final_state(attempt, participant, effects)
+            }
             CommitMessage::Inquire { attempt, acceptor } => {
-                self.send_finished(attempt, acceptor, Gate::DeferredCommit, effects)
-            }
-            CommitMessage::RequestDecision { attempt, participant } if !self.prepared.contains_key(&attempt) => {
                 self.closed.insert(attempt);
-                self.send_logged_decision(attempt, [participant], effects);
+                let finished = CommitMessage::Finished { attempt, participant: self.timeline };
+                send([acceptor], &finished, Gate::DeferredCommit, effects);
             }
-            CommitMessage::Recover { attempt } | CommitMessage::RequestDecision { attempt, .. } => {
-                match self.prepared.get(&attempt) {
-                    Some(Prepared { recovery: None, .. }) => self.continue_recovery(attempt, effects),
-                    Some(_) => {}
-                    None => self.closed.insert(attempt),
-                }
+            CommitMessage::Finished { attempt, participant } => {
+                self.records.handle_finished(attempt, participant, effects)
             }
-            CommitMessage::Poll { attempt, root } => match self.get_vote(attempt).map(create_vote) {
-                Some(vote) => send([root], &CommitMessage::Prepared { attempt, vote }, Gate::Commit, effects),
-                None => self.send_finished(attempt, root, Gate::Commit, effects),
-            },
-            CommitMessage::Prepared { attempt, vote } => {
-                if let Some((_, Recovery::Polling(tally))) = self.find_recovery(attempt)
-                    && let Some(timestamp) = tally.add_vote(vote)
-                {
-                    self.start_proposing(attempt, Decision::Commit(timestamp), effects);
-                }
-            }
-            CommitMessage::RequestPermit { attempt, participant } => {
-                if let Some(StoredRecord { state: RecordState::Accepting(acceptor), .. }) = self.records.get(&attempt)
-                    && let Some((_, decision)) = acceptor.accepted
-                {
-                    send([participant], &CommitMessage::Permit { attempt, decision }, Gate::Open, effects);
-                }
-            }
-            CommitMessage::Permit { attempt, decision } => self.start_proposing(attempt, decision, effects),
-            CommitMessage::Propose { attempt, participants, proposal } => {
-                self.handle_proposal(attempt, participants, proposal, effects)
-            }
-            CommitMessage::Answer { attempt, ballot, acceptor, answer } => {
-                let Some((descriptor, Recovery::Proposing(proposer))) = self.find_recovery(attempt) else { return };
-                match proposer.handle_answer(ballot, acceptor, answer) {
-                    Some(BallotStatus::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
-                    Some(BallotStatus::Chosen(decision)) => {
-                        let others = descriptor.participants.to_vec().into_iter().filter(|&id| id != ballot.timeline);
-                        send(others, &CommitMessage::Decide { attempt, decision }, Gate::Open, effects);
-                        self.apply_decision(attempt, decision, effects);
-                        effects.push(Effect::Send(Outgoing::Executor(attempt, Conclusion::Unknown), Gate::Open));
-                    }
-                    None => {}
-                }
-            }
+            CommitMessage::PromiseWitness { .. } => {}
         }
         release_if_empty(&mut self.prepared);
-        release_if_empty(&mut self.records);
     }
 
     fn assert_has_not_voted(&self, attempt: AttemptId) {
@@ -244,90 +251,89 @@ impl ResourceManager {
         assert!(!has_voted, "second vote of timeline={} for attempt={attempt:?}", self.timeline);
     }
 
-    fn find_recovery(&mut self, attempt: AttemptId) -> Option<(&Descriptor, &mut Recovery)> {
-        let Prepared { vote, recovery } = self.prepared.get_mut(&attempt)?;
-        Some((&vote.descriptor, recovery.as_deref_mut()?))
-    }
-
-    /// Ends the polling of a recovery with the evidence that `permitted_decision` does not contradict ballot 0.
-    fn start_proposing(&mut self, attempt: AttemptId, permitted_decision: Decision, effects: &mut Vec<Effect>) {
-        let mut proposer = Proposer::new(self.timeline, self.epoch, permitted_decision);
-        if let Some((descriptor, recovery @ Recovery::Polling(_))) = self.find_recovery(attempt) {
-            send_proposal(descriptor, proposer.renew_proposal(0), effects);
-            *recovery = Recovery::Proposing(proposer);
-        }
-    }
-
-    fn apply_decision(&mut self, attempt: AttemptId, decision: Decision, effects: &mut Vec<Effect>) {
-        self.closed.insert(attempt);
-        let Some(Prepared { vote: PreparedVote { descriptor, .. }, .. }) = self.prepared.remove(&attempt) else {
-            return;
-        };
-        effects.push(Effect::ApplyDecision { attempt, decision });
-        let Decision::Commit(timestamp) = decision else { return };
-        if descriptor.get_root() != self.timeline {
-            return self.send_finished(attempt, descriptor.get_root(), Gate::DeferredCommit, effects);
-        }
-        let (participants, state) = (descriptor.participants, RecordState::Committed(timestamp));
-        let mut unfinished = participants.to_vec();
-        unfinished.retain(|&timeline| timeline != self.timeline);
-        let record = Record { attempt, participants, state: state.clone() };
-        effects.push(Effect::StoreRecord { record, is_new: !self.has_record(attempt) });
-        send(unfinished.iter().copied(), &CommitMessage::Decide { attempt, decision }, Gate::Commit, effects);
-        self.records.insert(attempt, StoredRecord { state, unfinished });
-    }
-
-    /// Only for the root of `attempt`, once it is not prepared.
-    fn send_logged_decision(
-        &self,
-        attempt: AttemptId,
-        participants: impl IntoIterator<Item = TimelineId>,
-        effects: &mut Vec<Effect>,
-    ) {
-        let decision = match self.records.get(&attempt).map(|record| &record.state) {
-            Some(&RecordState::Committed(timestamp)) => Decision::Commit(timestamp),
-            _ => Decision::Abort,
-        };
-        send(participants, &CommitMessage::Decide { attempt, decision }, Gate::Commit, effects);
-    }
-
-    fn send_finished(&mut self, attempt: AttemptId, recipient: TimelineId, gate: Gate, effects: &mut Vec<Effect>) {
-        self.closed.insert(attempt);
-        send([recipient], &CommitMessage::Finished { attempt, participant: self.timeline }, gate, effects);
-    }
-
-    fn handle_proposal(
+    /// Returns `None` unless `attempt` is prepared here, and its acceptor takes `decision` in `ballot`.
+    fn accept_value(
         &mut self,
         attempt: AttemptId,
-        participants: Participants,
-        proposal: Proposal,
+        ballot: Ballot,
+        decision: Decision,
         effects: &mut Vec<Effect>,
-    ) {
-        let (ballot, is_new) = (proposal.ballot, !self.has_record(attempt));
-        let create_record =
-            || StoredRecord { state: RecordState::Accepting(Box::default()), unfinished: participants.to_vec() };
-        let state = &mut self.records.entry(attempt).or_insert_with(create_record).state;
-        let RecordState::Accepting(acceptor) = state else {
-            return self.send_logged_decision(attempt, [ballot.timeline], effects);
-        };
-        let answer = acceptor.handle_proposal(proposal);
-        effects.push(Effect::StoreRecord { record: Record { attempt, participants, state: state.clone() }, is_new });
-        let message = CommitMessage::Answer { attempt, ballot, acceptor: self.timeline, answer };
-        send([ballot.timeline], &message, Gate::Commit, effects);
+    ) -> Option<Voter> {
+        let prepared = self.prepared.get_mut(&attempt)?;
+        let answer = prepared.handle_proposal(Proposal { ballot, decision: Some(decision) }, effects);
+        (answer == Answer::Accepted).then(|| prepared.get_voter())
     }
 
-    fn handle_finished(&mut self, attempt: AttemptId, participant: TimelineId, effects: &mut Vec<Effect>) {
-        if self.get_vote(attempt).is_some_and(|vote| vote.descriptor.get_root() == self.timeline) {
-            self.start_proposing(attempt, Decision::Abort, effects);
+    fn handle_answer(
+        &mut self,
+        attempt: AttemptId,
+        ballot: Ballot,
+        voter: Voter,
+        answer: Answer,
+        effects: &mut Vec<Effect>,
+    ) {
+        let Some(prepared) = self.prepared.get_mut(&attempt) else { return };
+        let Some(root_ballot) = &mut prepared.root_ballot else { return };
+        let previous = prepared.acceptor.clone();
+        match root_ballot.handle_answer(ballot, voter, answer, &mut prepared.acceptor) {
+            Some(BallotStatus::Propose(_)) => {
+                prepared.store_acceptor(&previous, effects);
+                self.continue_recovery(attempt, effects);
+            }
+            Some(BallotStatus::Chosen(decision)) => self.apply_decision(attempt, decision, true, effects),
+            None => {}
         }
-        let Some(record) = self.records.get_mut(&attempt) else { return };
-        if let Ok(index) = record.unfinished.binary_search(&participant) {
-            record.unfinished.remove(index);
+    }
+
+    /// For a decision that rests on this leader's acceptor, which may not be durable yet, or may be that of a deposed leader.
+    fn decide_after_commit(
+        &self,
+        attempt: AttemptId,
+        decision: Decision,
+        is_recovered: bool,
+        effects: &mut Vec<Effect>,
+    ) {
+        send([self.timeline], &CommitMessage::Decide { attempt, decision, is_recovered }, Gate::Commit, effects);
+    }
+
+    fn apply_decision(
+        &mut self,
+        attempt: AttemptId,
+        decision: Decision,
+        is_recovered: bool,
+        effects: &mut Vec<Effect>,
+    ) {
+        self.closed.insert(attempt);
+        let Some(prepared) = self.prepared.remove(&attempt) else { return };
+        if is_recovered {
+            self.record_recovery(prepared.vote.descriptor, decision, effects);
         }
-        if record.unfinished.is_empty() {
-            self.records.remove(&attempt);
-            effects.push(Effect::DeleteRecord { attempt });
+        // It is the last effect, because the work that waits for its locks can end the log entry.
+        effects.push(Effect::ApplyDecision { attempt, decision, is_recovered });
+    }
+
+    /// Only the root talks to all participants, so the messages of a recovery stay linear in their number.
+    fn record_recovery(&mut self, descriptor: Descriptor, decision: Decision, effects: &mut Vec<Effect>) {
+        let Descriptor { id: attempt, participants, root } = descriptor;
+        let mut dependents = if root == self.timeline { participants.to_vec() } else { vec![root] };
+        dependents.retain(|&timeline| timeline != self.timeline);
+        let message = CommitMessage::Decide { attempt, decision, is_recovered: true };
+        send(dependents.iter().copied(), &message, Gate::Open, effects);
+        if root == self.timeline {
+            effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Interrupted), Gate::Open));
         }
+        let record = Record { attempt, dependents: Participants::new(dependents), ballot: Ballot::default(), decision };
+        self.records.store_record(record, effects);
+    }
+
+    /// `attempt` must not be prepared here.
+    fn send_final_state(&mut self, attempt: AttemptId, recipient: TimelineId, effects: &mut Vec<Effect>) {
+        self.closed.insert(attempt);
+        let message = match self.records.get_record(attempt) {
+            Some(record) => CommitMessage::Decide { attempt, decision: record.decision, is_recovered: true },
+            None => CommitMessage::Closed { attempt },
+        };
+        send([recipient], &message, Gate::Commit, effects);
     }
 }
 
@@ -336,41 +342,4 @@ fn release_if_empty<V>(map: &mut BTreeMap<AttemptId, V>) {
     if map.is_empty() {
         map.clear();
     }
-}
-
-fn create_vote(vote: &PreparedVote) -> Vote {
-    let voter = Voter { index: vote.participant_index, count: vote.descriptor.participants.get_count() as u32 };
-    Vote { voter, timestamp: vote.timestamp }
-}
-
-fn send_vote(prepared: &PreparedVote, effects: &mut Vec<Effect>) {
-    let (attempt, holders, vote) = (prepared.descriptor.id, &prepared.descriptor.holders, create_vote(prepared));
-    let mut send_to_holder = |process, holder| {
-        let message = HolderMessage::Vote { attempt, vote, holder };
-        effects.push(Effect::Send(Outgoing::Holder(process, message), Gate::Commit));
-    };
-    for (index, &process) in (0..).zip(holders) {
-        send_to_holder(process, Some(Voter { index, count: holders.len() as u32 }));
-    }
-    if holders.is_empty() {
-        send_to_holder(attempt.get_process(), None);
-    }
-}
-
-fn send_proposal(descriptor: &Descriptor, proposal: Proposal, effects: &mut Vec<Effect>) {
-    // What the root has polled is evidence only if its own vote is durable, and no successor has logged a commit.
-    let is_gated = proposal.decision.is_none() && proposal.ballot.timeline == descriptor.get_root();
-    let participants = descriptor.participants.clone();
-    let message = CommitMessage::Propose { attempt: descriptor.id, participants, proposal };
-    send(descriptor.acceptors, &message, if is_gated { Gate::Commit } else { Gate::Open }, effects);
-}
-
-fn send(
-    timelines: impl IntoIterator<Item = TimelineId>,
-    message: &CommitMessage,
-    gate: Gate,
-    effects: &mut Vec<Effect>,
-) {
-    let create_effect = |timeline| Effect::Send(Outgoing::Timeline(timeline, message.clone()), gate);
-    effects.extend(timelines.into_iter().map(create_effect));
 }

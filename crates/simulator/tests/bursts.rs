@@ -63,15 +63,17 @@ fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Viol
             Some(Processor::new(simulation.rng.random(), simulation.time()));
     }
     let mut tasks = Vec::new();
-    for (rate, seconds) in [(600, 1), (9000, 2), (600, 2), (600, 1)] {
+    // The second phase keeps the burst from delaying the last calls of the first.
+    for (rate, seconds) in [(600, 1), (600, 1), (9000, 2), (600, 2), (600, 1)] {
         tasks.push(submit_payments(&mut simulation, &timelines, rate, SECOND * seconds));
         simulation.run_for(SECOND * seconds)?;
     }
     simulation.run_for(SECOND)?;
     let reports = simulation.cluster.list_nodes().filter_map(|node| simulation.cluster.get_report(node));
     let recovery_count: u64 = reports.map(|report| report.transactions.recoveries_total).sum();
-    let [before, after] = [0, 3].map(|index| count_commits(&simulation, &tasks[index], SECOND / 4));
-    let burst_count = count_commits(&simulation, &tasks[1], 2 * SECOND);
+    let [before, after] = [0, 4].map(|index| count_commits(&simulation, &tasks[index], SECOND / 4));
+    let burst_count = count_commits(&simulation, &tasks[2], 2 * SECOND);
+    assert_eq!(count_commits(&simulation, &tasks[1], SECOND), 600);
     assert_eq!((before, after, recovery_count), (600, 600, 0));
     assert!(burst_count >= 4000, "burst_count={burst_count}");
     simulation.verify()

@@ -163,7 +163,7 @@ fn one_timeline_call_has_bounded_cost() {
 #[test]
 fn ordinary_purchase_has_bounded_cost() {
     let cost = measure_isolated_cost(create_purchase);
-    assert_within_bounds(cost, Cost { trip_count: 9.0, frame_count: 53.0, entry_count: 9.0 });
+    assert_within_bounds(cost, Cost { trip_count: 12.0, frame_count: 65.0, entry_count: 12.5 });
 }
 
 #[test]

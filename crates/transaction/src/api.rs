@@ -88,10 +88,8 @@ pub struct Settings {
     pub unavailability_timeout: Duration,
     /// How long a participant stays prepared before it recovers the attempt.
     pub recovery_timeout: Duration,
-    /// How long a root or an acceptor keeps a record before it asks the participants.
+    /// How long a timeline keeps the record of a recovery before it asks the participants.
     pub inquiry_timeout: Duration,
-    /// How long a process keeps the votes of an attempt in memory, for a recovery without one of its participants.
-    pub tally_retention: Duration,
     /// How far the horizon is behind the clock. A prepare that takes longer to arrive is refused.
     pub horizon_lag: Duration,
     /// How long an in-memory lock lasts.
@@ -141,7 +139,6 @@ impl Default for Settings {
             unavailability_timeout: Duration::from_millis(1600),
             recovery_timeout: Duration::from_millis(600),
             inquiry_timeout: Duration::from_secs(10),
-            tally_retention: Duration::from_secs(30),
             horizon_lag: Duration::from_secs(3),
             reservation_timeout: Duration::from_millis(500),
             history_retention: Duration::from_secs(2),

@@ -59,3 +59,13 @@ pub(crate) fn get_attempt_key(space: KeySpace, attempt: AttemptId) -> Key {
 pub(crate) fn get_attempt_tag(key: &Key) -> Option<u8> {
     key.get(1 + size_of::<AttemptId>()).copied()
 }
+
+/// Decodes the rows of `space` whose keys have `tag`.
+pub(crate) fn decode_tagged_rows<T: DeserializeOwned>(
+    rows: &[(Key, Row)],
+    space: KeySpace,
+    tag: Option<u8>,
+) -> impl Iterator<Item = T> {
+    let is_selected = move |key: &Key| key.is_in(space) && get_attempt_tag(key) == tag;
+    rows.iter().filter(move |(key, _)| is_selected(key)).filter_map(|(_, row)| decode_row(row))
+}

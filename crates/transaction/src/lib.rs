@@ -6,7 +6,7 @@
 //! - `leader`: one for each timeline that the node serves. It holds the locks, serves fetches, takes part in Paxos
 //!   Commit and ships messages.
 //! - `executor`: runs the transactions whose root is served here.
-//! - `tallies`: counts the votes of the attempts that have chosen this process as a holder.
+//! - `witness`: recovers attempts that lack a participant, while the node leads the directory.
 //! - `stream`: the sequencers, the mirrors and the witness, through which transactions on hot rows commit.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
@@ -33,10 +33,10 @@ mod router;
 mod services;
 mod snapshot;
 mod stream;
-mod tallies;
 mod timeouts;
 mod timers;
 mod wire;
+mod witness;
 
 use std::time::Duration;
 
@@ -60,9 +60,9 @@ use crate::{
     prefetch::Inputs,
     services::Services,
     stream::{Sequencers, StreamMirrors, StreamWitness},
-    tallies::Tallies,
     timers::Timer,
     wire::{Body, Request, Routed},
+    witness::AttemptWitness,
 };
 
 /// The execution time after which [`Transactions::run`] returns, so that the node reads and writes its sockets.
@@ -79,10 +79,11 @@ pub struct Transactions {
     services: Services,
     leaders: Leaders,
     sequencers: Sequencers,
-    tallies: Tallies,
     mirrors: StreamMirrors,
     /// `None` unless this node leads the directory.
     witness: Option<StreamWitness>,
+    /// Likewise.
+    attempt_witness: Option<AttemptWitness>,
     executor: Executor,
     inputs: Inputs,
     /// `None` until the first call of `run`.
@@ -104,12 +105,12 @@ impl Transactions {
         let (services, first_task) = (Services::new(node, settings, draw_integer()), draw_integer());
         Self {
             executor: Executor::new(&services.settings, first_task, random_bytes),
-            tallies: Tallies::new(services.process),
             mirrors: StreamMirrors::default(),
             services,
             leaders: Leaders::default(),
             sequencers: Sequencers::default(),
             witness: None,
+            attempt_witness: None,
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
@@ -167,12 +168,16 @@ impl Transactions {
         match event {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {
                 self.witness = Some(StreamWitness::start(&mut self.services, host, epoch, clock));
+                self.attempt_witness = Some(AttemptWitness::start(&mut self.services, host, epoch));
                 self.services.router.announce_leadership(host, timeline);
             }
-            TimelineEvent::LeadershipLost { .. } => self.witness = None,
+            TimelineEvent::LeadershipLost { .. } => (self.witness, self.attempt_witness) = (None, None),
             TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::Committed { entry, .. } => {
                 self.witness.iter_mut().for_each(|witness| witness.handle_commit(&mut self.services, host, entry));
+                if let Some(witness) = &mut self.attempt_witness {
+                    witness.handle_commit(&mut self.services, host, entry);
+                }
             }
         }
     }
@@ -218,7 +223,10 @@ impl Transactions {
     }
 
     pub fn get_report(&self, now: Now) -> TransactionReport {
-        admin::create_report(&self.services, &self.leaders, &self.executor, now)
+        let mut report = admin::create_report(&self.services, &self.leaders, &self.executor, now);
+        report.acceptor_record_count +=
+            self.attempt_witness.as_ref().map_or(0, AttemptWitness::get_record_count) as u64;
+        report
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and
@@ -337,9 +345,6 @@ impl Transactions {
     fn dispatch(&mut self, host: &mut Host, body: Body) {
         match body {
             Body::Request(routed) => self.serve_request(host, routed),
-            Body::Holder { origin, incarnation, message } => {
-                self.tallies.handle_message(&mut self.services, host, origin, incarnation, message)
-            }
             Body::Bounce(routed) => self.services.router.park_request(host, routed),
             Body::RetainHistory => self.services.history.extend_retention(host.now),
             Body::Probe { timeline, origin } => {
@@ -364,6 +369,10 @@ impl Transactions {
             services.router.learn_sender(host, &routed);
             match routed.request {
                 Request::Witness(message) => witness.handle_message(services, host, message),
+                Request::Commit(message) => {
+                    let witness = self.attempt_witness.as_mut().expect("both witnesses start together");
+                    witness.handle_message(services, host, message)
+                }
                 Request::Mirror(request) => self.mirrors.handle_request(
                     services,
                     host,
@@ -435,7 +444,11 @@ impl Transactions {
                     witness.handle_timer(&mut self.services, host);
                 }
             }
-            Timer::ExpireTallies(horizon) => self.tallies.expire_tallies(horizon),
+            Timer::InquireWitnessed { epoch, attempt } => {
+                if let Some(witness) = self.attempt_witness.as_mut().filter(|witness| witness.epoch == epoch) {
+                    witness.inquire_attempt(&mut self.services, host, attempt);
+                }
+            }
             Timer::ExpireResults => self.expire_results(host),
         }
     }

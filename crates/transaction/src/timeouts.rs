@@ -75,7 +75,7 @@ impl Timeouts {
             delivery_interval: probe_delay * 3,
             submission_interval: repeat_interval.max(recovery / 2),
             stream_latency: probe_delay * 7 / 4,
-            attempt_latency: recovery / 2,
+            attempt_latency: recovery * 2 / 3,
             witness_interval: recovery / 2,
             reservation: cover(settings.reservation_timeout, 8) + sync_time * 4,
             recovery,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use vatline_commit::AttemptId;
-use vatline_model::{Epoch, TimelineId, Timestamp};
+use vatline_model::{Epoch, TimelineId};
 
 use crate::wire::{Priority, TaskId};
 
@@ -12,28 +12,22 @@ pub(crate) enum Timer {
     Task(TaskId),
     RenewReservations(TaskId),
     Attempt(AttemptId),
-    Leader {
-        timeline: TimelineId,
-        epoch: Epoch,
-        timer: LeaderTimer,
-    },
+    Leader { timeline: TimelineId, epoch: Epoch, timer: LeaderTimer },
     ExpireResults,
     RetainHistory,
-    /// Carries the new horizon.
-    ExpireTallies(Timestamp),
-    Sequencer {
-        timeline: TimelineId,
-        epoch: Epoch,
-    },
-    Mirror {
-        timeline: TimelineId,
-        epoch: Epoch,
-    },
+    InquireWitnessed { epoch: Epoch, attempt: AttemptId },
+    Sequencer { timeline: TimelineId, epoch: Epoch },
+    Mirror { timeline: TimelineId, epoch: Epoch },
     Witness(Epoch),
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum LeaderTimer {
+    /// Carries what remains of [`crate::wire::Prepare::timeout_extension_ms`].
+    CheckExecutor {
+        attempt: AttemptId,
+        extension_ms: u32,
+    },
     Recover(AttemptId),
     Inquire(AttemptId),
     RecoverLegacy {

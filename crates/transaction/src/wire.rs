@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
-    AttemptId, CommitMessage, Conclusion, Descriptor, HolderMessage, Process, legacy,
+    AttemptId, CommitMessage, Conclusion, Descriptor, Process, Report, legacy,
     stream::{LearnerMessage, MirrorId, MirrorMessage, ParticipantMessage, SequencerMessage, Stream, WitnessMessage},
 };
 use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
@@ -75,12 +75,6 @@ pub(crate) enum Body {
         status: LeaderStatus,
         is_serving: bool,
     },
-    /// For the process of the recipient that has `incarnation`.
-    Holder {
-        origin: NodeId,
-        incarnation: u32,
-        message: HolderMessage,
-    },
 }
 
 impl Body {
@@ -89,8 +83,6 @@ impl Body {
         match self {
             // A mirror receives few packets. A relay would send as many as it does, one trip later.
             Self::Reply(Reply::Learner { message: LearnerMessage::Receipt(_), .. }) => false,
-            // A holder waits for nothing, so it would not notice that its relay to the executor has failed.
-            Self::Holder { message: HolderMessage::Vote { holder: None, .. }, .. } => false,
             // A sequencer has only one mirror, so relays would save nothing.
             Self::Request(routed) => !matches!(
                 routed.request,
@@ -185,11 +177,16 @@ pub(crate) enum Reply {
         timeline: TimelineId,
         result: FetchResult,
     },
+    Commit {
+        attempt: AttemptId,
+        report: Report,
+    },
+    /// Ends a large footprint that has no other participant. Any other attempt gets only [`Conclusion::Unknown`].
     Concluded {
         attempt: AttemptId,
         conclusion: Conclusion,
     },
-    /// Explains the [`Conclusion::Aborted`] that follows once it is durable.
+    /// Explains the [`Report::Refused`] or [`Conclusion::Aborted`] that follows.
     Refusal {
         attempt: AttemptId,
         timeline: TimelineId,

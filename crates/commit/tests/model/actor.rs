@@ -1,14 +1,15 @@
-//! The callers of [`ResourceManager`] and [`Holder`]. A leader executes its effects against a model of the committed log.
+//! The callers of the state machines. A leader executes its effects against a model of the committed log.
 
 use internment::Intern;
 use vatline_commit::{
-    Admission, Decision, Effect, Gate, Holder, Outgoing, PreparedVote, Process, Record, ResourceManager,
+    Acceptor, Admission, CommitMessage, Conclusion, Decision, Effect, Gate, Initiator, InitiatorStep, Outgoing,
+    PreparedVote, Record, ResourceManager, Witness,
 };
 use vatline_model::{Epoch, TimelineId, Timestamp};
 
 use crate::{
     bugs::Bug,
-    topology::{ATTEMPT, Topology, get_vote_timestamp},
+    topology::{ATTEMPT, Topology, WITNESS, get_vote_timestamp},
 };
 
 /// What a timeline has committed for the attempt. Only the properties read it.
@@ -22,6 +23,7 @@ pub struct Outcome {
 pub struct Log {
     clock: Timestamp,
     pub vote: Option<PreparedVote>,
+    acceptor: Option<Acceptor>,
     pub record: Option<Record>,
     pub outcome: Outcome,
 }
@@ -31,36 +33,48 @@ pub enum Input {
     Deliver(Intern<Outgoing>),
     Prepare { is_valid: bool },
     ContinueRecovery,
+    AskWitness,
     Inquire,
     RaiseHorizon,
-    RestartHolder,
+    ExpireAttempt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Actor {
     Leader(Box<Leader>),
-    Holder(Process, Holder),
+    /// `None` after its announcement.
+    Executor(Option<Initiator>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Participant(ResourceManager),
+    Witness(Witness),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leader {
     pub timeline: TimelineId,
     pub epoch: Epoch,
-    pub manager: ResourceManager,
+    role: Role,
     /// `None` for a deposed leader, whose entries never commit.
     log: Option<Log>,
 }
 
 impl Actor {
-    /// Returns the leaders in the order of their timelines, and then the holders.
+    /// Returns the leaders in the order of their timelines, and then the executor.
     pub fn create_all(topology: &Topology) -> Vec<Self> {
         let leaders = topology.iter_timelines().map(|timeline| Self::start_leader(timeline, Epoch(1), Log::default()));
-        leaders.chain(topology.iter_processes().map(|process| Self::Holder(process, Holder::new(process)))).collect()
+        leaders.chain([Self::Executor(Some(Initiator::new(ATTEMPT)))]).collect()
     }
 
-    fn start_leader(timeline: TimelineId, epoch: Epoch, log: Log) -> Self {
-        let manager = ResourceManager::new(timeline, epoch, log.clock, log.vote.clone(), log.record.clone());
-        Self::Leader(Box::new(Leader { timeline, epoch, manager, log: Some(log) }))
+    pub fn start_leader(timeline: TimelineId, epoch: Epoch, log: Log) -> Self {
+        let vote = log.vote.clone().map(|vote| (vote, log.acceptor.clone().unwrap_or_default()));
+        let role = match timeline {
+            WITNESS => Role::Witness(Witness::new(log.record.clone())),
+            _ => Role::Participant(ResourceManager::new(timeline, epoch, log.clock, vote, log.record.clone())),
+        };
+        Self::Leader(Box::new(Leader { timeline, epoch, role, log: Some(log) }))
     }
 
     pub fn get_log(&self) -> Option<&Log> {
@@ -70,7 +84,9 @@ impl Actor {
     /// For a current leader, returns its successor, which knows only the committed log, and its deposed self.
     pub fn change_leader(&self, topology: &Topology) -> Option<(Self, Self)> {
         let (Self::Leader(leader), mut log) = (self, self.get_log()?.clone()) else { return None };
-        log.record.take_if(|_| topology.bug == Some(Bug::SuccessorDropsRecord));
+        let record_bug = if leader.timeline == WITNESS { Bug::WitnessDropsRecord } else { Bug::SuccessorDropsRecord };
+        log.record.take_if(|_| topology.bug == Some(record_bug));
+        log.acceptor.take_if(|_| topology.bug == Some(Bug::SuccessorDropsAcceptor));
         let deposed = Self::Leader(Box::new(Leader { log: None, ..Leader::clone(leader) }));
         Some((Self::start_leader(leader.timeline, Epoch(leader.epoch.0 + 1), log), deposed))
     }
@@ -78,64 +94,90 @@ impl Actor {
     pub fn is_recipient(&self, packet: &Outgoing) -> bool {
         match (self, packet) {
             (Self::Leader(leader), Outgoing::Timeline(timeline, _)) => leader.timeline == *timeline,
-            (Self::Holder(process, _), Outgoing::Holder(recipient, _)) => process == recipient,
+            (Self::Executor(_), Outgoing::Executor(..)) => true,
             _ => false,
         }
     }
 
     /// Returns the packets that leave.
     pub fn handle_input(&mut self, topology: &Topology, input: Input) -> Vec<Outgoing> {
-        let mut sent = Vec::new();
-        match (self, input) {
-            (Self::Leader(leader), _) => sent = leader.handle_input(topology, input),
-            (Self::Holder(_, holder), Input::Deliver(packet)) => {
-                let Outgoing::Holder(recipient, message) = *packet else { panic!("misdirected packet={packet:?}") };
-                sent.extend(holder.handle_message(recipient, message));
+        let sent = match self {
+            Self::Leader(leader) => leader.handle_input(topology, input),
+            Self::Executor(initiator) => {
+                let Some(message) = run_initiator(initiator, input) else { return Vec::new() };
+                topology.iter_participants().map(|timeline| Outgoing::Timeline(timeline, message.clone())).collect()
             }
-            (Self::Holder(_, holder), Input::RaiseHorizon) => holder.raise_horizon(ATTEMPT.start),
-            (Self::Holder(process, holder), Input::RestartHolder) => {
-                let incarnation = u32::from(topology.bug != Some(Bug::RestartKeepsIncarnation));
-                *holder = Holder::new(Process { incarnation, ..*process });
-            }
-            (Self::Holder(..), _) => {}
-        }
-        let sent = sent.into_iter().flat_map(|packet| crate::bugs::corrupt_packet(topology, packet));
-        sent.flat_map(|packet| topology.add_announcement(packet)).collect()
+        };
+        sent.into_iter().flat_map(|packet| crate::bugs::corrupt_packet(topology, packet)).collect()
     }
+}
+
+/// Returns the message for every participant.
+fn run_initiator(initiator: &mut Option<Initiator>, input: Input) -> Option<CommitMessage> {
+    let conclusion = match input {
+        Input::Deliver(packet) => {
+            let Outgoing::Executor(_, report) = *packet else { panic!("misdirected packet={packet:?}") };
+            match initiator.as_mut()?.handle_report(report)? {
+                InitiatorStep::Propose(message) => return Some(message),
+                InitiatorStep::Conclude(conclusion) => conclusion,
+            }
+        }
+        Input::ExpireAttempt => Conclusion::Unknown,
+        _ => return None,
+    };
+    let announcement = initiator.take()?.into_announcement();
+    let decision = match conclusion {
+        Conclusion::Committed(timestamp) => Decision::Commit(timestamp),
+        Conclusion::Aborted => Decision::Abort,
+        Conclusion::Unknown => return Some(announcement),
+    };
+    // So the invariants need to check only the announcement, and not what the client is told.
+    assert_eq!(announcement, CommitMessage::Decide { attempt: ATTEMPT, decision, is_recovered: false });
+    Some(announcement)
 }
 
 impl Leader {
     fn handle_input(&mut self, topology: &Topology, input: Input) -> Vec<Outgoing> {
         let mut effects = Vec::new();
-        match input {
-            Input::Deliver(packet) => {
-                let Outgoing::Timeline(_, message) = &*packet else { panic!("misdirected packet={packet:?}") };
-                self.manager.handle_message(message.clone(), &mut effects);
+        let get_message = |packet: Intern<Outgoing>| match &*packet {
+            Outgoing::Timeline(_, message) => message.clone(),
+            Outgoing::Executor(..) => panic!("misdirected packet={packet:?}"),
+        };
+        match (&mut self.role, input) {
+            (Role::Participant(manager), Input::Deliver(packet)) => {
+                manager.handle_message(get_message(packet), &mut effects)
             }
-            Input::Prepare { is_valid } => self.handle_prepare(topology, is_valid, &mut effects),
-            Input::ContinueRecovery => self.manager.continue_recovery(ATTEMPT, &mut effects),
-            Input::Inquire => self.manager.inquire(ATTEMPT, &mut effects),
-            Input::RaiseHorizon => self.manager.raise_horizon(ATTEMPT.start),
-            Input::RestartHolder => {}
+            (Role::Participant(_), Input::Prepare { is_valid }) => {
+                self.handle_prepare(topology, is_valid, &mut effects)
+            }
+            (Role::Participant(manager), Input::ContinueRecovery) => manager.continue_recovery(ATTEMPT, &mut effects),
+            (Role::Participant(manager), Input::AskWitness) => manager.ask_witness(ATTEMPT, &mut effects),
+            (Role::Participant(manager), Input::Inquire) => manager.inquire(ATTEMPT, &mut effects),
+            (Role::Participant(manager), Input::RaiseHorizon) => manager.raise_horizon(ATTEMPT.start),
+            (Role::Witness(witness), Input::Deliver(packet)) => {
+                witness.handle_message(get_message(packet), &mut effects)
+            }
+            (Role::Witness(witness), Input::Inquire) => witness.send_inquiries(ATTEMPT, &mut effects),
+            _ => {}
         }
         effects.into_iter().filter_map(|effect| self.execute_effect(topology.bug, effect)).collect()
     }
 
     fn handle_prepare(&mut self, topology: &Topology, is_valid: bool, effects: &mut Vec<Effect>) {
-        let Some(index) = topology.iter_participants().position(|timeline| timeline == self.timeline) else { return };
-        if self.manager.admit_prepare(ATTEMPT, effects) == Admission::Answered {
+        let Role::Participant(manager) = &mut self.role else { return };
+        if manager.admit_prepare(ATTEMPT, effects) == Admission::Answered {
             return;
         }
         if !is_valid {
-            return self.manager.vote_aborted(ATTEMPT, effects);
+            return manager.vote_aborted(ATTEMPT, effects);
         }
         let (descriptor, timestamp) = (topology.descriptor.clone(), get_vote_timestamp(self.timeline));
-        let vote = PreparedVote { descriptor, participant_index: index as u32, timestamp };
+        let vote = PreparedVote { descriptor, participant_index: self.timeline.0 - 1, timestamp };
         if let Some(log) = &mut self.log {
             log.vote = Some(vote.clone());
             log.outcome.prepare_count += 1;
         }
-        self.manager.vote_prepared(vote, effects);
+        manager.vote_prepared(vote, effects);
     }
 
     fn execute_effect(&mut self, bug: Option<Bug>, effect: Effect) -> Option<Outgoing> {
@@ -150,10 +192,13 @@ impl Leader {
         }
         match effect {
             Effect::Send(packet, _) => return Some(packet),
+            Effect::StoreAcceptor { acceptor, is_new, .. } => {
+                assert_eq!(log.acceptor.replace(acceptor).is_none(), is_new)
+            }
             Effect::StoreRecord { record, is_new } => assert_eq!(log.record.replace(record).is_none(), is_new),
             Effect::DeleteRecord { .. } => log.record = None,
             Effect::ApplyDecision { decision, .. } => {
-                log.vote = None;
+                (log.vote, log.acceptor) = (None, None);
                 log.outcome.decisions.push(decision);
             }
         }

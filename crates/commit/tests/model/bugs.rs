@@ -1,49 +1,50 @@
 //! Breaks one rule at a time, and expects a counterexample.
 
-use vatline_commit::{Answer, CommitMessage, Conclusion, Decision, HolderMessage, Outgoing, Vote, Voter};
+use vatline_commit::{Answer, CommitMessage, Decision, Outgoing, Report, Voter};
 
-use crate::{
-    properties::*,
-    topology::{ROOT, Topology},
-    walk::{FaultSet, Walk},
-};
+use crate::{properties::*, topology::Topology, walk::Walk};
 
 const MAX_SEED_COUNT: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Bug {
     UngatedVote,
-    UngatedPolledVote,
-    UngatedRefusal,
+    UngatedAcceptance,
     UngatedFinished,
+    UngatedClosed,
     UngatedAnswer,
-    UngatedRootCommit,
-    UngatedRootAbort,
+    UngatedDecision,
     UngatedRootProposal,
+    UngatedWitnessPromise,
+    UngatedWitnessProposal,
     EntryOmitsClock,
     SuccessorDropsRecord,
-    RestartKeepsIncarnation,
-    CommitBypassesRoot,
-    OneHolderSuffices,
-    PermitIsDecision,
+    SuccessorDropsAcceptor,
+    WitnessDropsRecord,
+    OneAcceptanceSuffices,
+    ExecutorAbortsAfterProposing,
+    WitnessDecidesAlone,
+    RecoveryLeavesNoRecord,
+    ClosedMeansAbort,
     OneFinishedSuffices,
-    /// A participant other than the root takes another's `Finished` as evidence.
-    AnyParticipantPolls,
     PromiseOmitsValue,
+    WitnessPromiseOmitsValue,
 }
 
 impl Bug {
     /// Returns true if `packet` leaves although its entry never commits.
     pub fn opens_gate(self, packet: &Outgoing) -> bool {
         self == match packet {
-            Outgoing::Holder(..) => Self::UngatedVote,
-            Outgoing::Executor(_, Conclusion::Aborted) => Self::UngatedRefusal,
-            Outgoing::Timeline(_, CommitMessage::Prepared { .. }) => Self::UngatedPolledVote,
+            Outgoing::Executor(_, Report::Prepared(_)) => Self::UngatedVote,
+            Outgoing::Executor(_, Report::Accepted(_)) => Self::UngatedAcceptance,
+            Outgoing::Executor(_, Report::Refused) => return false,
             Outgoing::Timeline(_, CommitMessage::Finished { .. }) => Self::UngatedFinished,
+            Outgoing::Timeline(_, CommitMessage::Closed { .. }) => Self::UngatedClosed,
             Outgoing::Timeline(_, CommitMessage::Answer { .. }) => Self::UngatedAnswer,
-            Outgoing::Timeline(_, CommitMessage::Decide { decision: Decision::Abort, .. }) => Self::UngatedRootAbort,
-            Outgoing::Timeline(_, CommitMessage::Decide { .. }) => Self::UngatedRootCommit,
+            Outgoing::Timeline(_, CommitMessage::Decide { .. }) => Self::UngatedDecision,
             Outgoing::Timeline(_, CommitMessage::Propose { .. }) => Self::UngatedRootProposal,
+            Outgoing::Timeline(_, CommitMessage::PromiseWitness { .. }) => Self::UngatedWitnessPromise,
+            Outgoing::Timeline(_, CommitMessage::Witnessed { .. }) => Self::UngatedWitnessProposal,
             _ => panic!("no bug opens the gate of packet={packet:?}"),
         }
     }
@@ -51,32 +52,26 @@ impl Bug {
 
 /// Returns the packets whose delivery has the effect that a recipient with the topology's bug would give `packet`.
 pub fn corrupt_packet(topology: &Topology, mut packet: Outgoing) -> Vec<Outgoing> {
-    match (topology.bug, &mut packet) {
-        (Some(Bug::OneHolderSuffices), Outgoing::Holder(_, HolderMessage::Vote { vote, holder: None, .. })) => {
-            *vote = Vote { voter: Voter { index: 0, count: 1 }, ..*vote };
+    let Some(bug) = topology.bug else { return vec![packet] };
+    if let (Bug::OneAcceptanceSuffices, Outgoing::Executor(_, Report::Accepted(vote))) = (bug, &mut packet) {
+        vote.voter = Voter { index: 0, count: 1 };
+    }
+    let Outgoing::Timeline(timeline, message) = &mut packet else { return vec![packet] };
+    match (bug, &mut *message) {
+        (Bug::PromiseOmitsValue, CommitMessage::Answer { answer: Answer::Promised(accepted), .. }) => *accepted = None,
+        (Bug::WitnessPromiseOmitsValue, CommitMessage::PromiseWitness { acceptor, .. }) => acceptor.accepted = None,
+        (Bug::RecoveryLeavesNoRecord, CommitMessage::Decide { is_recovered, .. }) => *is_recovered = false,
+        (Bug::WitnessDecidesAlone, &mut CommitMessage::Witnessed { attempt, decision, .. }) => {
+            *message = CommitMessage::Decide { attempt, decision, is_recovered: true };
         }
-        (
-            Some(Bug::PromiseOmitsValue),
-            Outgoing::Timeline(_, CommitMessage::Answer { answer: Answer::Promised(accepted), .. }),
-        ) => *accepted = None,
-        (
-            Some(Bug::PermitIsDecision),
-            &mut Outgoing::Timeline(timeline, CommitMessage::Permit { attempt, decision }),
-        ) => {
-            packet = Outgoing::Timeline(timeline, CommitMessage::Decide { attempt, decision });
+        (Bug::ExecutorAbortsAfterProposing, &mut CommitMessage::Recover { attempt })
+        | (Bug::ClosedMeansAbort, &mut CommitMessage::Closed { attempt }) => {
+            *message = CommitMessage::Decide { attempt, decision: Decision::Abort, is_recovered: false };
         }
-        (
-            Some(Bug::OneFinishedSuffices),
-            &mut Outgoing::Timeline(timeline, CommitMessage::Finished { attempt, .. }),
-        ) => {
+        (Bug::OneFinishedSuffices, &mut CommitMessage::Finished { attempt, .. }) => {
             let create_packet =
-                |participant| Outgoing::Timeline(timeline, CommitMessage::Finished { attempt, participant });
+                |participant| Outgoing::Timeline(*timeline, CommitMessage::Finished { attempt, participant });
             return topology.iter_participants().map(create_packet).collect();
-        }
-        (Some(Bug::AnyParticipantPolls), &mut Outgoing::Timeline(_, CommitMessage::Finished { attempt, .. })) => {
-            let permit = CommitMessage::Permit { attempt, decision: Decision::Abort };
-            let others = topology.iter_participants().filter(|&timeline| timeline != ROOT);
-            return others.map(|timeline| Outgoing::Timeline(timeline, permit.clone())).chain([packet]).collect();
         }
         _ => {}
     }
@@ -87,26 +82,29 @@ pub fn corrupt_packet(topology: &Topology, mut packet: Outgoing) -> Vec<Outgoing
 #[test]
 fn each_bug_violates_an_invariant() {
     for (bug, invariant, first_seed) in [
-        (Bug::UngatedVote, VALIDITY, 281),
-        (Bug::UngatedPolledVote, VALIDITY, 38_754),
-        (Bug::UngatedRefusal, TRUE_CONCLUSION, 13_130),
-        (Bug::UngatedFinished, TRUE_CONCLUSION, 6_917),
-        (Bug::UngatedAnswer, AGREEMENT, 175_766),
-        (Bug::UngatedRootCommit, AGREEMENT, 25_790),
-        (Bug::UngatedRootAbort, AGREEMENT, 1_404),
-        (Bug::UngatedRootProposal, VALIDITY, 24_904),
-        (Bug::UngatedRootProposal, TRUE_CONCLUSION, 50_527),
-        (Bug::EntryOmitsClock, AT_MOST_ONCE, 9),
-        (Bug::SuccessorDropsRecord, AGREEMENT, 1_067),
-        (Bug::RestartKeepsIncarnation, TRUE_CONCLUSION, 559),
-        (Bug::CommitBypassesRoot, AGREEMENT, 745),
-        (Bug::OneHolderSuffices, TRUE_CONCLUSION, 1_710),
-        (Bug::PermitIsDecision, AGREEMENT, 2),
-        (Bug::OneFinishedSuffices, AGREEMENT, 67),
-        (Bug::AnyParticipantPolls, AGREEMENT, 2_079),
-        (Bug::PromiseOmitsValue, AGREEMENT, 1_018),
+        (Bug::UngatedVote, VALIDITY, 92),
+        (Bug::EntryOmitsClock, AT_MOST_ONCE, 8),
+        (Bug::UngatedAcceptance, TRUE_CONCLUSION, 3_729),
+        (Bug::UngatedFinished, TRUE_CONCLUSION, 65_905),
+        (Bug::UngatedClosed, TRUE_CONCLUSION, 1_518),
+        (Bug::UngatedAnswer, TRUE_CONCLUSION, 29_252),
+        (Bug::UngatedDecision, TRUE_CONCLUSION, 10_467),
+        (Bug::UngatedRootProposal, TRUE_CONCLUSION, 10_408),
+        (Bug::UngatedWitnessPromise, TRUE_CONCLUSION, 1_265),
+        (Bug::UngatedWitnessProposal, TRUE_CONCLUSION, 6_587),
+        (Bug::SuccessorDropsRecord, TRUE_CONCLUSION, 817),
+        (Bug::SuccessorDropsAcceptor, TRUE_CONCLUSION, 741),
+        (Bug::WitnessDropsRecord, TRUE_CONCLUSION, 1_190),
+        (Bug::OneAcceptanceSuffices, TRUE_CONCLUSION, 2),
+        (Bug::ExecutorAbortsAfterProposing, TRUE_CONCLUSION, 35),
+        (Bug::WitnessDecidesAlone, TRUE_CONCLUSION, 716),
+        (Bug::RecoveryLeavesNoRecord, TRUE_CONCLUSION, 95),
+        (Bug::ClosedMeansAbort, TRUE_CONCLUSION, 2),
+        (Bug::OneFinishedSuffices, TRUE_CONCLUSION, 493),
+        (Bug::PromiseOmitsValue, TRUE_CONCLUSION, 2_459),
+        (Bug::WitnessPromiseOmitsValue, TRUE_CONCLUSION, 145),
     ] {
-        let topology = Topology::new(3, 2, Some(bug));
+        let topology = Topology::new(2, Some(bug));
         let seed =
             (first_seed..MAX_SEED_COUNT).find(|&seed| !(invariant.holds)(&Walk::run(topology, seed).get_history()));
         println!("bug={bug:?} seed={seed:?}");
@@ -114,12 +112,12 @@ fn each_bug_violates_an_invariant() {
     }
 }
 
-/// This is why an attempt needs three holders, and shows that the check of progress can fail.
+/// No protocol can decide here, because the lost timelines might have. It also shows that the check of progress can fail.
 #[test]
-fn loss_of_a_participant_and_of_every_holder_can_block() {
-    let topology = Topology::new(3, 2, None);
-    for timeline in topology.iter_participants() {
-        let faults = FaultSet { lost_timeline: Some(timeline), surviving_holder: None };
-        assert!((0..MAX_SEED_COUNT).any(|seed| !Walk::run(topology, seed).recover_under_faults(faults)));
+fn loss_of_a_participant_and_of_the_witness_can_block() {
+    let topology = Topology::new(3, None);
+    for lost_timeline in topology.iter_participants() {
+        let timelines = Vec::from_iter(topology.iter_participants().filter(|&timeline| timeline != lost_timeline));
+        assert!((0..MAX_SEED_COUNT).any(|seed| !Walk::run(topology, seed).recover_among(&timelines)));
     }
 }

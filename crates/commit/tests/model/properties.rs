@@ -1,12 +1,11 @@
 //! The invariants, and the goals that show that a model reaches every path.
 
-use internment::Intern;
-use vatline_commit::{CommitMessage, Conclusion, Decision, Outgoing};
+use vatline_commit::{CommitMessage, Decision, Outgoing, Report};
 use vatline_model::Timestamp;
 
 use crate::{
     actor::Log,
-    topology::{ATTEMPT, Network, Topology, get_vote_timestamp},
+    topology::{Network, Topology, get_vote_timestamp},
 };
 
 pub struct History<'a> {
@@ -32,24 +31,22 @@ impl History<'_> {
         self.iter_decisions().any(|decision| decision == Decision::Abort)
     }
 
-    fn has_conclusion(&self, conclusion: Conclusion) -> bool {
-        self.network.contains(Intern::new(Outgoing::Executor(ATTEMPT, conclusion)))
+    fn has_report(&self, is_match: impl Fn(Report) -> bool) -> bool {
+        self.network.iter().any(|packet| matches!(*packet, Outgoing::Executor(_, report) if is_match(report)))
     }
 
-    fn iter_acknowledged_timestamps(&self) -> impl Iterator<Item = Timestamp> {
+    /// Iterates over the decisions that have been sent, each with `is_recovered`. They include what the client is told.
+    fn iter_announcements(&self) -> impl Iterator<Item = (Decision, bool)> {
         self.network.iter().filter_map(|packet| match *packet {
-            Outgoing::Executor(_, Conclusion::Committed(timestamp)) => Some(timestamp),
+            Outgoing::Timeline(_, CommitMessage::Decide { decision, is_recovered, .. }) => {
+                Some((decision, is_recovered))
+            }
             _ => None,
         })
     }
 
-    fn is_acknowledged(&self) -> bool {
-        self.iter_acknowledged_timestamps().next().is_some()
-    }
-
-    fn has_permit(&self, decision: Decision) -> bool {
-        let permit = CommitMessage::Permit { attempt: ATTEMPT, decision };
-        self.network.iter().any(|packet| matches!(&*packet, Outgoing::Timeline(_, message) if *message == permit))
+    fn has_announcement(&self, decision: Decision, is_recovered: bool) -> bool {
+        self.iter_announcements().any(|announcement| announcement == (decision, is_recovered))
     }
 }
 
@@ -63,11 +60,10 @@ pub const AGREEMENT: Condition =
     Condition { name: "applied decisions agree", holds: |history| !(history.has_commit() && history.has_abort()) };
 
 pub const TRUE_CONCLUSION: Condition = Condition {
-    name: "the executor's conclusions are true",
+    name: "the executor's conclusion and all decisions that are sent agree",
     holds: |history| {
-        let is_committed = history.has_commit() || history.is_acknowledged();
-        let is_false_abort = is_committed && history.has_conclusion(Conclusion::Aborted);
-        !(is_false_abort || (history.has_abort() && history.is_acknowledged()))
+        let mut decisions = history.iter_announcements().map(|(decision, _)| decision).chain(history.iter_decisions());
+        decisions.next().is_none_or(|first| decisions.all(|decision| decision == first))
     },
 };
 
@@ -82,11 +78,10 @@ pub const VALIDITY: Condition = Condition {
     name: "a commit has every durable vote, and their highest timestamp",
     holds: |history| {
         let vote_count = history.logs.iter().filter(|log| log.outcome.prepare_count > 0).count();
-        let mut timestamps =
-            history.iter_decisions().filter_map(Decision::get_timestamp).chain(history.iter_acknowledged_timestamps());
-        let is_valid = vote_count == history.topology.iter_participants().count()
-            && timestamps.all(|timestamp| timestamp == history.get_commit_timestamp());
-        is_valid || !(history.has_commit() || history.is_acknowledged())
+        let decisions = history.iter_announcements().map(|(decision, _)| decision).chain(history.iter_decisions());
+        decisions.filter_map(Decision::get_timestamp).all(|timestamp| {
+            vote_count == history.topology.iter_participants().count() && timestamp == history.get_commit_timestamp()
+        })
     },
 };
 
@@ -99,22 +94,26 @@ pub const FORGOTTEN: Condition = Condition {
 
 pub const BALLOT_0_COMMITS: Condition = Condition {
     name: "ballot 0 commits, and the attempt is forgotten",
-    holds: |history| history.has_commit() && (FORGOTTEN.holds)(history) && history.is_acknowledged(),
+    holds: |history| {
+        history.has_commit()
+            && (FORGOTTEN.holds)(history)
+            && history.has_announcement(Decision::Commit(history.get_commit_timestamp()), false)
+    },
 };
 
 pub const REFUSAL_ABORTS: Condition = Condition {
     name: "a refusal aborts a prepared participant",
-    holds: |history| history.has_abort() && history.has_conclusion(Conclusion::Aborted),
+    holds: |history| history.has_abort() && history.has_report(|report| report == Report::Refused),
 };
 
 pub const RECOVERY_COMMITS: Condition = Condition {
-    name: "a recovery commits although a holder is fenced",
-    holds: |history| history.has_commit() && history.has_permit(Decision::Abort),
+    name: "a recovery commits, and the attempt is forgotten",
+    holds: |history| {
+        (FORGOTTEN.holds)(history) && history.has_announcement(Decision::Commit(history.get_commit_timestamp()), true)
+    },
 };
 
 pub const RECOVERY_ABORTS: Condition = Condition {
-    name: "a recovery aborts although every participant has voted",
-    holds: |history| {
-        history.has_abort() && history.iter_decisions().count() == history.topology.iter_participants().count()
-    },
+    name: "a recovery aborts although a participant has accepted the commit",
+    holds: |history| history.has_abort() && history.has_report(|report| matches!(report, Report::Accepted(_))),
 };

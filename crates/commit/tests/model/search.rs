@@ -11,18 +11,19 @@ use std::cell::RefCell;
 use internment::Intern;
 use rustc_hash::FxHashMap;
 use stateright::{Checker, HasDiscoveries, Model, Property};
-use vatline_commit::{CommitMessage, Conclusion, HolderMessage, Outgoing, Proposal};
-use vatline_model::TimelineId;
+use vatline_commit::{CommitMessage, Outgoing, Proposal, Report};
+use vatline_model::Epoch;
 
 use crate::{
-    actor::{Actor, Input, Outcome},
+    actor::{Actor, Input, Log, Outcome},
     bugs::Bug,
+    progress::{list_deciding_sets, recover_among},
     properties::*,
     set::InternSet,
-    topology::{ATTEMPT, Network, ROOT, Topology},
+    topology::{ATTEMPT, Network, ROOT, Topology, WITNESS},
 };
 
-const THREAD_COUNT: usize = 4;
+const THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Debug)]
 struct Search {
@@ -75,7 +76,11 @@ impl VisibleEffect {
     fn starts_ballot(&self) -> bool {
         self.sent.iter().any(|packet| {
             let Outgoing::Timeline(_, message) = &**packet else { return false };
-            matches!(message, CommitMessage::Propose { proposal: Proposal { decision: None, .. }, .. })
+            matches!(
+                message,
+                CommitMessage::Propose { proposal: Proposal { decision: None, .. }, .. }
+                    | CommitMessage::PromiseWitness { .. }
+            )
         })
     }
 }
@@ -88,7 +93,8 @@ impl State {
     fn list_inputs(&self, actor_index: usize) -> Vec<Input> {
         let actor = self.get_actor(actor_index);
         let prepares = [true, false].map(|is_valid| Input::Prepare { is_valid });
-        let timers = [Input::ContinueRecovery, Input::Inquire, Input::RaiseHorizon, Input::RestartHolder];
+        let timers =
+            [Input::ContinueRecovery, Input::AskWitness, Input::Inquire, Input::RaiseHorizon, Input::ExpireAttempt];
         let packets = self.network.iter().filter(|packet| actor.is_recipient(packet));
         packets.map(Input::Deliver).chain(prepares).chain(timers).collect()
     }
@@ -96,7 +102,7 @@ impl State {
     /// Returns true for an answer to a proposer that has applied a decision.
     fn is_obsolete(&self, packet: &Outgoing) -> bool {
         let Outgoing::Timeline(_, CommitMessage::Answer { ballot, .. }) = packet else { return false };
-        let actor = self.get_actor(ballot.timeline.0 as usize - 1);
+        let actor = self.get_actor(ballot.timeline.0 as usize);
         matches!(&*actor, Actor::Leader(leader) if leader.epoch == ballot.epoch)
             && actor.get_log().is_some_and(|log| !log.outcome.decisions.is_empty())
     }
@@ -111,12 +117,8 @@ impl State {
 }
 
 impl Search {
-    fn new(participant_count: u32, holder_count: u32, max_ballot_count: u8, max_leader_change_count: u8) -> Self {
-        Self {
-            topology: Topology::new(participant_count, holder_count, None),
-            max_ballot_count,
-            max_leader_change_count,
-        }
+    fn new(participant_count: u32, max_ballot_count: u8, max_leader_change_count: u8) -> Self {
+        Self { topology: Topology::new(participant_count, None), max_ballot_count, max_leader_change_count }
     }
 
     fn get_history<'a>(&'a self, state: &'a State) -> History<'a> {
@@ -129,33 +131,26 @@ impl Search {
     }
 
     /// Sends a fact to every timeline that could use it. That adds behaviors, and merges the states that would differ in
-    /// who has asked for it. The executor's commit is the only decision that is for the root alone.
+    /// who has asked for it.
     fn broadcast_packet(&self, packet: Outgoing) -> Vec<Outgoing> {
         let Outgoing::Timeline(recipient, message) = &packet else { return vec![packet] };
         let recipients: Vec<_> = match message {
-            CommitMessage::Finished { .. } => self.topology.descriptor.acceptors.to_vec(),
-            CommitMessage::Decide { .. } if *recipient == ROOT => vec![ROOT],
-            CommitMessage::Permit { .. } | CommitMessage::Decide { .. } => self.topology.iter_participants().collect(),
+            CommitMessage::Finished { .. } => self.topology.iter_timelines().collect(),
             _ => vec![*recipient],
         };
         recipients.into_iter().map(|timeline| Outgoing::Timeline(timeline, message.clone())).collect()
     }
 
     /// Returns every request that must be harmless at any time. Sending them first adds behaviors, and merges the states
-    /// that would differ in whether they were sent. As the answers are broadcast, one sender stands for all.
+    /// that would differ in whether they were sent. As `Finished` is broadcast, one inquirer stands for all.
     fn list_requests(&self) -> Vec<Outgoing> {
-        let (attempt, participant) = (ATTEMPT, TimelineId(2));
-        let mut requests = self.topology.add_announcement(Outgoing::Executor(attempt, Conclusion::Unknown));
-        let fence = HolderMessage::Fence { attempt, participant };
-        requests.extend(self.topology.iter_processes().map(|process| Outgoing::Holder(process, fence)));
-        requests.push(Outgoing::Timeline(ROOT, CommitMessage::RequestDecision { attempt, participant }));
-        for timeline in self.topology.descriptor.acceptors {
-            requests.push(Outgoing::Timeline(timeline, CommitMessage::RequestPermit { attempt, participant }));
-        }
-        for timeline in self.topology.iter_participants() {
-            requests.push(Outgoing::Timeline(timeline, CommitMessage::Inquire { attempt, acceptor: ROOT }));
-            let poll = Outgoing::Timeline(timeline, CommitMessage::Poll { attempt, root: ROOT });
-            requests.extend((timeline != ROOT).then_some(poll));
+        let (attempt, mut requests) = (ATTEMPT, Vec::new());
+        requests.push(Outgoing::Executor(attempt, Report::Interrupted));
+        for participant in self.topology.iter_participants() {
+            requests.push(Outgoing::Timeline(participant, CommitMessage::Recover { attempt }));
+            requests.push(Outgoing::Timeline(participant, CommitMessage::Inquire { attempt, acceptor: WITNESS }));
+            let request = Outgoing::Timeline(ROOT, CommitMessage::RequestDecision { attempt, participant });
+            requests.extend((participant != ROOT).then_some(request));
         }
         requests
     }
@@ -188,6 +183,26 @@ impl Search {
                 }
             }
         }
+    }
+
+    /// Returns true if every set of [`list_deciding_sets`] decides after a restart of all processes, from each combination of
+    /// possible logs that starts with `logs`.
+    fn can_recover(&self, state: &State, logs: Vec<Intern<Log>>) -> bool {
+        thread_local!(static RESULTS: RefCell<FxHashMap<Vec<Intern<Log>>, bool>> = RefCell::default());
+        if logs.len() < self.topology.iter_timelines().count() {
+            let actors = state.actors[logs.len()].iter();
+            let choices: InternSet<Log> =
+                actors.filter_map(|actor| actor.get_log().cloned().map(Intern::new)).collect();
+            return choices.iter().all(|log| self.can_recover(state, [&logs[..], &[log]].concat()));
+        }
+        let check_logs = |logs: &Vec<Intern<Log>>| {
+            let start_leader =
+                |(timeline, log): (_, &Intern<Log>)| Actor::start_leader(timeline, Epoch(9), Log::clone(log));
+            let actors: Vec<_> = self.topology.iter_timelines().zip(logs).map(start_leader).collect();
+            let is_deciding = |set: &Vec<_>| recover_among(&self.topology, &mut actors.clone(), set, &mut Vec::new());
+            list_deciding_sets(&self.topology).iter().all(is_deciding)
+        };
+        RESULTS.with_borrow_mut(|results| *results.entry(logs).or_insert_with_key(check_logs))
     }
 
     fn check_properties(self) {
@@ -267,6 +282,8 @@ impl Model for Search {
             };
         }
         let mut properties = Vec::from(create_properties!(always: AGREEMENT, TRUE_CONCLUSION, AT_MOST_ONCE, VALIDITY));
+        let name = "each tolerated fault set leaves no lock, although all other processes restart";
+        properties.push(Property::<Self>::always(name, |model, state| model.can_recover(state, Vec::new())));
         properties.extend(create_properties!(sometimes: BALLOT_0_COMMITS, REFUSAL_ABORTS));
         if self.max_ballot_count > 0 {
             properties.extend(create_properties!(sometimes: RECOVERY_COMMITS, RECOVERY_ABORTS));
@@ -275,48 +292,48 @@ impl Model for Search {
     }
 }
 
-/// Returns true for the kinds in [`Search::list_requests`].
+/// Returns true if another packet of [`Search::list_requests`] stands for `packet`.
 fn is_request(packet: &Outgoing) -> bool {
-    use CommitMessage::{Inquire, Poll, RequestDecision, RequestPermit};
-    matches!(
-        packet,
-        Outgoing::Holder(_, HolderMessage::Fence { .. })
-            | Outgoing::Timeline(_, Inquire { .. } | Poll { .. } | RequestDecision { .. } | RequestPermit { .. })
-    )
+    matches!(packet, Outgoing::Timeline(_, CommitMessage::Inquire { .. }))
 }
 
 #[test]
 fn ballot_0_is_safe() {
-    Search::new(2, 2, 0, 3).check_properties();
-    Search::new(3, 2, 0, 1).check_properties();
+    Search::new(2, 0, 3).check_properties();
+    Search::new(3, 0, 1).check_properties();
 }
 
 #[test]
-fn one_recovery_is_safe() {
-    Search::new(2, 2, 1, 0).check_properties();
-}
-
-#[test]
-#[ignore = "takes a minute"]
 fn one_recovery_is_safe_with_a_deposed_leader() {
-    Search::new(2, 0, 1, 1).check_properties();
+    Search::new(2, 1, 2).check_properties();
+    Search::new(3, 1, 1).check_properties();
+}
+
+#[test]
+fn two_ballots_are_safe_with_a_deposed_leader() {
+    Search::new(2, 2, 1).check_properties();
 }
 
 #[test]
 fn search_finds_a_bug() {
-    let search = Search { topology: Topology::new(2, 0, Some(Bug::CommitBypassesRoot)), ..Search::new(2, 0, 1, 0) };
+    let search = Search { topology: Topology::new(2, Some(Bug::RecoveryLeavesNoRecord)), ..Search::new(2, 1, 0) };
     let checker = search.checker().finish_when(HasDiscoveries::AnyOf([AGREEMENT.name].into())).spawn_dfs().join();
     checker.assert_any_discovery(AGREEMENT.name);
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn two_ballots_are_safe() {
-    Search::new(2, 1, 2, 0).check_properties();
+fn three_ballots_are_safe() {
+    Search::new(2, 3, 0).check_properties();
+}
+
+#[test]
+fn two_ballots_of_three_participants_are_safe() {
+    Search::new(3, 2, 0).check_properties();
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn one_recovery_of_three_participants_is_safe() {
-    Search::new(3, 2, 1, 0).check_properties();
+fn more_ballots_are_safe_with_a_deposed_leader() {
+    Search::new(2, 3, 1).check_properties();
+    Search::new(3, 2, 1).check_properties();
 }

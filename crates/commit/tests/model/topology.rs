@@ -1,12 +1,13 @@
-//! The attempt, and the stateless executor that announces each of its conclusions.
+//! The attempt and its timelines.
 
 use internment::Intern;
-use vatline_commit::{AttemptId, Conclusion, Descriptor, Outgoing, Participants, Process};
+use vatline_commit::{AttemptId, Descriptor, Outgoing, Participants};
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
 use crate::{bugs::Bug, set::InternSet};
 
 pub const ATTEMPT: AttemptId = AttemptId { start: Timestamp(10), executor: NodeId(0), incarnation: 0 };
+pub const WITNESS: TimelineId = TimelineId::DIRECTORY;
 pub const ROOT: TimelineId = TimelineId(1);
 
 /// Every message that has been sent.
@@ -19,15 +20,9 @@ pub struct Topology {
 }
 
 impl Topology {
-    /// With two participants, the third acceptor is a witness.
-    pub fn new(participant_count: u32, holder_count: u32, bug: Option<Bug>) -> Intern<Self> {
-        let descriptor = Descriptor {
-            id: ATTEMPT,
-            participants: Participants::new((1..=participant_count).map(TimelineId)),
-            acceptors: [1, 2, 3].map(TimelineId),
-            holders: (1..=holder_count).map(|node| Process { node: NodeId(node), incarnation: 0 }).collect(),
-        };
-        Intern::new(Self { descriptor, bug })
+    pub fn new(participant_count: u32, bug: Option<Bug>) -> Intern<Self> {
+        let participants = Participants::new((1..=participant_count).map(TimelineId));
+        Intern::new(Self { descriptor: Descriptor { id: ATTEMPT, participants, root: ROOT }, bug })
     }
 
     pub fn iter_participants(&self) -> impl Iterator<Item = TimelineId> + use<> {
@@ -35,21 +30,7 @@ impl Topology {
     }
 
     pub fn iter_timelines(&self) -> impl Iterator<Item = TimelineId> + use<> {
-        (1..=self.descriptor.participants.get_count().max(3) as u32).map(TimelineId)
-    }
-
-    pub fn iter_processes(&self) -> impl Iterator<Item = Process> {
-        std::iter::once(ATTEMPT.get_process()).chain(self.descriptor.holders.iter().copied())
-    }
-
-    /// Returns `packet`, and what the executor sends when it gets it.
-    pub fn add_announcement(&self, packet: Outgoing) -> Vec<Outgoing> {
-        let Outgoing::Executor(_, conclusion) = packet else { return vec![packet] };
-        let (message, mut recipients) = self.descriptor.create_announcement(conclusion);
-        if self.bug == Some(Bug::CommitBypassesRoot) && matches!(conclusion, Conclusion::Committed(_)) {
-            recipients = self.iter_participants().collect();
-        }
-        recipients.into_iter().map(|timeline| Outgoing::Timeline(timeline, message.clone())).chain([packet]).collect()
+        std::iter::once(WITNESS).chain(self.iter_participants())
     }
 }
 

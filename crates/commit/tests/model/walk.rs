@@ -1,6 +1,6 @@
 //! Seeded random executions, without a bound on ballots or leader changes.
 
-use std::{collections::VecDeque, ops::Range};
+use std::ops::Range;
 
 use internment::Intern;
 use rand::{
@@ -8,11 +8,12 @@ use rand::{
     rngs::SmallRng,
     seq::{IndexedRandom, IteratorRandom},
 };
-use vatline_commit::{CommitMessage, HolderMessage, Outgoing, Process};
+use vatline_commit::{CommitMessage, Outgoing};
 use vatline_model::TimelineId;
 
 use crate::{
     actor::{Actor, Input},
+    progress::{list_deciding_sets, recover_among},
     properties::*,
     topology::{Network, Topology},
 };
@@ -20,23 +21,6 @@ use crate::{
 const MAX_STEP_COUNT: usize = 400;
 const STEPS_PER_DELAY: usize = 100;
 const CLASS_COUNT: usize = 12;
-const RECOVERY_ROUND_COUNT: usize = 4;
-
-/// The timelines other than `lost_timeline` are available, and no holder but `surviving_holder` is.
-#[derive(Clone, Copy, Debug)]
-pub struct FaultSet {
-    pub lost_timeline: Option<TimelineId>,
-    pub surviving_holder: Option<Process>,
-}
-
-impl FaultSet {
-    fn is_available(self, actor: &Actor) -> bool {
-        match actor {
-            Actor::Leader(leader) => actor.get_log().is_some() && Some(leader.timeline) != self.lost_timeline,
-            Actor::Holder(process, _) => Some(*process) == self.surviving_holder,
-        }
-    }
-}
 
 #[derive(Clone, Copy)]
 enum Step {
@@ -53,20 +37,13 @@ pub struct Walk {
     network: Network,
     /// The packets of `network`, in an order that does not depend on their addresses.
     sent: Vec<Intern<Outgoing>>,
-    /// The holders that have not dropped their tally.
-    intact_holders: Vec<Process>,
 }
 
 impl Walk {
     pub fn run(topology: Intern<Topology>, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut walk = Self {
-            topology,
-            actors: Actor::create_all(&topology),
-            network: Network::default(),
-            sent: Vec::new(),
-            intact_holders: topology.iter_processes().collect(),
-        };
+        let mut walk =
+            Self { topology, actors: Actor::create_all(&topology), network: Network::default(), sent: Vec::new() };
         // Each walk has its own mix, so that some get far without a given fault.
         let mut draw_weight = |max_weight| max_weight * *[0, 0, 1, 3].choose(&mut rng).unwrap();
         let steps = [
@@ -78,7 +55,8 @@ impl Walk {
             (Step::Input(Input::Prepare { is_valid: false }), draw_weight(1)),
             (Step::Input(Input::Inquire), draw_weight(3)),
             (Step::Input(Input::RaiseHorizon), draw_weight(1)),
-            (Step::Input(Input::RestartHolder), draw_weight(3)),
+            (Step::Input(Input::ExpireAttempt), draw_weight(1)),
+            (Step::Input(Input::AskWitness), draw_weight(6)),
         ];
         let (delay_probability, delivery_probability) = (rng.random_range(0.0..0.4), rng.random_range(0.7..1.0));
         let (mut pending, mut is_delayed) = (Vec::<Intern<Outgoing>>::new(), [false; CLASS_COUNT]);
@@ -121,52 +99,20 @@ impl Walk {
         History { topology: &self.topology, logs, network: &self.network }
     }
 
-    /// Fires the timers of the available actors in turn, on a reliable network. Returns true if none stays prepared.
-    pub fn recover_under_faults(&mut self, faults: FaultSet) -> bool {
-        let indexes: Vec<_> =
-            (0..self.actors.len()).filter(|&index| faults.is_available(&self.actors[index])).collect();
-        for timer in [Input::ContinueRecovery; RECOVERY_ROUND_COUNT].into_iter().chain([Input::Inquire]) {
-            for &index in &indexes {
-                let mut pending = VecDeque::from(self.apply_input(index, timer));
-                while let Some(packet) = pending.pop_front() {
-                    if let Some(&index) = indexes.iter().find(|&&index| self.actors[index].is_recipient(&packet)) {
-                        pending.extend(self.apply_input(index, Input::Deliver(packet)));
-                    }
-                }
-            }
-        }
-        indexes.iter().filter_map(|&index| self.actors[index].get_log()).all(|log| log.vote.is_none())
+    /// Returns true if `timelines` leave no lock among themselves.
+    pub fn recover_among(&mut self, timelines: &[TimelineId]) -> bool {
+        let mut sent = Vec::new();
+        let is_decided = recover_among(&self.topology, &mut self.actors, timelines, &mut sent);
+        sent.into_iter().for_each(|packet| _ = self.network.insert(Intern::new(packet)));
+        is_decided
     }
 
-    /// Returns the packets for other actors.
+    /// Returns the packets that leave.
     fn apply_input(&mut self, actor_index: usize, input: Input) -> Vec<Intern<Outgoing>> {
-        if let (Actor::Holder(process, _), Input::RaiseHorizon | Input::RestartHolder) =
-            (&self.actors[actor_index], input)
-        {
-            self.intact_holders.retain(|other| other != process);
-        }
         let packets = self.actors[actor_index].handle_input(&self.topology, input);
-        let mut packets: Vec<_> = packets.into_iter().map(Intern::new).collect();
-        packets.retain(|&packet| {
-            let is_for_actor = !matches!(*packet, Outgoing::Executor(..));
-            if self.network.insert(packet) && is_for_actor {
-                self.sent.push(packet);
-            }
-            is_for_actor
-        });
+        let packets: Vec<_> = packets.into_iter().map(Intern::new).collect();
+        self.sent.extend(packets.iter().filter(|&&packet| self.network.insert(packet)));
         packets
-    }
-
-    /// Returns the fault sets under which the attempt must be decided: any one timeline with all holders but one, or
-    /// everything but the participants.
-    fn list_tolerated_faults(&self) -> Vec<FaultSet> {
-        let witness = self.topology.iter_timelines().nth(self.topology.iter_participants().count());
-        let mut sets = vec![FaultSet { lost_timeline: witness, surviving_holder: None }];
-        for lost_timeline in self.topology.iter_timelines().map(Some) {
-            let holders = self.intact_holders.iter().copied().map(Some);
-            sets.extend(holders.map(|surviving_holder| FaultSet { lost_timeline, surviving_holder }));
-        }
-        sets
     }
 }
 
@@ -174,31 +120,34 @@ impl Walk {
 /// bugs need far sooner than delaying single packets.
 fn list_classes(packet: &Outgoing) -> [usize; 2] {
     let kind = match packet {
-        Outgoing::Holder(_, HolderMessage::Vote { .. }) => 0,
-        Outgoing::Holder(_, HolderMessage::Fence { .. }) => 1,
+        Outgoing::Executor(..) => 0,
+        Outgoing::Timeline(_, CommitMessage::Accept { .. }) => 1,
         Outgoing::Timeline(_, CommitMessage::Decide { .. }) => 2,
-        Outgoing::Timeline(_, CommitMessage::Permit { .. }) => 3,
+        Outgoing::Timeline(_, CommitMessage::Witnessed { .. }) => 3,
         Outgoing::Timeline(_, CommitMessage::RequestDecision { .. } | CommitMessage::Recover { .. }) => 4,
-        Outgoing::Timeline(_, CommitMessage::Poll { .. }) => 5,
+        Outgoing::Timeline(_, CommitMessage::Propose { .. }) => 5,
         _ => CLASS_COUNT,
     };
-    let recipient = if let Outgoing::Timeline(timeline, _) = packet { 5 + timeline.0 as usize } else { kind };
+    let recipient = if let Outgoing::Timeline(timeline, _) = packet { 6 + timeline.0 as usize } else { kind };
     [kind.min(recipient), recipient]
 }
 
 fn check_walks(seeds: Range<u64>) {
-    for (participant_count, holder_count) in [(2, 0), (2, 2), (3, 2), (4, 3)] {
-        let topology = Topology::new(participant_count, holder_count, None);
+    for participant_count in 2..=4 {
+        let topology = Topology::new(participant_count, None);
         let mut goals = vec![BALLOT_0_COMMITS, REFUSAL_ABORTS, RECOVERY_COMMITS, RECOVERY_ABORTS];
         for seed in seeds.clone() {
             let walk = Walk::run(topology, seed);
-            for faults in walk.list_tolerated_faults() {
+            for timelines in list_deciding_sets(&topology) {
                 let mut walk = walk.clone();
-                assert!(walk.recover_under_faults(faults), "seed={seed} of {topology:?} is blocked by {faults:?}");
-                walk.recover_under_faults(FaultSet { lost_timeline: None, surviving_holder: None });
+                assert!(walk.recover_among(&timelines), "seed={seed} of {topology:?} blocks timelines={timelines:?}");
+                walk.recover_among(&Vec::from_iter(topology.iter_timelines()));
                 let history = walk.get_history();
                 for Condition { name, holds } in INVARIANTS.into_iter().chain([FORGOTTEN]) {
-                    assert!(holds(&history), "seed={seed} of {topology:?} with {faults:?} violates: {name}");
+                    assert!(
+                        holds(&history),
+                        "seed={seed} of {topology:?} with timelines={timelines:?} violates: {name}"
+                    );
                 }
                 goals.retain(|goal| !(goal.holds)(&history));
             }
@@ -215,5 +164,5 @@ fn walks_are_safe_and_end_under_every_tolerated_fault_set() {
 #[test]
 #[ignore = "takes minutes"]
 fn many_walks_are_safe_and_end_under_every_tolerated_fault_set() {
-    check_walks(5000..500_000);
+    check_walks(5000..100_000);
 }

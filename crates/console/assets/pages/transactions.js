@@ -62,7 +62,7 @@ export async function renderTransactions({ overview }) {
   return [
     renderHeading(
       "Transactions",
-      "A prepared transaction holds its locks until two of its three acceptors have decided it.",
+      "A prepared transaction holds its locks until all its participants, or one of them and the directory, have decided it.",
     ),
     renderHotObjects(overview.hot_objects),
     renderCard(

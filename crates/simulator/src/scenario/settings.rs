@@ -73,7 +73,6 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(transaction.max_outbox_messages, [4, 16]);
     vary!(transaction.max_delivery_messages, [1, 2]);
     vary!(transaction.max_outcome_runs, [2, 4]);
-    vary!(transaction.tally_retention, to_durations([300, 2000]));
     vary!(settings.replication.fragment_bytes, [64, 500]);
     vary!(settings.replication.max_replayed_write_count, [16, 200]);
     vary!(settings.transaction.max_step_cost, [4, 12]);

@@ -243,19 +243,30 @@ fn read_statuses(
 #[test]
 fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     let (reverted_count, silent_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
-    for is_root_killed in [false, true] {
-        sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
-            let root_leader = simulation.find_leader(A)?;
-            simulation.cluster.crash_node(sender, Crash::PowerLoss);
+    for is_leader_killed in [false, true] {
+        let submit = |simulation: &mut Simulation| simulation.submit_call(B, vec![append(A, 0), append(B, 0)]);
+        sweep_frames(submit, |simulation, &Interruption { program, .. }| {
+            let (root_leader, other_leader) = (simulation.find_leader(B)?, simulation.find_leader(A)?);
+            // The root's last entry is lost, while its messages to `A` arrive. Its successor recovers without `A`.
+            let (followers, witness) =
+                (simulation.clients.placement[B.0 as usize].clone(), simulation.clients.placement[0][0]);
+            followers.iter().for_each(|&node| simulation.cluster.network.block_link(root_leader, node));
+            simulation.run_for(Duration::from_millis(5))?;
+            simulation.cluster.crash_node(root_leader, Crash::Process);
+            followers
+                .iter()
+                .chain([&witness])
+                .for_each(|&node| simulation.cluster.network.block_link(other_leader, node));
             let task = simulation.clients.submit_outcome_request(simulation.time(), program);
             let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
             // The catalog is that of an equal cluster, because the directory may have no leader now.
             let backup = take_disturbed_backup(simulation, &nodes, read_catalog(&mut start_cluster()?)?, |_| {})?;
             let outcome = simulation.wait_for_task(task, TIMEOUT)?;
+            simulation.cluster.network.heal();
             simulation.run_for(Duration::from_secs(2))?;
-            if is_root_killed {
+            if is_leader_killed {
                 let leader = simulation.find_leader(A)?;
-                simulation.cluster.start_node(sender);
+                simulation.cluster.start_node(root_leader);
                 simulation.run_for(Duration::from_secs(1))?;
                 simulation.cluster.crash_node(leader, Crash::Process);
                 simulation.run_for(Duration::from_secs(3))?;
@@ -265,10 +276,10 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
             assert!(statuses.values().all(|status| *status != Some(CutStatus::Undecided)));
             let mut restored = restore_backup(2, backup)?;
             restored.run_for(Duration::from_secs(3))?;
-            if get_length(&mut restored, B, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
+            if get_length(&mut restored, A, 0)? == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
                 assert_ne!(statuses[&A], Some(CutStatus::Decided));
                 let is_reverted = statuses[&A] == Some(CutStatus::Reverted);
-                assert!(is_reverted || is_root_killed || sender == root_leader, "statuses={statuses:?}");
+                assert!(is_reverted || is_leader_killed, "statuses={statuses:?}");
                 if is_reverted { &reverted_count } else { &silent_count }.update(|count| count + 1);
             }
             Ok(())

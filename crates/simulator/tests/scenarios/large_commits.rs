@@ -37,6 +37,34 @@ fn a_large_attempt_has_bounded_frames_and_outlasts_the_recovery_timeout() -> Tes
     simulation.verify()
 }
 
+#[test]
+fn orphaned_prepare_of_a_large_attempt_ends_within_2_s() -> TestResult {
+    for is_restarted in [false, true] {
+        let mut simulation = start_cluster()?;
+        let leader = simulation.find_leader(B)?;
+        let steps: Vec<_> = (0..80).map(|_| create_large_send(&mut simulation, B)).collect();
+        simulation.submit_call(B, [steps, vec![append(A, 0)]].concat());
+        let count_prepared =
+            |simulation: &Simulation| sum_reports(simulation, Some(leader), |report| report.prepared_count);
+        assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) == 1)?);
+        simulation.cluster.crash_node(leader, Crash::Process);
+        if is_restarted {
+            simulation.cluster.start_node(leader);
+        }
+        let start = simulation.time();
+        assert!(
+            simulation.run_until(TIMEOUT, |simulation| sum_reports(simulation, None, |report| report
+                .oldest_prepare_age_ms)
+                + 100
+                < (simulation.time() - start).as_millis() as u64)?
+        );
+        let lock_time = simulation.time() - start;
+        assert!(lock_time < Duration::from_secs(2), "lock_time={lock_time:?}");
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
 /// A conflicting call arrives, and the leader that applies the parts fails, after each frame in turn.
 #[test]
 fn a_footprint_in_parts_commits_atomically() -> TestResult {

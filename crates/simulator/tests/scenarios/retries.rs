@@ -72,6 +72,8 @@ fn call_that_scans_until_its_time_commits_while_entries_arrive_and_keeps_the_del
 fn query_that_follows_constantly_changing_references_has_a_bounded_execution_count() -> TestResult {
     for seed in 1..=10 {
         let mut simulation = start_streaming_cluster(seed)?;
+        // A client that repeats the query would start jobs of a second one.
+        simulation.clients.are_nodes_pinged = true;
         let feeds = [0, 2, 4].map(|index| {
             let candidates: Vec<_> = (0..200).map(|object| get_field(get_buyer(index + 1), object)).collect();
             (get_field(get_buyer(index), 0), candidates)

@@ -2,11 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use smallvec::SmallVec;
-use vatline_commit::{AttemptId, Conclusion, Descriptor, Participants};
+use vatline_commit::{AttemptId, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report};
 use vatline_model::TimelineId;
 
-use super::{Executor, Transaction, acceptors::choose_acceptors, holders::choose_holders};
+use super::{Executor, Transaction};
 use crate::{
     cells::{Footprint, Footprints, StepCost, compute_timeout_extension},
     context::Context,
@@ -25,9 +24,10 @@ pub(super) struct Attempt {
     id: AttemptId,
     /// `None` for a large footprint that its root commits alone.
     descriptor: Option<Descriptor>,
+    initiator: Initiator,
     owner: TaskId,
     priority: Priority,
-    /// The participants whose prepares have been sent, each with its route.
+    /// The participants whose prepares have been sent, each with the route of its latest request.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
     started_at: Duration,
@@ -36,9 +36,11 @@ pub(super) struct Attempt {
 
 impl Attempt {
     fn new(context: &mut Context, transaction: &Transaction) -> Self {
+        let id = context.services.create_attempt_id(context.host.now);
         Self {
-            id: context.services.create_attempt_id(context.host.now),
+            id,
             descriptor: None,
+            initiator: Initiator::new(id),
             owner: transaction.id,
             priority: transaction.priority,
             routes: Vec::new(),
@@ -99,30 +101,23 @@ impl Executor {
                 checked.map_err(|refusal| vec![(timeline, refusal)])?;
             }
         }
-        let attempt = self.create_attempt(context, transaction, footprints, cost).ok_or(Vec::new())?;
+        let attempt = self.create_attempt(context, transaction, footprints, cost);
         footprints
             .iter()
             .for_each(|(&timeline, footprint)| attempt.send_prepare(context, timeline, footprint.clone(), 0));
         Ok(())
     }
 
-    /// Returns `None` if too few timelines are known to choose the acceptors.
     pub(super) fn create_attempt(
         &mut self,
         context: &mut Context,
         transaction: &Transaction,
         footprints: &Footprints,
         cost: usize,
-    ) -> Option<&mut Attempt> {
-        let participants: SmallVec<[TimelineId; 8]> = footprints.keys().copied().collect();
-        let Some(acceptors) = choose_acceptors(context.services, context.host, &participants, transaction.get_root())
-        else {
-            context.host.placement.request_refresh();
-            return None;
-        };
+    ) -> &mut Attempt {
         let mut attempt = Attempt::new(context, transaction);
-        let (id, holders) = (attempt.id, choose_holders(context.services, context.host, &participants));
-        attempt.descriptor = Some(Descriptor { id, participants: Participants::new(participants), acceptors, holders });
+        let (id, participants) = (attempt.id, Participants::new(footprints.keys().copied()));
+        attempt.descriptor = Some(Descriptor { id, participants, root: transaction.get_root() });
         attempt.routes.reserve_exact(footprints.len());
         if cost > context.services.settings.max_step_cost {
             // Large footprints share their leaders' steps, so each retry also gets the time that the earlier ones had.
@@ -133,7 +128,21 @@ impl Executor {
         context.services.counters.attempts_total += 1;
         let probe_delay = context.services.timeouts().probe_delay + attempt.timeout_extension / POLLS_PER_EXTENSION;
         context.services.schedule(context.host.now, probe_delay, Timer::Attempt(id));
-        Some(self.attempts.entry(id).or_insert(attempt))
+        self.attempts.entry(id).or_insert(attempt)
+    }
+
+    pub(crate) fn handle_report(&mut self, context: &mut Context, id: AttemptId, report: Report) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        match attempt.initiator.handle_report(report) {
+            Some(InitiatorStep::Propose(message)) => {
+                for (timeline, route) in &mut attempt.routes {
+                    let request = Request::Commit(message.clone());
+                    *route = context.services.router.send_request(context.host, *timeline, request, false);
+                }
+            }
+            Some(InitiatorStep::Conclude(conclusion)) => self.conclude_attempt(context, id, conclusion),
+            None => {}
+        }
     }
 
     pub(crate) fn handle_refusal(&mut self, id: AttemptId, timeline: TimelineId, refusal: Refusal) {
@@ -142,18 +151,17 @@ impl Executor {
         }
     }
 
-    /// Gives up on ballot 0 when a timeline or a holder that it needs has failed, instead of leaving the locks to their timeout.
+    /// Gives up on ballot 0 when a timeline that it needs has failed, instead of leaving the locks to their timeout.
     pub(crate) fn handle_attempt_timer(&mut self, context: &mut Context, id: AttemptId) {
         let Some(attempt) = self.attempts.get(&id) else { return };
         let services = &mut *context.services;
         let timeout = services.timeouts().attempt + attempt.timeout_extension;
         let mut has_failed = context.host.now.monotonic > attempt.started_at + timeout;
+        // Overload also makes a timeline suspected, and a recovery would add to it.
+        let tolerated_health = if attempt.initiator.has_proposed() { Health::Suspected } else { Health::Healthy };
         for &(timeline, route) in &attempt.routes {
-            has_failed |= services.router.probe_timeline(context.host, timeline) != Health::Healthy;
+            has_failed |= services.router.probe_timeline(context.host, timeline) > tolerated_health;
             has_failed |= route.is_some_and(|route| services.router.is_route_broken(context.host, route));
-        }
-        for &holder in attempt.descriptor.iter().flat_map(|descriptor| &descriptor.holders) {
-            has_failed |= !services.router.check_process(context.host, holder);
         }
         if has_failed {
             self.conclude_attempt(context, id, Conclusion::Unknown);
@@ -165,20 +173,13 @@ impl Executor {
 
     /// Removes the attempt, tells its participants, and continues its transaction.
     pub(crate) fn conclude_attempt(&mut self, context: &mut Context, id: AttemptId, conclusion: Conclusion) {
-        let Some(Attempt { descriptor, owner, refusals, .. }) = self.attempts.remove(&id) else { return };
+        let Some(Attempt { descriptor, initiator, owner, refusals, .. }) = self.attempts.remove(&id) else { return };
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
         }
-        if conclusion == Conclusion::Aborted
-            && let Some(root) =
-                descriptor.as_ref().and_then(|descriptor| context.leaders.get_mut(&descriptor.get_root()))
-        {
-            root.record_refusal(id);
-        }
-        if let Some((message, recipients)) = descriptor.map(|descriptor| descriptor.create_announcement(conclusion)) {
-            for timeline in recipients {
-                context.services.router.send_request(context.host, timeline, Request::Commit(message.clone()), false);
-            }
+        let announcement = initiator.into_announcement();
+        for timeline in descriptor.iter().flat_map(|descriptor| descriptor.participants.to_vec()) {
+            context.services.router.send_request(context.host, timeline, Request::Commit(announcement.clone()), false);
         }
         let transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");
         self.conclude_transaction(context, transaction, conclusion, refusals);

@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use vatline_commit::{AttemptId, Conclusion};
+use vatline_commit::AttemptId;
 use vatline_model::TimelineId;
 
 use super::{Executor, Phase};
@@ -67,10 +67,7 @@ impl Executor {
         let Phase::Committing { footprints, .. } = &transaction.phase else {
             unreachable!("the owner of an attempt has phase={:?}", std::mem::discriminant(&transaction.phase))
         };
-        let Some(attempt) = self.create_attempt(context, &transaction, footprints, cost) else {
-            self.conclude_transaction(context, transaction, Conclusion::Aborted, Vec::new());
-            return None;
-        };
+        let attempt = self.create_attempt(context, &transaction, footprints, cost);
         let (attempt, unsent_footprints) = (attempt.get_id(), footprints.clone().into_iter().collect());
         self.waiting.insert(task, transaction);
         Some(Transmission { attempt, unsent_footprints, cursor: PartCursor::default() })

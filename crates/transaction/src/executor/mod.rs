@@ -4,7 +4,6 @@
 //! through [`Executor::advance`] again: look for an existing outcome, execute, and then fetch
 //! what was missing, commit, or join a stream. Retries, duplicates and recovery after a lost message are all that one path.
 
-mod acceptors;
 mod advance;
 mod answers;
 mod attempt_windows;
@@ -14,7 +13,6 @@ mod backlog;
 mod fetch_window;
 mod fetching;
 mod guesses;
-mod holders;
 mod job_queue;
 mod large_attempts;
 mod large_commits;

@@ -60,6 +60,7 @@ impl Executor {
             Reply::Fetched { task, round, timeline, result } => {
                 self.handle_fetched(context, task, round, timeline, result)
             }
+            Reply::Commit { attempt, report } => self.handle_report(context, attempt, report),
             Reply::Concluded { attempt, conclusion } => self.conclude_attempt(context, attempt, conclusion),
             Reply::Refusal { attempt, timeline, refusal } => self.handle_refusal(attempt, timeline, refusal),
             Reply::BranchPrepared { attempt, timeline, reply } => {

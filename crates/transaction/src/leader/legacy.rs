@@ -1,50 +1,70 @@
-//! Connects [`vatline_commit::legacy`] to the rows that release 0.1.0 wrote. Their keys have no tag after the attempt's id.
+//! Connects [`vatline_commit::legacy`] to the rows that earlier releases wrote. The keys of release 0.1.0 have no tag after
+//! the attempt's id, and neither have those of the records that recoveries store now.
 
 use std::{sync::Arc, time::Duration};
 
 use serde::Deserialize;
 use vatline_commit::{
-    Decision, Gate,
-    legacy::{Effect, Message, PreparedVote, Record, ResourceManager},
+    AttemptId, Decision, Gate,
+    legacy::{Effect, Message, PreparedVote, ResourceManager, polling},
 };
-use vatline_model::{KeySpace, Row, Urgency};
+use vatline_model::{Key, KeySpace, Row, Urgency};
 
 use super::{Gated, Leader};
 use crate::{
     Host,
     cells::Footprint,
-    codec::{encode_row, get_attempt_key},
+    codec::{decode_tagged_rows, encode_row, get_attempt_key},
     services::Services,
     timers::LeaderTimer,
     wire::Request,
 };
 
+/// Follows the id in the keys of release 0.2.0.
+const POLLED_TAG: u8 = 3;
+
 #[derive(Debug, Deserialize)]
-pub(super) struct PreparedRecord {
-    vote: PreparedVote,
+struct PreparedRecord<Vote> {
+    vote: Vote,
     footprint: Arc<Footprint>,
 }
 
 impl Leader {
-    pub(super) fn start_legacy_manager(
-        &mut self,
-        services: &mut Services,
-        host: &Host,
-        prepared: Vec<PreparedRecord>,
-        records: Vec<Record>,
-    ) {
-        let lock_attempt = |PreparedRecord { vote, footprint }| {
-            self.locks.insert_prepared(vote.descriptor.id, vote.timestamp, footprint, host.now.monotonic);
-            vote.descriptor
-        };
-        let descriptors = prepared.into_iter().map(lock_attempt);
-        self.legacy_manager = Some(Box::new(ResourceManager::new(self.timeline, self.epoch, descriptors, records)));
+    /// `rows` are sorted.
+    pub(super) fn restore_legacy_attempts(&mut self, services: &mut Services, host: &Host, rows: &[(Key, Row)]) {
+        let (mut descriptors, mut polled_votes) = (Vec::new(), Vec::new());
+        for PreparedRecord::<PreparedVote> { vote, footprint } in decode_tagged_rows(rows, KeySpace::Prepared, None) {
+            self.restore_locks(host, vote.descriptor.id, vote.timestamp, footprint, rows);
+            descriptors.push(vote.descriptor);
+        }
+        for record in decode_tagged_rows(rows, KeySpace::Prepared, Some(POLLED_TAG)) {
+            let PreparedRecord::<polling::PreparedVote> { vote, footprint } = record;
+            self.restore_locks(host, vote.id, vote.timestamp, footprint, rows);
+            polled_votes.push(vote);
+        }
+        let records = decode_tagged_rows(rows, KeySpace::Acceptor, None);
+        let mut manager = ResourceManager::new(self.timeline, self.epoch, descriptors, records);
+        manager.add_polled_attempts(polled_votes, decode_tagged_rows(rows, KeySpace::Acceptor, Some(POLLED_TAG)));
+        if !manager.is_empty() {
+            self.start_legacy_manager(services, host, manager);
+        }
+    }
+
+    fn start_legacy_manager(&mut self, services: &mut Services, host: &Host, manager: ResourceManager) {
+        self.legacy_manager = Some(Box::new(manager));
         self.schedule(services, host, Duration::ZERO, LeaderTimer::RecoverLegacy { repeat_count: 0 });
+    }
+
+    fn delete_legacy_rows(&self, host: &mut Host, space: KeySpace, attempt: AttemptId) {
+        let key = get_attempt_key(space, attempt);
+        for key in [key.clone().with_suffix(&[POLLED_TAG]), key] {
+            host.timelines.write_row(self.timeline, key, Row::default());
+        }
     }
 
     pub fn handle_legacy_message(&mut self, services: &mut Services, host: &mut Host, message: Message) {
         if self.legacy_manager.is_none() {
-            self.start_legacy_manager(services, host, Vec::new(), Vec::new());
+            self.start_legacy_manager(services, host, ResourceManager::new(self.timeline, self.epoch, [], []));
         }
         let mut effects = Vec::new();
         self.legacy_manager.as_mut().expect("the manager was just started").handle_message(message, &mut effects);
@@ -78,8 +98,7 @@ impl Leader {
                     host.timelines.write_row(self.timeline, key, encode_row(&record));
                 }
                 Effect::DeleteRecord(attempt) => {
-                    let key = get_attempt_key(KeySpace::Acceptor, attempt);
-                    host.timelines.write_row(self.timeline, key, Row::default());
+                    self.delete_legacy_rows(host, KeySpace::Acceptor, attempt);
                     self.request_commit(services, host, Urgency::Deferred);
                 }
                 Effect::ApplyDecision { attempt, decision, amendment } => {
@@ -87,10 +106,9 @@ impl Leader {
                     let (is_committed, is_amended) = (decision != Decision::Abort, amendment.is_some());
                     tracing::info!(
                         timeline = self.timeline.0,
-                        "decided an attempt of 0.1.0: is_committed={is_committed} is_amended={is_amended}"
+                        "decided an attempt of an earlier release: is_committed={is_committed} is_amended={is_amended}"
                     );
-                    let key = get_attempt_key(KeySpace::Prepared, attempt);
-                    host.timelines.write_row(self.timeline, key, Row::default());
+                    self.delete_legacy_rows(host, KeySpace::Prepared, attempt);
                     self.release_prepared(services, host, attempt, committed_at, |footprint| {
                         *footprint = Arc::new(apply_linked_amendment(footprint, &amendment?));
                         None

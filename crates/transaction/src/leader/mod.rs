@@ -24,6 +24,7 @@ mod prefetch;
 mod purge;
 mod ranges;
 mod read_validation;
+mod recovery;
 mod reversals;
 mod snapshot_reads;
 mod validate;
@@ -39,11 +40,13 @@ pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use history::HistoryAccount;
 pub(crate) use joint_response::JointResponse;
 pub(crate) use locks::LockRequest;
+pub(crate) use participant::get_record_key;
+pub(crate) use recovery::probe_recipients;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{
-    AttemptId, Gate, Outgoing, Process, ResourceManager,
+    AttemptId, Gate, Outgoing, ResourceManager,
     stream::{Envelope, Participant, SequencerMessage},
 };
 use vatline_model::{
@@ -54,11 +57,11 @@ use vatline_model::{
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
 use crate::{
     Host, Requester,
-    codec::{decode_row, get_attempt_tag},
+    codec::{decode_row, decode_tagged_rows},
     outcomes::Outcomes,
     services::Services,
     timers::{LeaderTimer, Timer},
-    wire::{Body, MirrorRequest, Priority, Reply, Request, SequencerRequest},
+    wire::{MirrorRequest, Priority, Reply, Request, SequencerRequest},
 };
 
 /// The timelines that this node serves.
@@ -70,7 +73,6 @@ pub(crate) enum Gated {
     Respond(Requester, ResponseBody),
     RespondJointly(std::sync::Arc<JointResponse>),
     Reply(NodeId, Reply),
-    Body(NodeId, Body),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
 }
 
@@ -134,16 +136,13 @@ impl Leader {
         let range = KeyRange { start: Key::new(KeySpace::Prepared), end: Key::new(KeySpace::Timer) };
         let rows = host.timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX));
         let select = |space| rows.iter().filter(move |(key, _)| key.is_in(space)).map(|(_, row): &(Key, Row)| row);
-        let select_tagged = |space, tag| {
-            rows.iter().filter(move |(key, _)| key.is_in(space) && get_attempt_tag(key) == tag).map(|(_, row)| row)
-        };
         let prepared: Vec<participant::PreparedRecord> =
-            select_tagged(KeySpace::Prepared, Some(participant::ATTEMPT_TAG)).filter_map(decode_row).collect();
+            decode_tagged_rows(&rows, KeySpace::Prepared, Some(participant::ATTEMPT_TAG)).collect();
         let branches: Vec<branches::BranchRecord> =
-            select_tagged(KeySpace::Prepared, Some(branches::BRANCH_TAG)).filter_map(decode_row).collect();
+            decode_tagged_rows(&rows, KeySpace::Prepared, Some(branches::BRANCH_TAG)).collect();
         let records: Vec<vatline_commit::Record> =
-            select_tagged(KeySpace::Acceptor, Some(participant::ATTEMPT_TAG)).filter_map(decode_row).collect();
-        let votes = prepared.iter().map(|record| record.vote.clone());
+            decode_tagged_rows(&rows, KeySpace::Acceptor, Some(participant::RECORD_TAG)).collect();
+        let votes = prepared.iter().map(|record| participant::restore_vote(&record.vote, &rows));
         let mut leader = Self {
             timeline,
             epoch,
@@ -174,21 +173,14 @@ impl Leader {
         };
         for record in prepared {
             let attempt = record.vote.descriptor.id;
-            let (footprint, stored_part_count) = large_footprints::restore_parts(attempt, record.footprint, &rows);
-            let grant = locks::LockGrant::new(footprint, record.vote.timestamp, host.now.monotonic);
-            leader.locks.insert(locks::Owner::Prepared(attempt), locks::LockGrant { stored_part_count, ..grant });
+            leader.restore_locks(host, attempt, record.vote.timestamp, record.footprint, &rows);
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Recover(attempt));
         }
         leader.restore_branches(services, host, branches);
         for record in records {
-            // The last leader may not have sent the decision.
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
         }
-        let legacy_prepared: Vec<_> = select_tagged(KeySpace::Prepared, None).filter_map(decode_row).collect();
-        let legacy_records: Vec<_> = select_tagged(KeySpace::Acceptor, None).filter_map(decode_row).collect();
-        if !legacy_prepared.is_empty() || !legacy_records.is_empty() {
-            leader.start_legacy_manager(services, host, legacy_prepared, legacy_records);
-        }
+        leader.restore_legacy_attempts(services, host, &rows);
         for size in select(KeySpace::Channel).filter_map(decode_row) {
             leader.restore_channel(services, host, size);
         }
@@ -240,6 +232,9 @@ impl Leader {
     pub fn handle_timer(&mut self, services: &mut Services, host: &mut Host, timer: LeaderTimer) {
         match timer {
             LeaderTimer::Recover(attempt) => self.recover_attempt(services, host, attempt),
+            LeaderTimer::CheckExecutor { attempt, extension_ms } => {
+                self.check_executor(services, host, attempt, extension_ms)
+            }
             LeaderTimer::RecoverLegacy { repeat_count } => self.recover_legacy_attempts(services, host, repeat_count),
             LeaderTimer::Inquire(attempt) => self.inquire_attempt(services, host, attempt),
             LeaderTimer::ExpireReservation(priority) => self.expire_reservation(services, host, priority),
@@ -325,17 +320,12 @@ impl Leader {
 }
 
 impl Gated {
-    pub fn from_outgoing(services: &Services, outgoing: Outgoing, is_deferrable: bool) -> Self {
+    pub fn from_outgoing(outgoing: Outgoing, is_deferrable: bool) -> Self {
         match outgoing {
             Outgoing::Timeline(timeline, message) => {
                 Self::Send { timeline, request: Request::Commit(message), is_deferrable }
             }
-            Outgoing::Holder(Process { node, incarnation }, message) => {
-                Self::Body(node, Body::Holder { origin: services.node, incarnation, message })
-            }
-            Outgoing::Executor(attempt, conclusion) => {
-                Self::Reply(attempt.executor, Reply::Concluded { attempt, conclusion })
-            }
+            Outgoing::Executor(attempt, report) => Self::Reply(attempt.executor, Reply::Commit { attempt, report }),
         }
     }
 
@@ -344,7 +334,6 @@ impl Gated {
             Self::Respond(requester, body) => services.respond(requester, body),
             Self::RespondJointly(response) => response.release(services),
             Self::Reply(node, reply) => services.router.reply(node, reply),
-            Self::Body(node, body) => services.router.send(node, body, false),
             Self::Send { timeline, request, is_deferrable } => {
                 _ = services.router.send_request(host, timeline, request, is_deferrable)
             }

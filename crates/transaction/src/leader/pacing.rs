@@ -1,7 +1,7 @@
-//! Limits a busy timeline to one entry in flight for its own turns.
+//! Limits a busy timeline to one entry in flight for its turns and votes.
 //!
 //! Proposing at once gives the lowest latency, and costs four frames for each turn. When turns keep arriving before the
-//! last entry has committed, the next entry instead waits for that commit and takes all of them. Ordinary votes never wait.
+//! last entry has committed, the next entry instead waits for that commit and takes all of them.
 //!
 //! A [hub](crate::relay) has no frames to spare, so it also keeps a minimum distance between entries.
 

@@ -1,34 +1,50 @@
 //! Connects the Paxos Commit [`vatline_commit::ResourceManager`] of a timeline to its rows, locks and timers.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
-    Admission, AttemptId, CommitMessage, Conclusion, Decision, Descriptor, Effect, Gate, HolderMessage, Outgoing,
-    PreparedVote,
+    Acceptor, Admission, AttemptId, CommitMessage, Decision, Effect, Gate, Outgoing, PreparedVote, Report,
 };
 use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, admin::transaction::PreparedAttempt};
 
-use super::{Freshness, Gated, Leader, locks::Owner};
+use super::{
+    Freshness, Gated, Leader,
+    large_footprints::restore_parts,
+    locks::{LockGrant, Owner},
+};
 use crate::{
     Host,
     cells::Footprint,
-    codec::{encode_row, get_attempt_key},
+    codec::{decode_row, encode_row, get_attempt_key},
     router::Health,
     services::Services,
     timers::LeaderTimer,
-    wire::{Body, Prepare, Refusal, Reply, Request, Routed},
+    wire::{Prepare, Refusal, Reply},
 };
 
-/// Follows the id in the keys of a [`PreparedRecord`] and of a [`vatline_commit::Record`].
-pub(super) const ATTEMPT_TAG: u8 = 3;
+/// Follows the id in the keys of a [`PreparedRecord`] and of its [`Acceptor`].
+pub(super) const ATTEMPT_TAG: u8 = 8;
+/// The same for a [`vatline_commit::Record`].
+pub(super) const RECORD_TAG: u8 = 9;
 
 pub(super) fn get_prepared_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[ATTEMPT_TAG])
 }
 
-pub(super) fn get_record_key(attempt: AttemptId) -> Key {
+pub(crate) fn get_record_key(attempt: AttemptId) -> Key {
+    get_attempt_key(KeySpace::Acceptor, attempt).with_suffix(&[RECORD_TAG])
+}
+
+fn get_acceptor_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Acceptor, attempt).with_suffix(&[ATTEMPT_TAG])
+}
+
+/// Returns `vote` with its acceptor from the sorted `rows`.
+pub(super) fn restore_vote(vote: &PreparedVote, rows: &[(Key, Row)]) -> (PreparedVote, Acceptor) {
+    let acceptor_key = get_acceptor_key(vote.descriptor.id);
+    let index = rows.binary_search_by(|(key, _)| key.cmp(&acceptor_key)).ok();
+    (vote.clone(), index.and_then(|index| decode_row(&rows[index].1)).unwrap_or_default())
 }
 
 /// The value of a row in [`KeySpace::Prepared`].
@@ -39,10 +55,23 @@ pub(super) struct PreparedRecord {
 }
 
 impl Leader {
+    /// Locks the footprint of a stored vote, with its parts in the sorted `rows`.
+    pub(super) fn restore_locks(
+        &mut self,
+        host: &Host,
+        attempt: AttemptId,
+        timestamp: Timestamp,
+        footprint: Arc<Footprint>,
+        rows: &[(Key, Row)],
+    ) {
+        let (footprint, stored_part_count) = restore_parts(attempt, footprint, rows);
+        let grant = LockGrant::new(footprint, timestamp, host.now.monotonic);
+        self.locks.insert(Owner::Prepared(attempt), LockGrant { stored_part_count, ..grant });
+    }
+
     pub fn handle_prepare(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
         let attempt = prepare.descriptor.id;
-        // Nothing waits for `Finished`, so this node would not notice that its route to the root leads to a failed node.
-        services.router.suggest_leader(prepare.descriptor.get_root(), attempt.executor);
+        services.router.suggest_leader(prepare.descriptor.root, attempt.executor);
         if prepare.part_count > 0 {
             return self.handle_large_prepare(services, host, prepare);
         }
@@ -75,9 +104,13 @@ impl Leader {
         let record = PreparedRecord { vote: PreparedVote { descriptor, participant_index, timestamp }, footprint };
         host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
         self.manager.vote_prepared(record.vote, &mut effects);
-        let timeout =
-            services.add_jitter(services.timeouts().recovery) + Duration::from_millis(timeout_extension_ms.into());
-        self.schedule(services, host, timeout, LeaderTimer::Recover(attempt));
+        let timeout = services.add_jitter(services.timeouts().recovery);
+        self.schedule(
+            services,
+            host,
+            timeout,
+            LeaderTimer::CheckExecutor { attempt, extension_ms: timeout_extension_ms },
+        );
         self.execute_effects(services, host, effects);
     }
 
@@ -108,72 +141,8 @@ impl Leader {
         self.manager.handle_message(message, &mut effects);
         self.execute_effects(services, host, effects);
         if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
-            self.schedule_next_ballot(services, host, attempt);
+            self.recover_attempt(services, host, attempt);
         }
-    }
-
-    pub(super) fn recover_attempt(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
-        let is_superseded =
-            self.recovery_deadlines.get(&attempt).is_some_and(|&deadline| host.now.monotonic < deadline);
-        if is_superseded || !self.has_voted(attempt) {
-            return;
-        }
-        services.counters.recoveries_total += 1;
-        let mut effects = Vec::new();
-        self.manager.continue_recovery(attempt, &mut effects);
-        self.execute_effects(services, host, effects);
-        self.schedule_next_ballot(services, host, attempt);
-    }
-
-    /// Prepares for the failure of a ballot that has just started.
-    fn schedule_next_ballot(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
-        let Some(vote) = self.manager.get_vote(attempt) else { return };
-        let Descriptor { participants, acceptors, .. } = vote.descriptor.clone();
-        // The root polls the participants. Any other needs their health only to name the cause of a lasting doubt.
-        let needs_participants = if acceptors[0] == self.timeline {
-            self.manager.is_polling(attempt)
-        } else {
-            self.lacks_evidence(services, host.now, attempt)
-        };
-        for timeline in needs_participants.then(|| participants.to_vec()).into_iter().flatten().chain(acceptors) {
-            services.router.probe_timeline(host, timeline);
-        }
-        let interval = self.compute_recovery_interval(services, host, attempt);
-        self.recovery_deadlines.insert(attempt, host.now.monotonic + interval);
-        self.schedule(services, host, interval, LeaderTimer::Recover(attempt));
-    }
-
-    /// The interval grows with the age, so that ballots stop interrupting each other however slow the network is.
-    pub(super) fn compute_recovery_interval(
-        &mut self,
-        services: &mut Services,
-        host: &Host,
-        attempt: AttemptId,
-    ) -> Duration {
-        let grant = self.locks.get_grant(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
-        let age = (host.now.monotonic - grant.time).min(Duration::from_secs(4));
-        services.add_jitter((services.timeouts().ballot_interval).max(age / 4))
-    }
-
-    pub(super) fn inquire_attempt(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId) {
-        if !self.manager.has_record(attempt) {
-            return;
-        }
-        let mut effects = Vec::new();
-        self.manager.inquire(attempt, &mut effects);
-        for effect in &effects {
-            if let Effect::Send(Outgoing::Timeline(timeline, _), _) = effect {
-                services.router.probe_timeline(host, *timeline);
-            }
-        }
-        self.execute_effects(services, host, effects);
-        self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(attempt));
-    }
-
-    /// Returns true if the recovery of `attempt` has found no holder for a long time, so that it needs every participant.
-    fn lacks_evidence(&mut self, services: &Services, now: Now, attempt: AttemptId) -> bool {
-        let grant = self.locks.get_grant(Owner::Prepared(attempt)).expect("a prepared attempt holds locks");
-        self.manager.is_polling(attempt) && now.monotonic > grant.time + services.timeouts().unavailability
     }
 
     /// Returns the unavailable timelines without which the attempt that `owner` is cannot be decided.
@@ -196,16 +165,18 @@ impl Leader {
         let is_lost = |timeline: &TimelineId| services.router.get_health(*timeline) == Health::Unavailable;
         participants.retain(is_lost);
         acceptors.retain(is_lost);
-        if acceptors.len() >= vatline_commit::QUORUM_SIZE {
+        if self.has_voted(attempt) {
+            return (!participants.is_empty() && !acceptors.is_empty()).then(|| [acceptors, participants].concat());
+        } else if acceptors.len() >= vatline_commit::QUORUM_SIZE {
             return Some(acceptors);
         }
-        (!participants.is_empty() && self.lacks_evidence(services, now, attempt)).then_some(participants)
+        (!participants.is_empty() && self.legacy_manager.as_ref()?.is_polling(attempt)).then_some(participants)
     }
 
-    /// Returns the participants and the acceptors of `attempt`, if it is prepared here outside a stream.
+    /// Returns the participants of `attempt` and its witness or legacy acceptors, if it is prepared here outside a stream.
     fn list_timelines(&self, attempt: AttemptId) -> Option<(Vec<TimelineId>, Vec<TimelineId>)> {
         if let Some(PreparedVote { descriptor, .. }) = self.manager.get_vote(attempt) {
-            return Some((descriptor.participants.to_vec(), descriptor.acceptors.to_vec()));
+            return Some((descriptor.participants.to_vec(), vec![TimelineId::DIRECTORY]));
         }
         let instance = self.legacy_manager.as_ref()?.get_instance(attempt)?;
         Some((instance.participants.to_vec(), instance.acceptors.to_vec()))
@@ -237,47 +208,17 @@ impl Leader {
 
     /// Spares executors their timeout for the votes that end with this leadership.
     pub(super) fn notify_executors(&self, services: &mut Services) {
-        let mut unsent = BTreeSet::new();
         for (_, gated) in &self.gated {
-            match gated {
-                Gated::Body(_, Body::Holder { message: HolderMessage::Vote { attempt, .. }, .. }) => {
-                    unsent.insert(*attempt);
+            match *gated {
+                Gated::Reply(executor, Reply::Commit { attempt, .. } | Reply::Concluded { attempt, .. }) => {
+                    services.router.reply(executor, Reply::Commit { attempt, report: Report::Interrupted });
                 }
-                &Gated::Reply(executor, Reply::Concluded { attempt, .. }) => {
-                    services.router.reply(executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
-                }
-                &Gated::Reply(executor, Reply::BranchPrepared { attempt, timeline, .. }) => {
+                Gated::Reply(executor, Reply::BranchPrepared { attempt, timeline, .. }) => {
                     let refusal = crate::wire::Refusal::Conflict(Vec::new());
                     services.router.reply(executor, Reply::StreamRefusal { attempt, timeline, refusal });
                 }
                 _ => {}
             }
-        }
-        // To the next leader this is a duplicate of the prepare, which the network could also have made.
-        for (attempt, grant) in self.locks.iter_prepared().filter(|(attempt, _)| unsent.contains(attempt)) {
-            let Some(PreparedVote { descriptor, participant_index, .. }) = self.manager.get_vote(attempt).cloned()
-            else {
-                continue;
-            };
-            if grant.stored_part_count > 0 {
-                services.router.reply(attempt.executor, Reply::Concluded { attempt, conclusion: Conclusion::Unknown });
-                continue;
-            }
-            let prepare = Prepare {
-                descriptor,
-                participant_index,
-                part_count: 0,
-                timeout_extension_ms: 0,
-                priority: attempt,
-                footprint: grant.footprint.clone(),
-            };
-            let routed = Routed {
-                timeline: self.timeline,
-                origin: attempt.executor,
-                forward_count: 0,
-                request: Request::Prepare(prepare),
-            };
-            services.router.send(attempt.executor, Body::Bounce(routed), false);
         }
     }
 
@@ -305,29 +246,33 @@ impl Leader {
     pub(super) fn execute_effects(&mut self, services: &mut Services, host: &mut Host, effects: Vec<Effect>) {
         for effect in effects {
             match effect {
+                Effect::Send(outgoing @ Outgoing::Executor(..), Gate::Commit) => {
+                    self.after_paced_commit(services, host, Gated::from_outgoing(outgoing, false))
+                }
                 Effect::Send(outgoing, gate) => {
-                    let gated = Gated::from_outgoing(services, outgoing, gate == Gate::DeferredCommit);
+                    let gated = Gated::from_outgoing(outgoing, gate == Gate::DeferredCommit);
                     self.send_through_gate(services, host, gate, gated);
                 }
-                Effect::StoreRecord { record, is_new } => {
-                    let (attempt, key) = (record.attempt, get_record_key(record.attempt));
-                    if is_new {
-                        host.timelines.insert_row(self.timeline, key, encode_row(&record));
-                        self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(attempt));
-                    } else {
-                        host.timelines.write_row(self.timeline, key, encode_row(&record));
-                    }
+                Effect::StoreAcceptor { attempt, acceptor, is_new: true } => {
+                    host.timelines.insert_row(self.timeline, get_acceptor_key(attempt), encode_row(&acceptor));
+                }
+                Effect::StoreAcceptor { attempt, acceptor, is_new: false } => {
+                    host.timelines.write_row(self.timeline, get_acceptor_key(attempt), encode_row(&acceptor));
+                }
+                Effect::StoreRecord { record, .. } => {
+                    host.timelines.write_row(self.timeline, get_record_key(record.attempt), encode_row(&record));
+                    self.schedule(services, host, services.timeouts().inquiry, LeaderTimer::Inquire(record.attempt));
                 }
                 Effect::DeleteRecord { attempt } => {
                     host.timelines.write_row(self.timeline, get_record_key(attempt), Row::default());
                     self.request_commit(services, host, Urgency::Deferred);
                 }
-                Effect::ApplyDecision { attempt, decision } => {
+                Effect::ApplyDecision { attempt, decision, is_recovered } => {
                     self.recovery_deadlines.remove(&attempt);
-                    let is_reversal = decision == Decision::Abort && self.classify_abort(host, attempt);
+                    host.timelines.write_row(self.timeline, get_acceptor_key(attempt), Row::default());
                     host.timelines.write_row(self.timeline, get_prepared_key(attempt), Row::default());
                     self.release_prepared(services, host, attempt, decision.get_timestamp(), |_| None);
-                    if is_reversal {
+                    if is_recovered && decision == Decision::Abort {
                         self.record_reversal(services, host, attempt.start);
                     }
                 }

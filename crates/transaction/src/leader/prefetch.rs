@@ -3,11 +3,7 @@
 use vatline_commit::CommitMessage;
 use vatline_model::{Key, RowAddress, prefetch::prefetch_queue_ends};
 
-use super::{
-    Leader,
-    locks::Owner,
-    participant::{get_prepared_key, get_record_key},
-};
+use super::{Leader, locks::Owner, participant::get_prepared_key};
 use crate::{cells::Footprint, prefetch::RowList, wire::Request};
 
 /// A larger request is not dominated by its first misses.
@@ -39,7 +35,6 @@ impl Leader {
                     .get_footprint(Owner::Prepared(attempt))
                     .inspect(|footprint| add_prepared(attempt, footprint));
             }
-            Request::Commit(CommitMessage::Finished { attempt, .. }) => rows.push(locate(get_record_key(attempt))),
             _ => {}
         }
     }

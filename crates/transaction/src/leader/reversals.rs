@@ -1,26 +1,20 @@
-//! This leader's aborts of transactions that a restore would commit: as their root, of attempts that may have had every
-//! vote, and as their sequencer, of logged batches.
+//! This leader's aborts of transactions that a restore could commit: as a participant, of attempts that a recovery has
+//! decided, and as their sequencer, of logged batches.
 //!
 //! A backup needs a leader to rule those out for each timeline that has prepared rows in its cut. So the loss of this
 //! memory makes it take another cut.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use vatline_commit::AttemptId;
 use vatline_model::{LogEntryNumber, Now, Timestamp, Urgency, admin::backup::CutStatus};
 
-use super::{
-    Leader,
-    participant::{PreparedRecord, get_prepared_key},
-};
-use crate::{Host, codec::decode_row, services::Services};
+use super::Leader;
+use crate::{Host, services::Services};
 
 const MAX_INTERVAL_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Reversals {
-    /// Prepared attempts that another participant has refused, so that no cut has all their votes.
-    refused: BTreeSet<AttemptId>,
     /// The entry of the latest abort, until it is committed, and the earliest start among the aborts that wait for it.
     uncommitted: Option<(LogEntryNumber, Timestamp)>,
     /// When the attempt or batch started, and a clock above that of the entry with its abort, in order of the latter.
@@ -46,23 +40,6 @@ impl Reversals {
 }
 
 impl Leader {
-    /// Records that a participant of `attempt`, whose root this is, has durably voted to abort it.
-    pub fn record_refusal(&mut self, attempt: AttemptId) {
-        if self.has_voted(attempt) {
-            self.reversals.get_or_insert_default().refused.insert(attempt);
-        }
-    }
-
-    /// Returns true if the abort of `attempt` is a reversal. It precedes the deletion of the prepared row.
-    pub(super) fn classify_abort(&mut self, host: &mut Host, attempt: AttemptId) -> bool {
-        if self.reversals.as_mut().is_some_and(|reversals| reversals.refused.remove(&attempt)) {
-            return false;
-        }
-        let record: Option<PreparedRecord> =
-            decode_row(&host.timelines.read_row(self.timeline, &get_prepared_key(attempt)));
-        record.is_none_or(|record| record.vote.descriptor.get_root() == self.timeline)
-    }
-
     /// Follows the writes that abort an attempt or a batch from `start`.
     pub fn record_reversal(&mut self, services: &mut Services, host: &mut Host, start: Timestamp) {
         let entry = self.request_commit(services, host, Urgency::Deferred);

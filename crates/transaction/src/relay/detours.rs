@@ -82,7 +82,7 @@ impl Detours {
         self.by_destination.get(&destination).is_some_and(Detour::is_link_cut)
     }
 
-    /// Returns true if `node` may serve this one as a relay, a mirror or a holder.
+    /// Returns true if `node` may serve this one as a relay or a mirror.
     pub fn is_usable(&self, host: &Host, node: NodeId) -> bool {
         let detector = host.timelines.get_failure_detector();
         detector.is_reachable(node) && !detector.is_degraded(node) && !self.is_link_cut(node)

@@ -32,7 +32,7 @@ use self::{
 use crate::{
     Host,
     router::Processes,
-    wire::{Body, Request, SequencerRequest},
+    wire::{Body, Reply, Request, SequencerRequest},
 };
 
 /// After this time a node sends directly again, which lets the hub spread its peers over its current relays.
@@ -150,8 +150,8 @@ impl Relays {
             hub.hold_message(wrap(body));
             return None;
         }
-        // Nothing here waits for a holder, so a failed relay would go unnoticed. Few attempts have a hub as a holder.
-        Some(match self.get_relay(destination).filter(|_| !matches!(body, Body::Holder { .. })) {
+        // A participant does not wait for the executor, so a failed relay would go unnoticed.
+        Some(match self.get_relay(destination).filter(|_| !matches!(body, Body::Reply(Reply::Commit { .. }))) {
             Some(relay) => (relay, Packet::Relayed(vec![wrap(body)])),
             None => (destination, Packet::Direct(body)),
         })

@@ -10,7 +10,7 @@ use std::{
 };
 
 pub(crate) use probes::Health;
-pub(crate) use processes::{MIN_KNOWN_PROCESS_COUNT, Processes};
+pub(crate) use processes::Processes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 pub(crate) use requests::Route;
 use rustc_hash::FxHashMap;

@@ -80,6 +80,11 @@ impl Router {
         self.get_health(timeline) == Health::Healthy && has_reachable_majority(host, timeline)
     }
 
+    /// Returns the presumed leader of `timeline`, if it has said itself that it serves.
+    pub fn find_confirmed_leader(&self, timeline: TimelineId) -> Option<NodeId> {
+        self.hints.get(&timeline).filter(|hint| hint.confirmed_at.is_some()).map(|hint| hint.leader)
+    }
+
     /// Returns true if a node has said within the last `validity` that it serves `timeline`.
     fn is_confirmed_within(&self, host: &Host, timeline: TimelineId, validity: Duration) -> bool {
         let confirmed_at = self.hints.get(&timeline).and_then(|hint| hint.confirmed_at);

@@ -1,4 +1,4 @@
-//! The current process of each node that this one has heard from. An attempt names its holders by process.
+//! The current process of each node that this one has heard from.
 
 use std::time::Duration;
 
@@ -11,15 +11,13 @@ use super::Router;
 use crate::Host;
 
 /// A node asks others for their processes until it knows this many. Every message tells it of one more.
-pub(crate) const MIN_KNOWN_PROCESS_COUNT: usize = 16;
+const MIN_KNOWN_PROCESS_COUNT: usize = 16;
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 struct Peer {
     incarnation: u32,
     heard_at: Duration,
-    /// When a check was sent, unless a message has arrived since.
-    checked_at: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -32,7 +30,7 @@ pub(crate) struct Processes {
 
 impl Processes {
     pub fn record_message(&mut self, now: Duration, Process { node, incarnation }: Process) {
-        if self.peers.insert(node, Peer { incarnation, heard_at: now, checked_at: None }).is_none() {
+        if self.peers.insert(node, Peer { incarnation, heard_at: now }).is_none() {
             self.nodes.push(node);
         }
     }
@@ -43,12 +41,9 @@ impl Processes {
         }
     }
 
-    pub fn get_process(&self, node: NodeId) -> Option<Process> {
-        self.peers.get(&node).map(|peer| Process { node, incarnation: peer.incarnation })
-    }
-
-    pub fn was_heard_since(&self, node: NodeId, time: Duration) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.heard_at >= time)
+    /// Returns true if the latest message of the node of `process` came from another process.
+    pub fn has_restarted(&self, process: Process) -> bool {
+        self.peers.get(&process.node).is_some_and(|peer| peer.incarnation != process.incarnation)
     }
 
     /// Returns the known nodes, with the one that was heard last first.
@@ -56,10 +51,6 @@ impl Processes {
         let mut nodes = self.nodes.clone();
         nodes.sort_by_key(|node| std::cmp::Reverse(self.peers[node].heard_at));
         nodes
-    }
-
-    pub fn get_nodes(&self) -> &[NodeId] {
-        &self.nodes
     }
 }
 
@@ -80,21 +71,5 @@ impl Router {
         for node in unknown.choose_multiple(&mut self.random, missing_count) {
             self.relays.send_check(node);
         }
-    }
-
-    /// Checks `process` unless it was heard recently. Returns false if it has ended, or has not answered in time.
-    pub fn check_process(&mut self, host: &Host, process: Process) -> bool {
-        let (now, validity) = (host.now.monotonic, self.timeouts.repeat_interval);
-        let peer = self.processes.peers.get_mut(&process.node);
-        let Some(peer) = peer.filter(|peer| peer.incarnation == process.incarnation) else { return false };
-        if peer.checked_at.is_some_and(|time| now >= time + self.timeouts.suspicion) {
-            self.processes.remove_node(process.node);
-            return false;
-        }
-        if peer.checked_at.is_none() && now >= peer.heard_at + validity {
-            peer.checked_at = Some(now);
-            self.relays.send_check(process.node);
-        }
-        true
     }
 }

@@ -80,9 +80,8 @@ impl Router {
             Request::Commit(CommitMessage::Propose { proposal, .. }) => proposal.ballot.timeline,
             Request::Commit(
                 CommitMessage::Inquire { acceptor: sender, .. }
-                | CommitMessage::Poll { root: sender, .. }
                 | CommitMessage::RequestDecision { participant: sender, .. }
-                | CommitMessage::RequestPermit { participant: sender, .. },
+                | CommitMessage::PromiseWitness { participant: sender, .. },
             ) => sender,
             Request::Deliver { source, .. } => source,
             ref request => match find_stream_sender(request) {
