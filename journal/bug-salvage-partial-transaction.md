@@ -4,9 +4,17 @@
 
 **Symptom and cause.** The payer's last replica was down during a payment, so the salvage has the credit without the debit.
 
-**Why it stays partial.** Neither way to a consistent result was built. Completing the transaction needs the payer's writes, which are
-on no disk. Cutting all timelines at the survivor's last clock needs earlier rows, which checkpoints have overwritten, and which the
-record has only for values of up to 32 bytes. It would also discard every later commit of the healthy timelines, as the last backup does.
+**No general fix exists.** A salvage is a function of the surviving disks, and must either complete the payment or undo it.
+
+- Take two runs in which the payer's method writes different values, and calls the payee with the same arguments. The surviving disks hold the payer's
+  writes in neither, so nothing can complete both.
+- Take two runs in which the payee's field had different values before, and a checkpoint has followed, as one does within 10 s. The rows are equal, and the
+  record keeps only previous values of up to 32 bytes, for a while. So nothing can undo both. An undo would also have to discard every later commit
+  that read the credit, in timelines that lost nothing.
+
+**Rejected.** Cutting all timelines at the survivor's last clock works only until the first checkpoint after it. It could pass
+`backup/accepted_salvage_has_partial_payment`, which salvages within seconds, and would help no operator. Replaying an archive onto the last backup up to that
+clock would be consistent. It needs an archive, discards the healthy timelines' later commits, and was not built.
 
 **What changed.** After a salvage, the command searches the survivors' record for turns whose root or participant is a salvaged timeline
 without its own turn, and prints them with their changes. It names the timelines that it could not search and the start of the period,

@@ -161,6 +161,15 @@ impl Pins {
             if !leaderless.is_empty() {
                 return Ok(Err(anyhow!("the leader changed during the move of {}", describe_timelines(&leaderless))));
             }
+            // A replica that arrives by a snapshot is in no pin, so waiting would not help.
+            let departed = cut.find_timelines(|id, CutTimeline { entry, source, has_readable_replica, .. }| {
+                *source == Source::Unknown
+                    && !lost_timelines.contains(&id)
+                    && !has_readable_replica.unwrap_or(entry.destination.is_empty())
+            });
+            if !departed.is_empty() && cut_number < MAX_CUT_COUNT {
+                return Ok(Err(anyhow!("all pinned replicas have moved for {}", describe_timelines(&departed))));
+            }
             let unsealed = cut.find_timelines(|id, timeline| {
                 matches!(timeline.source, Source::Unknown | Source::Salvaged { is_readable: false, .. })
                     || needs_leader(id, timeline)

@@ -109,23 +109,28 @@ impl Pins {
         let members: Vec<Membership> = self.ask_directory(DirectoryRequest::ListMembers).await?;
         let members = members.iter().filter(|membership| membership.state != MemberState::Removed);
         self.nodes = members.map(|membership| membership.member.id).collect();
-        let (request, mut refusal) =
-            (BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION }, None);
-        let mut replies = BTreeMap::from_iter(self.broadcast::<u64>(request.clone()).await);
-        let (reached, unreached): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|node| replies[node].is_ok());
-        let client = &self.client.with_timeout(NODE_TIMEOUT);
-        let searches = stream::iter(unreached).map(async |node| {
-            let request = &AdminRequest::RelayBackup { node, request: request.clone() };
-            Some((
-                node,
-                find_relay(&reached, |relay| client.send_admin_request(Destination::Node(relay), request)).await?,
-            ))
-        });
-        let relays: Vec<_> = searches.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await;
-        for (node, (relay, version)) in relays.into_iter().flatten() {
-            self.relays.insert(node, relay);
-            replies.insert(node, Ok(version));
+        let mut replies = self.create_pins().await;
+        let (reached, unreached): (Vec<NodeId>, Vec<NodeId>) =
+            self.nodes.iter().partition(|node| replies[node].is_ok());
+        if !unreached.is_empty() {
+            let (client, id) = (&self.client.with_timeout(NODE_TIMEOUT), self.id);
+            let searches = stream::iter(unreached).map(async |node| {
+                // A `Begin` that a slower relay delivers after the `End` would leave a pin behind.
+                let probe = &AdminRequest::RelayBackup { node, request: BackupRequest::End { id } };
+                Some((
+                    node,
+                    find_relay(&reached, |relay| client.send_admin_request(Destination::Node(relay), probe)).await?,
+                ))
+            });
+            let relays: Vec<_> = searches.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect().await;
+            self.relays = relays.into_iter().flatten().collect();
+            self.nodes = reached.into_iter().chain(self.relays.keys().copied()).collect();
+            // The pins are a timeout old, and lack the replicas that have moved since.
+            self.release().await;
+            self.id = generate_id();
+            replies.extend(self.create_pins().await);
         }
+        let mut refusal = None;
         for (node, reply) in replies {
             match reply {
                 Ok(version) => ensure!(
@@ -138,14 +143,12 @@ impl Pins {
                 }
             }
         }
-        if refusal.is_some() || !self.relays.is_empty() {
-            // The pins are a timeout old, and lack the replicas that have moved since. A failure shows in the hold.
-            self.release().await;
-            self.id = generate_id();
-            let request = BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION };
-            self.broadcast::<IgnoredAny>(request).await;
-        }
         Ok(refusal)
+    }
+
+    async fn create_pins(&self) -> BTreeMap<NodeId, Result<u64, Error>> {
+        let request = BackupRequest::Begin { id: self.id, protocol_version: BACKUP_PROTOCOL_VERSION };
+        self.broadcast(request).await.into_iter().collect()
     }
 
     /// Returns a pinned node whose cluster map is newer than `map_version`.
@@ -228,17 +231,17 @@ fn generate_id() -> BackupId {
     BackupId(crate::generate_random_number() as u32)
 }
 
-/// Returns the first of `candidates` for which `ask_relay` succeeds, and the reply.
-async fn find_relay<Request: Future<Output = Result<u64, Error>>>(
+/// Returns the first of `candidates` for which `ask_relay` succeeds.
+async fn find_relay<Request: Future<Output = Result<bool, Error>>>(
     candidates: &[NodeId],
     ask_relay: impl Fn(NodeId) -> Request,
-) -> Option<(NodeId, u64)> {
+) -> Option<NodeId> {
     if candidates.is_empty() {
         return None;
     }
     let mut candidates = candidates.to_vec();
     candidates.sort_by_cached_key(|_| crate::generate_random_number());
-    let requests = candidates.into_iter().map(|relay| Box::pin(ask_relay(relay).map_ok(move |reply| (relay, reply))));
+    let requests = candidates.into_iter().map(|relay| Box::pin(ask_relay(relay).map_ok(move |_| relay)));
     select_ok(requests.take(MAX_RELAY_COUNT)).await.ok().map(|(found, _)| found)
 }
 
@@ -252,8 +255,8 @@ mod tests {
     async fn the_one_candidate_with_a_working_link_becomes_the_relay() {
         for linked_node in (1..=4).map(NodeId) {
             let refusal = || Error::Refused(Failure::new(ErrorCode::InvalidRequest, "cannot relay"));
-            let ask_relay = |relay| std::future::ready((relay == linked_node).then_some(7).ok_or_else(refusal));
-            let expected = (linked_node.0 <= 3).then_some((linked_node, 7));
+            let ask_relay = |relay| std::future::ready((relay == linked_node).then_some(true).ok_or_else(refusal));
+            let expected = (linked_node.0 <= 3).then_some(linked_node);
             assert_eq!(find_relay(&[1, 2, 3].map(NodeId), ask_relay).await, expected);
         }
     }

@@ -25,6 +25,8 @@ pub(crate) struct CutTimeline {
     pub source: Source,
     /// Every replica that answers is [`CutState::Late`].
     pub is_late: bool,
+    /// Whether the command can read a pinned replica. `None` until it can for the first time.
+    pub has_readable_replica: Option<bool>,
     /// The final answer of a leader, or else the latest one.
     pub status: Option<CutStatus>,
     /// A pinned node has led it since the cut, and has committed an entry above that. So it had every acknowledged entry
@@ -120,7 +122,14 @@ impl Cut {
 
 impl CutTimeline {
     pub fn new(entry: CatalogTimeline) -> Self {
-        Self { entry, source: Source::Unknown, is_late: false, status: None, has_sealed_leader: false }
+        Self {
+            entry,
+            source: Source::Unknown,
+            is_late: false,
+            has_readable_replica: None,
+            status: None,
+            has_sealed_leader: false,
+        }
     }
 
     fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool, is_relayed: impl Fn(NodeId) -> bool) {
@@ -148,6 +157,8 @@ impl CutTimeline {
                 _ => self.source,
             };
         }
+        let is_readable = states.iter().any(|&(node, state)| state != CutState::Uncreated && !is_relayed(node));
+        self.has_readable_replica = (is_readable || self.has_readable_replica.is_some()).then_some(is_readable);
         // A follower that lagged during the hold takes an entry for late that another replica had by then.
         self.is_late = !matches!(self.source, Source::Sealed(_))
             && !states.is_empty()

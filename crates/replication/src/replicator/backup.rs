@@ -387,7 +387,7 @@ impl Replicator {
         Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), content, offset })
     }
 
-    /// Passes the runs that a checkpoint has just taken to the pins that need them.
+    /// Passes the runs that a checkpoint, or the removal of a replica, has just taken to the pins that need them.
     pub(super) fn extend_pins(&mut self, runs: &[(TimelineId, Arc<EntryRun>)]) {
         for pin in self.pins.values_mut() {
             for (timeline, run) in runs {

@@ -62,7 +62,11 @@ impl Replicator {
             // The commit index in the records of entries lags, so a replay would take the last ones for uncommitted.
             replica.log_hard_state(&mut self.context);
         }
+        let previous_count = self.checkpoints.detached_runs.pending.len();
         self.checkpoints.detached_runs.add_log(timeline, replica.raft.mut_store());
+        if let Some(run) = self.checkpoints.detached_runs.pending.get(previous_count).cloned() {
+            self.extend_pins(&[run]);
+        }
     }
 
     /// Iterates over the entries of removed and replaced replicas that the record may not have yet, oldest first.

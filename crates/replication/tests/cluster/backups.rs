@@ -229,3 +229,15 @@ fn replica_is_kept_until_the_snapshot_that_replaces_it_is_complete() {
         cluster.verify_replicas();
     }
 }
+
+#[test]
+fn replica_that_is_removed_above_the_cut_stays_sealed() {
+    let mut cluster = begin_backup(2);
+    // Only the leader is asked, so node 2 takes no checkpoint.
+    request_seal(&mut cluster, NODE_1);
+    cluster.run_for(ms(200));
+    cluster.get_replicator(NODE_1).reconfigure(TimelineId(1), 1, &[NODE_1]);
+    cluster.run_for(ms(5_000));
+    assert!(cluster.get_replicator(NODE_2).get_replica_status(TimelineId(1)).is_none());
+    assert_eq!(read_page(&mut cluster, NODE_2), read_page(&mut cluster, NODE_1));
+}
