@@ -8,7 +8,6 @@
 | `follower_counts_empty_disk_toward_majority` | A stale replica and a node with an empty disk told a follower that nothing was new |
 | `record_end_precedes_answered_transaction` | An answered transaction that was still prepared got its turn after the end's cursor |
 | `timeline_turns_stays_on_isolated_replica` | The command read an isolated replica, and ended there or followed it silently |
-| `record_readers_trust_stale_map` | A seed with an old map named only nodes that the vat had left |
 
 **Cause.** That a node answers says nothing about its replicas. Only a leader knows a timeline's end, and asking for each vat's leader was too slow
 for readers of all vats.
@@ -28,4 +27,7 @@ test in 1 of 4 loaded runs. The order is now reversed, and a start that the user
 without a target take 10 s and fail after its output. An idle Rust or HTTP follower takes 3 s to report an outage, so that an election is none.
 
 **Tests.** `a_stale_replica_and_an_empty_disk_do_not_end_the_record`, `the_end_follows_an_answered_large_transaction`,
-`a_replica_without_a_majority_does_not_end_a_search`, and the last two of `record-follower.test.ts`. The stale map needs a partition, so only its script covers it.
+`a_replica_without_a_majority_does_not_end_a_search`, and the last two of `record-follower.test.ts`.
+
+**Not reproduced.** The wrong answers from a seed's stale map were found by reading, and have no test. With one node cut off and a vat moved to three
+new ones, all 32 searches by id found the call, before and after the fix. That node's HTTP follower got 503, since it reaches no peer either.
