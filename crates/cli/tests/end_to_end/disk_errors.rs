@@ -15,10 +15,12 @@ fn start_node() -> TestCluster {
 #[test]
 fn failed_write_of_the_record_names_its_directory() {
     let cluster = start_node();
-    fs::remove_dir_all(cluster.path.join("nodes/1/data/record")).unwrap();
+    let path = fs::read_dir(cluster.path.join("nodes/1/data/record")).unwrap().next().unwrap().unwrap().path();
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "")).unwrap();
     // The node can stop before the deploy has its answer.
     let mut deploy = cluster.build_command(&["deploy", APPLICATION_PATH]).stdout(Stdio::null()).spawn().unwrap();
-    let find_error = || cluster.read_node_log(1).lines().find(|line| line.contains("No such file")).map(str::to_owned);
+    let find_error =
+        || cluster.read_node_log(1).lines().find(|line| line.contains("Not a directory")).map(str::to_owned);
     wait_until(|| find_error().is_some());
     deploy.kill().and_then(|()| deploy.wait()).unwrap();
     assert!(find_error().unwrap().contains("data/record"), "{:?}", find_error());

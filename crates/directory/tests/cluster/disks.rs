@@ -141,3 +141,22 @@ fn device_snapshots_of_two_former_hosts_do_not_lead_a_vat_that_has_moved() {
     }
     cluster.check_vats(&vats);
 }
+
+#[test]
+fn drain_during_the_loss_of_a_timeline_ends_when_the_disks_return() {
+    let (mut cluster, vats, nodes) = start_cluster(2, 30);
+    crash_nodes(&mut cluster, &nodes);
+    let disks = start_on_empty_disks(&mut cluster, &nodes);
+    let node = cluster.get_replicas(TimelineId::DIRECTORY)[2];
+    cluster.ask::<Progress>(DirectoryRequest::DrainNode { node }).unwrap();
+    cluster.run_for(30 * SECOND);
+    let status = cluster.get_status();
+    for timeline in (0..status.timeline_count).map(TimelineId).filter(|id| !status.lost_timelines.contains(id)) {
+        assert!(!cluster.get_replicas(timeline).contains(&node), "timeline={timeline}");
+    }
+    return_disks(&mut cluster, &nodes, disks);
+    cluster.wait_until(60 * SECOND, |cluster| {
+        cluster.get_status().nodes.iter().all(|status| status.member.id != node || status.replica_count == 0)
+    });
+    cluster.check_vats(&vats);
+}
