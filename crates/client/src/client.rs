@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures_util::future::select_ok;
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -19,7 +20,7 @@ use vatline_value::{ClusterKey, KeyRing, Value, validate_transaction_id};
 
 use crate::{
     CallOptions, ClientConfig, ConfigError, Error, Seed,
-    connection::Connector,
+    connection::{Connection, Connector},
     delivery::Delivery,
     progress::{CallProgress, SentKeys},
     retry_budget::{BudgetKey, RetryBudget},
@@ -27,6 +28,8 @@ use crate::{
     session::Session,
 };
 
+/// How long an outcome request waits for the replicas of a timeline without a majority.
+const STORED_OUTCOME_TIMEOUT: Duration = Duration::from_millis(500);
 /// The limit of a request, including its repeats, unless [`Client::with_timeout`] changes it.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Acknowledgements that no call has carried are sent at this interval.
@@ -188,11 +191,31 @@ impl Client {
     /// commit later.
     pub async fn get_outcome(&self, target: Token, id: &TransactionId) -> Result<Outcome, Error> {
         validate_transaction_id(id)?;
-        match self.send_to_leader(target.reference.timeline, &RequestBody::Outcome { target, id: id.clone() }).await? {
+        let (timeline, request) = (target.reference.timeline, RequestBody::Outcome { target, id: id.clone() });
+        let response = match self.send_to_leader(timeline, &request).await {
+            Err(Error::Refused(failure)) if failure.code == ErrorCode::TimelineUnavailable => {
+                self.find_stored_outcome(timeline, &request).await.ok_or(Error::Refused(failure))?
+            }
+            result => result?,
+        };
+        match response {
             ResponseBody::Outcome { is_committed: true } => Ok(Outcome::Committed),
             ResponseBody::Outcome { is_committed: false } => Ok(Outcome::Aborted),
             response => Err(Error::from_response(response)),
         }
+    }
+
+    /// Sends the outcome `request` to each replica of `timeline`. One that has the outcome needs no majority to answer.
+    async fn find_stored_outcome(&self, timeline: TimelineId, request: &RequestBody) -> Option<ResponseBody> {
+        let ask_replica = |replica: Arc<Connection>| {
+            Box::pin(async move {
+                let response = replica.send_request(request).ok_or(())?.await;
+                response.ok().filter(|response| matches!(response, ResponseBody::Outcome { .. })).ok_or(())
+            })
+        };
+        let replicas = Some(self.shared.router.list_replicas(timeline)).filter(|replicas| !replicas.is_empty())?;
+        let first_answer = select_ok(replicas.into_iter().map(ask_replica));
+        Some(tokio::time::timeout(STORED_OUTCOME_TIMEOUT, first_answer).await.ok()?.ok()?.0)
     }
 
     /// Sends the pending acknowledgements. Without this, the last results stay in the cluster for 24 hours.

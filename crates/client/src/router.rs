@@ -480,7 +480,7 @@ impl Router {
         false
     }
 
-    fn list_replicas(&self, timeline: TimelineId) -> Vec<Arc<Connection>> {
+    pub fn list_replicas(&self, timeline: TimelineId) -> Vec<Arc<Connection>> {
         let table = self.table.lock();
         let replicas = table.routes.get(&timeline).into_iter().flat_map(|route| &route.replicas);
         replicas.filter_map(|node| table.connections.get(node).cloned()).collect()

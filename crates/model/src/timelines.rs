@@ -7,7 +7,9 @@ use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FailureDetector, Key, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord};
+use crate::{
+    FailureDetector, Key, KeyRange, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord,
+};
 
 /// Why a node that is alive is so much worse than its peers that they do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +101,12 @@ pub trait Timelines {
     /// Like [`Self::scan_page`], for rows whose size is bounded otherwise.
     fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
         self.scan_page(timeline, scan, usize::MAX).rows
+    }
+
+    /// Returns the first row of `range` in the committed entries that the local replica has applied. The replica need not lead,
+    /// and may be arbitrarily outdated. `None` if there is no such row, or if it cannot be read in a bounded time.
+    fn find_committed_row(&self, _timeline: TimelineId, _range: &KeyRange) -> Option<Row> {
+        None
     }
 
     /// Adds a write to the open entry. An empty `row` deletes. An entry commits atomically, and ends only at a flush or

@@ -3,7 +3,7 @@
 import type { CallableName, NotAMethod, Ref } from "../types/index.js";
 import { SentKeys } from "./call-progress.js";
 import { validateClientConfig, type ClientConfig } from "./config.js";
-import { convertFailedResponse, deliverRequest } from "./delivery.js";
+import { convertFailedResponse, deliverRequest, type Request } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
 import { Call, type CallContext, type PreparedCall } from "./prepared-call.js";
 import {
@@ -12,6 +12,7 @@ import {
   encodeOutcomeRequest,
   encodeQuery,
   type Invocation,
+  type Response,
 } from "./protocol.js";
 import { RecordFollower, type FollowOptions, type RecordBatch, type RecordCursor } from "./record.js";
 import { createStub, requireToken } from "./reference.js";
@@ -28,6 +29,7 @@ const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** Acknowledgements that no call has carried are sent at this interval. */
 const ACKNOWLEDGEMENT_INTERVAL_MS = 10_000;
+const STORED_OUTCOME_TIMEOUT_MS = 500;
 const ACKNOWLEDGEMENT_TIMEOUT_MS = 2000;
 /** Limits the bursts of acknowledgements, which would delay calls. */
 const MAX_ACKNOWLEDGEMENT_CONCURRENCY = 32;
@@ -119,7 +121,13 @@ export class Client {
   async getOutcome(target: Ref, id: string, { timeoutMs = this.#timeoutMs }: ClientOptions = {}): Promise<Outcome> {
     const token = requireToken(target);
     const request = { timeline: token.timeline, body: encodeOutcomeRequest(token, parseTransactionId(id)) };
-    const response = await deliverRequest(this.#context.router, request, validateTimeout(timeoutMs));
+    const { router } = this.#context;
+    const response = await deliverRequest(router, request, validateTimeout(timeoutMs)).catch(async (error: unknown) => {
+      const isUnavailable = error instanceof RefusedError && error.code === "timeline_unavailable";
+      const storedOutcome = isUnavailable ? await findStoredOutcome(router, request) : undefined;
+      if (!storedOutcome) throw error;
+      return storedOutcome;
+    });
     if (response.type !== "outcome") throw convertFailedResponse(response);
     return response.isCommitted ? "committed" : "aborted";
   }
@@ -182,4 +190,18 @@ function createInvocation(target: Token, method: string, args: unknown[]): Invoc
     throw new RefusedError({ code: "limit_exceeded", message });
   }
   return { target, method, encodedArguments };
+}
+
+/** Sends an outcome request to each replica of its timeline. One that has the outcome needs no majority to answer. */
+function findStoredOutcome(router: Router, { timeline, body }: Request): Promise<Response | undefined> {
+  const route = router.getRoute(timeline);
+  router.forgetUnknownRoute(route);
+  const firstAnswer = new Promise<Response | undefined>((resolve) => {
+    const exchanges = route.replicas.map(async (replica) => {
+      const response = await replica.exchange(body);
+      if (response?.type === "outcome") resolve(response);
+    });
+    void Promise.all(exchanges).then(() => resolve(undefined));
+  });
+  return waitAtMost(STORED_OUTCOME_TIMEOUT_MS, firstAnswer);
 }

@@ -1,22 +1,29 @@
 //! The [`Timelines`] interface of a leader.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    FailureDetector, Key, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timelines,
-    Timestamp, TurnRecord, Urgency,
+    FailureDetector, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage, TimelineId,
+    Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
 use super::Replicator;
-use crate::{context::Context, replica::Leader};
+use crate::{
+    context::Context,
+    entry::{decode_writes, fold_write},
+    replica::Leader,
+    row_cache::visit_overlaid_rows,
+};
 
 /// What one flush sweeps while the caches exceed their size, so that idle timelines give up rows too.
 const SWEPT_TIMELINES_PER_FLUSH: usize = 4;
 const SWEPT_SLOTS_PER_TIMELINE: usize = 128;
 /// While the caches shrink because of memory pressure or idleness, flushes are at most this far apart.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
+/// A follower has no index of the entries that wait for a checkpoint. It searches at most this much of them for a row.
+const MAX_SEARCHED_ENTRY_BYTES: usize = 1 << 20;
 
 impl Replicator {
     #[inline]
@@ -74,6 +81,33 @@ impl Timelines for Replicator {
 
     fn scan_page(&mut self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> ScanPage {
         self.with_leader(timeline, |leader, context| leader.rows.scan_page(&*context.store, scan, max_bytes))
+    }
+
+    fn find_committed_row(&self, timeline: TimelineId, range: &KeyRange) -> Option<Row> {
+        let replica = self.replicas.get(&timeline).filter(|replica| replica.has_rows())?;
+        let (log, mut updates, mut first_row) = (replica.log(), BTreeMap::new(), None);
+        let (mut index, mut remaining_bytes) = (log.checkpointed_index, MAX_SEARCHED_ENTRY_BYTES);
+        while index < log.applied.index {
+            let payload = log.get_applied_payload(index + 1);
+            (index, remaining_bytes) = (payload.last_index, remaining_bytes.checked_sub(payload.data.len())?);
+            for (kind, key, value) in decode_writes(payload.data) {
+                if (&*range.start..&*range.end).contains(&key) {
+                    let update = fold_write(|| updates.remove(&Key::from(key)), kind, value);
+                    updates.insert(Key::from(key), update);
+                }
+            }
+        }
+        _ = visit_overlaid_rows(
+            (&*self.context.store, replica.get_store_id()),
+            range,
+            false,
+            updates.iter(),
+            |_, row| {
+                first_row = Some(row).filter(|row| !row.is_empty());
+                if first_row.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            },
+        );
+        first_row
     }
 
     fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {

@@ -1,7 +1,8 @@
 //! Decides which answers to clients depend on the latest secrets, and holds them until those are confirmed.
 //!
 //! A node that has been cut off or paused may have missed a rotation. So it confirms its secrets before it serves an
-//! operator, and before it finally refuses a token, an assigned id or a credential. Calls with valid tokens never wait.
+//! operator, before it finally refuses a token, an assigned id or a credential, and before it tells an outcome of a vat
+//! without a majority. Calls with valid tokens never wait.
 //!
 //! Without a confirmation it answers `timeline_unavailable`, with two exceptions for the diagnosis and the salvage of a
 //! cluster without majorities: requests that show no application data, and operators who also prove the cluster key.
@@ -10,7 +11,7 @@ use std::{collections::BTreeMap, time::Instant};
 
 use tokio::sync::oneshot;
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure,
+    ConnectionId, ErrorCode, Failure, LeaderStatus, Timelines,
     admin::{
         AdminRequest, directory::DirectoryRequest, record::RecordRequest, replication::ReplicationRequest,
         server::ServerRequest, transaction::TransactionRequest,
@@ -49,6 +50,7 @@ pub enum Waiter {
         version: u64,
         is_call: bool,
     },
+    Outcome(ConnectionId, Box<Request>),
     /// A hello with an unknown credential.
     Hello(ConnectionId),
     /// Gets whether the secrets are confirmed.
@@ -118,8 +120,20 @@ impl Dispatcher {
     ) {
         match operator.filter(|_| needs_credential(&request.body)) {
             Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),
+            None if self.is_leaderless_outcome(&request.body) => {
+                if self.access.confirmations.count_waiters() >= MAX_WAITER_COUNT {
+                    return self.access.excess_requests.push((connection, request.request_id));
+                }
+                self.access.confirmations.add_waiter(now, Waiter::Outcome(connection, request.into()));
+            }
             None => self.pass_request_to_node(now, connection, None, request),
         }
+    }
+
+    fn is_leaderless_outcome(&self, body: &RequestBody) -> bool {
+        // Validation bounds the memory of a waiting request, whose token is not verified yet.
+        matches!(body, RequestBody::Outcome { target, id } if vatline_value::validate_transaction_id(id).is_ok()
+            && self.node.replicator().get_leader_status(target.reference.timeline) == LeaderStatus::NoQuorum)
     }
 
     #[cold]
@@ -248,6 +262,12 @@ impl ProtocolThread {
                     ResponseBody::Refused(if is_confirmed { failure } else { build_unconfirmed_failure() })
                 };
                 self.send_body(connection, request_id, body);
+            }
+            Waiter::Outcome(connection, request) if is_confirmed => {
+                self.dispatcher.pass_request_to_node(now, connection, None, *request);
+            }
+            Waiter::Outcome(connection, request) => {
+                self.send_body(connection, request.request_id, ResponseBody::Refused(build_unconfirmed_failure()));
             }
             Waiter::Hello(connection) => {
                 let denial = Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's");

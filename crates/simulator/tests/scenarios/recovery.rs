@@ -157,6 +157,43 @@ fn loss_of_a_participant_and_of_the_directory_fails_calls_until_the_directory_re
     Ok(())
 }
 
+#[test]
+fn replica_without_a_majority_answers_only_the_outcomes_that_it_has() -> TestResult {
+    // The longer delay includes a checkpoint.
+    for delay in [SECOND, 15 * SECOND] {
+        let mut simulation = start_cluster_with(|settings| settings.transaction.max_outcome_runs = 2)?;
+        let mut outcomes = Vec::new();
+        for is_committed in [true, false].repeat(10) {
+            let (program, task) =
+                simulation.submit_call(A, vec![if is_committed { append(B, 0) } else { Step::Throw }]);
+            simulation.wait_for_task(task, TIMEOUT)?;
+            outcomes.push((program, Some(ResponseBody::Outcome { is_committed })));
+        }
+        simulation.run_for(delay)?;
+        let [first, second, survivor] = simulation.clients.placement[A.0 as usize][..] else { panic!() };
+        simulation.cluster.isolate_node(survivor);
+        let (missed_program, task) = submit_transfer(&mut simulation);
+        expect_commit(&mut simulation, task)?;
+        outcomes.push((missed_program, None));
+        cut_power(&mut simulation, [first, second], &[]);
+        simulation.run_for(3 * SECOND)?;
+        let time = simulation.time();
+        let tasks = Vec::from_iter(
+            outcomes.iter().map(|&(program, _)| simulation.clients.submit_outcome_request(time, program)),
+        );
+        simulation.run_for(TIMEOUT)?;
+        for (task, (_, expected)) in tasks.into_iter().zip(outcomes) {
+            assert_eq!(
+                simulation.clients.get_task(task).result.clone().map(|(_, body)| body),
+                expected,
+                "delay={delay:?}"
+            );
+        }
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
 fn start_default_cluster(node_count: u32) -> Result<Simulation, Violation> {
     let mut simulation = Simulation::new(1, ClusterOptions::new(node_count));
     simulation.deploy(u32::MAX)?;

@@ -4,8 +4,8 @@ use std::{io::Read, time::Duration};
 
 use bytes::Bytes;
 use vatline_model::{
-    Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, Message, Reference, SessionId, TimelineId,
-    TransactionId, Urgency,
+    Epoch, ErrorCode, Failure, Invocation, InvocationKind, Lane, LeaderStatus, Message, Reference, SessionId,
+    TimelineId, TransactionId, Urgency,
     client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
 };
 
@@ -15,7 +15,8 @@ use crate::{
     cells::Fetched,
     claim::{Claim, Retention},
     context::Context,
-    outcomes::OutcomeId,
+    outcomes::{Outcome, OutcomeId, find_committed_outcome},
+    router::Health,
 };
 
 /// What a transaction invokes.
@@ -69,6 +70,14 @@ impl Executor {
                 self.start_query(context, requester, target, timeout);
             }
             ClientRequest::Outcome { target, id } => {
+                let (timelines, timeline) = (&*context.host.timelines, target.timeline);
+                if timelines.get_leader_status(timeline) == LeaderStatus::NoQuorum
+                    && context.services.router.get_health(timeline) == Health::Unavailable
+                    && let Some(Outcome { is_committed, .. }) =
+                        find_committed_outcome(timelines, timeline, &OutcomeId::new(&id, &target))
+                {
+                    return context.services.respond(requester, ResponseBody::Outcome { is_committed });
+                }
                 let Some(epoch) = context.require_leadership(requester, target.timeline) else { return };
                 let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention: Retention::Cancellation };
                 let target = Target {

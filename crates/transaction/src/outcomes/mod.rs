@@ -136,6 +136,36 @@ fn find_in_runs(runs: &[Run], number: u64) -> Option<Outcome> {
     Some(Outcome { is_committed: run.is_committed, request: None })
 }
 
+/// `row` is that of [`OutcomeId::get_outcome_key`].
+fn decode_outcome(id: &OutcomeId, row: &Row, find_archive_row: impl FnOnce(u64) -> Option<Runs>) -> Option<Outcome> {
+    let &OutcomeId::Numbered { number, .. } = id else { return decode_row(row) };
+    let head: SessionHead = decode_row(row)?;
+    let outcome = find_in_runs(&head.runs, number);
+    if outcome.is_some() || head.highest_archived < Some(number) {
+        return outcome;
+    }
+    find_in_runs(&find_archive_row(number)?, number)
+}
+
+/// Returns the range whose first row is the archive row that `number` belongs to.
+fn get_archive_range(head_key: &Key, number: u64) -> KeyRange {
+    KeyRange { start: head_key.clone().with_suffix(&number.to_be_bytes()), ..KeyRange::from_prefix(head_key) }
+}
+
+/// Reads the local replica, which need not lead or be current, because an outcome never changes. `None` proves nothing.
+pub(crate) fn find_committed_outcome(
+    timelines: &dyn Timelines,
+    timeline: TimelineId,
+    id: &OutcomeId,
+) -> Option<Outcome> {
+    let key = id.get_outcome_key();
+    let row =
+        timelines.find_committed_row(timeline, &KeyRange { start: key.clone(), end: key.clone().get_successor() })?;
+    decode_outcome(id, &row, |number| {
+        decode_row(&timelines.find_committed_row(timeline, &get_archive_range(&key, number))?)
+    })
+}
+
 /// The outcome and result rows of one timeline that this node leads.
 pub(crate) struct Outcomes<'a> {
     pub timelines: &'a mut dyn Timelines,
@@ -144,15 +174,9 @@ pub(crate) struct Outcomes<'a> {
 
 impl Outcomes<'_> {
     pub fn find_outcome(&mut self, id: &OutcomeId) -> Option<Outcome> {
-        let key = id.get_key(KeySpace::Outcome);
+        let key = id.get_outcome_key();
         let row = self.timelines.read_row(self.timeline, &key);
-        let &OutcomeId::Numbered { number, .. } = id else { return decode_row(&row) };
-        let head: SessionHead = decode_row(&row)?;
-        let outcome = find_in_runs(&head.runs, number);
-        if outcome.is_some() || head.highest_archived < Some(number) {
-            return outcome;
-        }
-        find_in_runs(&self.find_archive_row(&key, number)?, number)
+        decode_outcome(id, &row, |number| self.find_archive_row(&key, number))
     }
 
     pub fn has_session(&mut self, session: SessionId) -> bool {
@@ -207,8 +231,7 @@ impl Outcomes<'_> {
 
     /// Returns the runs of the archive row that `number` belongs to.
     fn find_archive_row(&mut self, head_key: &Key, number: u64) -> Option<Runs> {
-        let range =
-            KeyRange { start: head_key.clone().with_suffix(&number.to_be_bytes()), ..KeyRange::from_prefix(head_key) };
+        let range = get_archive_range(head_key, number);
         decode_row(&self.timelines.scan_rows(self.timeline, &Scan::forward(range, 1)).pop()?.1)
     }
 
