@@ -75,4 +75,5 @@ object whose own timeline survived. They can now, if they hold the directory, th
 - `data_directories_of_the_second_release_open_whole` decides what 0.2.0 left prepared.
 
 A first version dropped a mirror's unanswered batches when its leadership moved, and `leadership_transfers_of_participants_cost_no_batch_its_timeout` took 245 ms against 200.
-The mirror now returns them to the sequencer, and repeats the receipts of a repeated batch.
+The mirror now returns them to the sequencer, and its successor repeats their receipts once. Repeating them for every repeated batch was a mistake: on 600 simulated
+nodes it kept a saturated mirror saturated, and the slowest purchase of one seed took 4.5 s instead of 2.6.

@@ -5,6 +5,7 @@ On 5 nodes, accounts of two vats buy from a hot catalog. Nodes 3, 4 and 5 get SI
 The catalog and the other vat keep their majority. --control ends the purchases of the lost vat first.
 """
 import asyncio
+import signal
 from pathlib import Path
 from time import monotonic
 
@@ -22,6 +23,7 @@ async def check_product():
             while monotonic() < deadline:
                 await cluster.send_call(account, "buy", catalog, node_id=node_id, timeout=2)
 
+        await cluster.run_command("timeline", "move", 0, "--to", "3,1,2,4,5")
         catalog = await cluster.fetch_result(cluster.root, "createCatalog")
         await cluster.move_object(catalog, [1, 2, 3])
         healthy_accounts, lost_accounts = await create_accounts([2, 1, 3]), await create_accounts([2, 4, 5])
@@ -30,6 +32,9 @@ async def check_product():
         load = asyncio.gather(*loads)
         await asyncio.sleep(3)
         assert (await cluster.sum_transaction_metrics())["batch_members_total"] > 0, "no call used a stream"
+        # The directory's leader stops first, so that some batches are pending.
+        cluster.processes[3].send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.15)
         [cluster.processes[node_id].kill() for node_id in (3, 4, 5)]
         [cluster.kill_node(node_id) for node_id in (3, 4, 5)]
         await asyncio.gather(load, asyncio.sleep(5))

@@ -1,6 +1,9 @@
 //! The copies of streams that one timeline keeps.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::Timestamp;
@@ -34,6 +37,8 @@ struct MirroredStream {
     batch_count: u64,
     /// Those from `batch_count` on have overtaken an earlier one, and are neither accepted nor stored yet.
     batches: BTreeMap<u64, Arc<Batch>>,
+    /// The batches that an earlier leader has logged, perhaps without sending their receipts.
+    unannounced: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -55,7 +60,10 @@ impl Mirror {
             let batches: BTreeMap<_, _> = batches.into_iter().map(|batch| (batch.number, batch)).collect();
             // Only a later batch makes a mirror forget one.
             let batch_count = batches.last_key_value().map_or(0, |(number, _)| number + 1);
-            (record.stream.id, MirroredStream { record, batch_count, batches })
+            (
+                record.stream.id,
+                MirroredStream { record, batch_count, unannounced: batches.keys().copied().collect(), batches },
+            )
         };
         Self { id, streams: records.into_iter().map(restore_stream).collect(), closed: ClosedIds::new(clock) }
     }
@@ -95,7 +103,7 @@ impl Mirror {
             self.streams.entry(id).or_insert_with(|| {
                 let record = MirrorRecord { stream, is_fenced: false };
                 effects.push(MirrorEffect::WriteRecord(id, Some(record.clone())));
-                MirroredStream { record, batch_count: 0, batches: BTreeMap::new() }
+                MirroredStream { record, batch_count: 0, batches: BTreeMap::new(), unannounced: BTreeSet::new() }
             });
         }
         self.streams.get_mut(&id)
@@ -104,11 +112,11 @@ impl Mirror {
     fn append_batch(&mut self, stream: Arc<Stream>, batch: Arc<Batch>, effects: &mut Vec<MirrorEffect>) {
         let (id, sequencer) = (stream.id, stream.sequencer);
         let mirrored = self.open_stream(stream, effects).filter(|mirrored| !mirrored.record.is_fenced);
-        let Some(MirroredStream { batch_count, batches, .. }) = mirrored else { return };
-        // An earlier leader may have logged a repeated batch without sending its receipts.
+        let Some(MirroredStream { batch_count, batches, unannounced, .. }) = mirrored else { return };
         let mut accepted = Vec::new();
         if batch.number < *batch_count {
-            accepted.push(batch);
+            // A saturated mirror gets every pending batch again, and must not repeat all their receipts.
+            accepted.extend(unannounced.remove(&batch.number).then_some(batch));
         } else {
             batches.insert(batch.number, batch);
         }
@@ -136,7 +144,7 @@ impl Mirror {
         // A stream that is not here has had no batch, or it has a closure, and the witness then ignores this answer.
         self.closed.insert(stream.id);
         let mut closure = Closure { stream, batch_count: 0, batches: Vec::new() };
-        if let Some(MirroredStream { record, batch_count, batches }) = self.streams.get_mut(&closure.stream.id) {
+        if let Some(MirroredStream { record, batch_count, batches, .. }) = self.streams.get_mut(&closure.stream.id) {
             record.is_fenced = true;
             effects.push(MirrorEffect::WriteRecord(closure.stream.id, Some(record.clone())));
             closure.batch_count = *batch_count;

@@ -17,12 +17,17 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tokio::time::{Instant, sleep};
+use vatline_client::{Destination, NodeId};
+use vatline_model::admin::{
+    AdminRequest,
+    transaction::{PreparedAttempt, TransactionRequest},
+};
 
 pub use self::local_cluster::LocalCluster;
 use crate::{
     history::{AccountIndex, Fault, HOT_ACCOUNT, Role, get_time},
     load::{Load, create_client, list_nodes_with_role},
-    operator::{Location, retry_until_timeout},
+    operator::{Location, retry_until, retry_until_timeout},
 };
 
 /// How long a fault lasts. It is well above every recovery target.
@@ -70,7 +75,7 @@ pub enum FaultKind {
     Overload,
     KillMirror,
     PauseMirror,
-    /// The leaders of up to two mirrors are killed or paused, and no timeline loses its majority.
+    /// The majority of the mirror's timeline is killed or paused.
     LoseMirrors,
     KillRelay,
     PauseRelay,
@@ -168,6 +173,27 @@ impl<'a> Nemesis<'a> {
             return Ok(location);
         }
         self.locate_account(self.load.accounts.len() - 1).await
+    }
+
+    /// Returns the mirror of the busiest stream. Its leader is the first of the replicas.
+    async fn locate_mirror(&self) -> anyhow::Result<Location> {
+        let client = create_client(&self.load.operator)?;
+        let request = AdminRequest::Transaction(TransactionRequest::ListPrepared { limit: u32::MAX });
+        let mut location = retry_until_timeout(async || {
+            let sequencer = list_nodes_with_role(&self.load.http, Role::Sequencer).await?[0];
+            let find_mirror = async || {
+                let attempts: Vec<PreparedAttempt> =
+                    client.send_admin_request(Destination::Node(NodeId(sequencer)), &request).await?;
+                let batch = attempts.iter().find(|attempt| attempt.participants.len() == 1);
+                let mirror = batch.and_then(|batch| batch.acceptors.last());
+                mirror.copied().with_context(|| format!("node={sequencer} has no pending batch"))
+            };
+            let mirror = retry_until(Instant::now() + FAULT_DURATION, find_mirror).await?;
+            self.load.operator.locate_timeline(mirror.0).await
+        })
+        .await?;
+        location.replicas.sort_by_key(|&node| Some(node) != location.leader);
+        Ok(location)
     }
 
     /// The leader is the first of the replicas.

@@ -37,9 +37,8 @@ impl Nemesis<'_> {
         let &[mut faulty_node, follower, ..] = &location.replicas[..] else {
             bail!("{location:?} has too few replicas")
         };
-        let mut role_nodes = Vec::new();
         if let Some(role @ (Role::Mirror | Role::Relay)) = self.fault.role {
-            role_nodes = list_nodes_with_role(&self.load.http, role).await?;
+            let mut role_nodes = list_nodes_with_role(&self.load.http, role).await?;
             role_nodes.shuffle(&mut self.rng);
             (faulty_node, self.fault.detail) = (role_nodes[0], format!("the first of nodes={role_nodes:?}"));
         }
@@ -61,10 +60,11 @@ impl Nemesis<'_> {
             FaultKind::KillAll => return cluster.stop_nodes(&cluster.nodes.clone(), Signal::KILL).await,
             FaultKind::LoseMajority => return self.stop_vat_majority(cluster, location.timeline).await,
             FaultKind::LoseSequencer | FaultKind::LoseHotBranch => {
-                return self.stop_majority(cluster, Some(location.timeline), &[faulty_node, follower]).await;
+                return self.stop_majority(cluster, location.timeline, &[faulty_node, follower]).await;
             }
             FaultKind::LoseMirrors => {
-                return self.stop_majority(cluster, None, &role_nodes[..role_nodes.len().min(2)]).await;
+                let Location { timeline, replicas, .. } = self.locate_mirror().await?;
+                return self.stop_majority(cluster, timeline, &replicas[..=replicas.len() / 2]).await;
             }
             FaultKind::KillSequencerAndWitness => {
                 let witness = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.leader;
@@ -120,13 +120,13 @@ impl Nemesis<'_> {
         let mut replicas = [pair[0], pair[1], third];
         replicas.shuffle(&mut self.rng);
         self.load.operator.move_timeline(timeline, &replicas).await?;
-        self.stop_majority(cluster, Some(timeline), &pair).await
+        self.stop_majority(cluster, timeline, &pair).await
     }
 
     async fn stop_directory_majority(&mut self, cluster: &mut LocalCluster) -> anyhow::Result<()> {
         let replicas = self.load.operator.locate_timeline(DIRECTORY_TIMELINE).await?.replicas;
         let nodes: Vec<_> = replicas.choose_multiple(&mut self.rng, replicas.len() / 2 + 1).copied().collect();
-        self.stop_majority(cluster, Some(DIRECTORY_TIMELINE), &nodes).await
+        self.stop_majority(cluster, DIRECTORY_TIMELINE, &nodes).await
     }
 
     async fn locate_timelines(&self, is_included: impl Fn(u32) -> bool) -> anyhow::Result<Vec<Location>> {
@@ -136,14 +136,9 @@ impl Nemesis<'_> {
     }
 
     /// Stops `nodes`, after moving away every timeline but `timeline` that would lose its majority.
-    async fn stop_majority(
-        &mut self,
-        cluster: &mut LocalCluster,
-        timeline: Option<u32>,
-        nodes: &[u32],
-    ) -> anyhow::Result<()> {
+    async fn stop_majority(&mut self, cluster: &mut LocalCluster, timeline: u32, nodes: &[u32]) -> anyhow::Result<()> {
         let survivors: Vec<_> = cluster.nodes.iter().copied().filter(|node| !nodes.contains(node)).collect();
-        for other in list_lost_timelines(&self.locate_timelines(|id| Some(id) != timeline).await?, nodes) {
+        for other in list_lost_timelines(&self.locate_timelines(|id| id != timeline).await?, nodes) {
             // With only two survivors, the third replica is on a stopped node.
             let replicas: Vec<_> = survivors.choose_multiple(&mut self.rng, 3).chain(nodes).take(3).copied().collect();
             self.load.operator.move_timeline(other, &replicas).await?;

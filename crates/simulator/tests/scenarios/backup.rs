@@ -29,7 +29,11 @@ use vatline_simulator::{
 };
 use vatline_storage::{Checkpoint, LogSequence};
 
-use crate::support::*;
+use crate::{
+    stream_faults::{get_replicas, start_separated_cluster, wait_for_batch},
+    streams::{HOT, submit_purchase},
+    support::*,
+};
 
 const ID: BackupId = BackupId(1);
 /// Pair `n` appends to object `n` of both timelines: in one transaction, or by a message if the flag is set.
@@ -286,6 +290,28 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
         });
     }
     assert!(reverted_count.get() > 0 && silent_count.get() > 0, "counts={:?}", [reverted_count, silent_count]);
+}
+
+/// The cut has a pending batch and no closure, so a restore would commit the batch.
+#[test]
+fn no_leader_vouches_for_a_cut_with_a_batch_that_is_discarded_later() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
+    let hot_nodes = get_replicas(&simulation, HOT);
+    submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
+    wait_for_batch(&mut simulation)?;
+    for &other in nodes.iter().filter(|node| !hot_nodes.contains(node)) {
+        hot_nodes.iter().for_each(|&replica| simulation.cluster.network.block_link(replica, other));
+    }
+    let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |_| {})?;
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.refused_batches_total), 1);
+    assert_eq!(read_statuses(&mut simulation, &backup)?[&HOT], Some(CutStatus::Reverted));
+    simulation.cluster.crash_node(hot_nodes[0], Crash::Process);
+    simulation.cluster.start_node(hot_nodes[0]);
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(read_statuses(&mut simulation, &backup)?[&HOT], None);
+    Ok(())
 }
 
 #[test]

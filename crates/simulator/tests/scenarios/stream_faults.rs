@@ -372,6 +372,55 @@ fn call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer()
 }
 
 #[test]
+fn calls_that_wait_for_a_lost_timeline_leave_the_window_of_their_stream() -> TestResult {
+    let [root, payee] = get_parties(0);
+    for (lost_timeline, step) in
+        [(DIRECTORY, Step::CreateVat { replica_count: None }), (payee, Step::ListRecords(payee))]
+    {
+        println!("lost_timeline={lost_timeline}");
+        let mut simulation = start_separated_cluster()?;
+        let tasks = submit_calls(&mut simulation, 1500, CALL_INTERVAL, |index| {
+            (root, vec![append(HOT, 0), append(root, index)])
+        });
+        simulation.run_for(100 * MILLISECOND)?;
+        get_replicas(&simulation, lost_timeline).into_iter().for_each(|node| simulation.cluster.isolate_node(node));
+        submit_calls(&mut simulation, 300, MILLISECOND / 10, |_| (root, vec![append(HOT, 0), step.clone()]));
+        expect_commits_within(&mut simulation, &tasks, SECOND)?;
+        expect_commits_within(&mut simulation, &tasks[500..], 100 * MILLISECOND)?;
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+/// The paused leader opens its stream after its successor has, so the roots prefer it.
+#[test]
+fn stream_of_a_deposed_leader_does_not_displace_that_of_its_successor() -> TestResult {
+    let count_streams = |simulation: &Simulation| sum_reports(simulation, None, |report| report.opened_streams_total);
+    let start_purchases = || {
+        let mut simulation = start_separated_cluster()?;
+        simulation.run_for(6 * SECOND)?;
+        let tasks = submit_purchases(&mut simulation, 2000, CALL_INTERVAL);
+        Ok::<_, Violation>((simulation, tasks))
+    };
+    let (mut reference, _) = start_purchases()?;
+    assert!(reference.run_until(TIMEOUT, |simulation| count_streams(simulation) == 2)?);
+
+    let (mut simulation, tasks) = start_purchases()?;
+    let replicas = get_replicas(&simulation, HOT);
+    simulation.run_for(reference.time() - simulation.time() - MILLISECOND / 10)?;
+    for &follower in &replicas[1..] {
+        simulation.cluster.network.block_link(follower, replicas[0]);
+    }
+    simulation.cluster.set_paused(replicas[0], true);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_streams(simulation) == 2)?);
+    simulation.run_for(100 * MILLISECOND)?;
+    simulation.cluster.set_paused(replicas[0], false);
+    assert!(simulation.run_until(100 * MILLISECOND, |simulation| count_streams(simulation) == 3)?);
+    expect_commits_within(&mut simulation, &tasks[1500..], 100 * MILLISECOND)?;
+    verify_purchases(&mut simulation)
+}
+
+#[test]
 fn purchases_commit_whole_through_a_power_loss_of_all_nodes_at_any_millisecond() -> TestResult {
     for delay_ms in 0..20 {
         println!("delay_ms={delay_ms}");
@@ -605,6 +654,26 @@ fn find_active_relays(simulation: &mut Simulation) -> Result<Vec<NodeId>, Violat
 fn list_roots_without(simulation: &Simulation, nodes: &[NodeId]) -> Vec<TimelineId> {
     let roots = (2..2 + u32::from(RELAY_ROOT_COUNT)).map(TimelineId);
     roots.filter(|&root| get_replicas(simulation, root).iter().all(|node| !nodes.contains(node))).collect()
+}
+
+#[test]
+fn hub_avoids_a_relay_that_cannot_reach_the_destination() -> TestResult {
+    for (is_output_cut, is_input_cut) in [(true, true), (true, false), (false, true)] {
+        println!("is_output_cut={is_output_cut} is_input_cut={is_input_cut}");
+        let (mut simulation, _) = start_relay_cluster()?;
+        let tasks = submit_relayed_calls(&mut simulation, 4500, true);
+        simulation.run_for(300 * MILLISECOND)?;
+        let relays = find_active_relays(&mut simulation)?;
+        let payee = list_roots_without(&simulation, &[&relays[..], &get_replicas(&simulation, HOT)].concat())[0];
+        let leader = get_first_leader(&simulation, payee);
+        let payments =
+            submit_calls(&mut simulation, 200, 20 * MILLISECOND, |_| (HOT, vec![append(HOT, 0), append(payee, 250)]));
+        is_output_cut.then(|| simulation.cluster.network.block_link(relays[0], leader));
+        is_input_cut.then(|| simulation.cluster.network.block_link(leader, relays[0]));
+        expect_commits_within(&mut simulation, &[&tasks[3000..], &payments[130..]].concat(), 100 * MILLISECOND)?;
+        simulation.verify()?;
+    }
+    Ok(())
 }
 
 /// The hub's own requests and probes keep it a hub.

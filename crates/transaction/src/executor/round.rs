@@ -112,6 +112,16 @@ impl Round {
         self.pending.is_empty() && self.missing_vats.is_empty()
     }
 
+    /// Returns true if the round waits for a vat, or has waited long for another timeline than `sequencer`.
+    pub fn is_stalled_outside(&self, sequencer: TimelineId, services: &Services, host: &Host) -> bool {
+        // A healthy timeline that has not answered by then has a lock in doubt.
+        let is_overdue = host.now.monotonic > self.started_at + services.timeouts().recovery;
+        let is_stalled = |&timeline: &TimelineId| {
+            timeline != sequencer && (is_overdue || services.router.get_health(timeline) != Health::Healthy)
+        };
+        !self.missing_vats.is_empty() || self.pending.keys().any(is_stalled)
+    }
+
     pub fn send(
         &mut self,
         services: &mut Services,

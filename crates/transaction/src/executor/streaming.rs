@@ -410,7 +410,10 @@ impl Executor {
         let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
         let has_failed = context.host.now.monotonic >= streamed.sent_at + services.timeouts().poll_interval
             && if is_submitted {
-                streamed.poll_sequencer(services, context.host)
+                // A deposed leader that is cut off must not keep the client from its successor.
+                let is_cut_off = !context.leaders.contains_key(&transaction.get_root())
+                    && services.router.get_health(streamed.submission.stream.sequencer) != Health::Healthy;
+                streamed.poll_sequencer(services, context.host) || is_cut_off
             } else {
                 streamed.poll_branches(services, context.host)
             };

@@ -19,7 +19,10 @@ impl Executor {
 
     pub(super) fn suspend(&mut self, context: &mut Context, mut transaction: Box<Transaction>, phase: Phase) {
         // A retry keeps its share of the window, or timeouts would admit more work. Only a message can sleep without end.
-        if matches!(phase, Phase::InBackground)
+        let is_stalled = matches!((&phase, transaction.window), (Phase::Fetching(round), Some(share))
+            if round.is_stalled_outside(share.sequencer, context.services, context.host));
+        if is_stalled
+            || matches!(phase, Phase::InBackground | Phase::CheckingDeploy)
             || matches!((&phase, &transaction.origin), (Phase::Sleeping, Origin::Delivery { .. }))
         {
             self.leave_window(context, &mut transaction, false);

@@ -1,6 +1,9 @@
 //! The side of a busy node: it chooses and checks its relays, and hands them its messages.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, seq::IteratorRandom};
 use vatline_model::NodeId;
@@ -16,25 +19,31 @@ const MAX_DESTINATIONS_PER_PACKET: usize = 16;
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(8);
 /// A relay has failed after this many renewals without any answer. A stall of the hub counts as only one.
 const MAX_UNANSWERED_RENEWAL_COUNT: u32 = 5;
+/// The nodes that a renewal has checked. All nodes probe a saturated hub, and its relays cannot afford to check them all.
+const MAX_SUSPECT_COUNT: usize = 4;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct LeaseState {
     is_confirmed: bool,
     /// When the latest answered request was sent, or else the first.
     requested_at: Duration,
     /// The renewals since the latest answer.
     unanswered_count: u32,
+    /// The nodes that have not answered the relay's checks.
+    unreachable: Vec<NodeId>,
 }
 
 impl LeaseState {
     fn new(is_confirmed: bool, requested_at: Duration) -> Self {
-        Self { is_confirmed, requested_at, unanswered_count: 0 }
+        Self { is_confirmed, requested_at, unanswered_count: 0, unreachable: Vec::new() }
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Hub {
     relays: BTreeMap<NodeId, LeaseState>,
+    /// The nodes with which probes were exchanged since the latest renewal.
+    suspects: BTreeSet<NodeId>,
     latest_renewal: Duration,
     previous_renewal: Duration,
     measured_renewal: Duration,
@@ -60,9 +69,15 @@ impl Hub {
         self.held_messages.push(message);
     }
 
+    pub fn add_suspect(&mut self, node: NodeId) {
+        self.suspects.insert(node);
+    }
+
     /// A relay has failed if another has answered two renewals more. So short a timeout would drop all when this node is slow.
-    pub fn confirm_relay(&mut self, now: Duration, node: NodeId, sent_at: Duration) {
-        self.relays.entry(node).and_modify(|state| *state = LeaseState::new(true, sent_at));
+    pub fn confirm_relay(&mut self, now: Duration, node: NodeId, sent_at: Duration, unreachable: Vec<NodeId>) {
+        self.relays
+            .entry(node)
+            .and_modify(|state| *state = LeaseState { unreachable, ..LeaseState::new(true, sent_at) });
         self.relays.retain(|_, state| {
             sent_at < state.requested_at + 2 * RENEWAL_INTERVAL || state.requested_at >= self.previous_renewal
         });
@@ -86,7 +101,8 @@ impl Hub {
     /// packets that the relays are to merge, so `nodes` are those that were last heard directly.
     pub fn new(now: Duration, nodes: impl Iterator<Item = NodeId>, random: &mut impl Rng) -> Self {
         let state = LeaseState::new(true, now);
-        let relays = nodes.choose_multiple(random, MIN_RELAY_COUNT).into_iter().map(|node| (node, state)).collect();
+        let relays =
+            nodes.choose_multiple(random, MIN_RELAY_COUNT).into_iter().map(|node| (node, state.clone())).collect();
         Self { relays, ..Self::default() }
     }
 
@@ -114,7 +130,8 @@ impl Hub {
         self.relays.values_mut().for_each(|state| state.unanswered_count += 1);
         // With more relays, the wait and this node's packets both grow by the square root.
         let forwarding_interval = self.get_packet_interval() * (MIN_RELAY_COUNT * self.relays.len()).isqrt() as u32;
-        let request = Packet::Lease { message_rate, forwarding_interval, sent_at: now };
+        let suspects = std::mem::take(&mut self.suspects).into_iter().choose_multiple(random, MAX_SUSPECT_COUNT);
+        let request = Packet::Lease { message_rate, forwarding_interval, sent_at: now, suspects };
         packets.extend(self.relays.keys().map(|&node| (node, request.clone())));
     }
 
@@ -157,8 +174,10 @@ impl Hub {
         self.held_messages.drain(..).for_each(|held| by_destination.entry(held.destination).or_default().push(held));
         let mut by_recipient: BTreeMap<NodeId, Vec<RelayedMessage>> = BTreeMap::new();
         for (index, (destination, messages)) in by_destination.into_iter().enumerate() {
-            let own_index = (self.sent_packet_count + index / MAX_DESTINATIONS_PER_PACKET).checked_rem(relays.len());
-            let recipient = get_relay(destination).or(own_index.map(|index| relays[index])).unwrap_or(destination);
+            let first_index = self.sent_packet_count + index / MAX_DESTINATIONS_PER_PACKET;
+            let mut own_relays = (0..relays.len()).map(|offset| relays[(first_index + offset) % relays.len()]);
+            let own_relay = own_relays.find(|relay| !self.relays[relay].unreachable.contains(&destination));
+            let recipient = get_relay(destination).or(own_relay).unwrap_or(destination);
             by_recipient.entry(recipient).or_default().extend(messages);
         }
         self.sent_packet_count += by_recipient.len();

@@ -6,10 +6,13 @@
 //!
 //! A node that gets a message of a hub through a relay sends its own the same way, and a hub answers
 //! a direct message with an empty one through a relay. Relays keep no state that safety depends on, and may reorder messages.
+//!
+//! A probe between a hub and a peer shows that a message may have been lost. The relays then check their links to that peer.
 
 mod detours;
 mod hub;
 mod leases;
+mod reachability;
 mod traffic;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -27,6 +30,7 @@ use self::{
     detours::{Content, DetouredMessage},
     hub::Hub,
     leases::Leases,
+    reachability::Reachability,
     traffic::Traffic,
 };
 use crate::{
@@ -50,9 +54,12 @@ pub(crate) enum Packet {
         message_rate: u32,
         forwarding_interval: Duration,
         sent_at: Duration,
+        /// The nodes whose links the relay should check.
+        suspects: Vec<NodeId>,
     },
     Leased {
         sent_at: Duration,
+        unreachable: Vec<NodeId>,
     },
     /// Ends a lease.
     Release,
@@ -96,6 +103,7 @@ pub(crate) struct Relays {
     paths: BTreeMap<NodeId, Path>,
     hub: Option<Hub>,
     leases: Leases,
+    reachability: Reachability,
     packets: Packets,
 }
 
@@ -110,6 +118,7 @@ impl Relays {
             paths: BTreeMap::new(),
             hub: None,
             leases: Leases::default(),
+            reachability: Reachability::default(),
             packets: Vec::new(),
         }
     }
@@ -134,6 +143,7 @@ impl Relays {
     }
 
     pub fn record_departure(&mut self, destination: NodeId, body: &Body, is_deferrable: bool) {
+        self.record_probe(destination, body);
         if !is_deferrable && body.is_relayable() {
             self.traffic.record_message(self.now, destination, matches!(body, Body::Request(_)));
         }
@@ -206,14 +216,24 @@ impl Relays {
                     deliver(source, body);
                 }
             }
-            Packet::Lease { message_rate, forwarding_interval, sent_at } => {
+            Packet::Lease { message_rate, forwarding_interval, sent_at, suspects } => {
                 let own_rate = self.traffic.get_message_rate(now);
                 let is_leased = self.leases.grant_lease(now, sender, message_rate, own_rate, forwarding_interval);
-                let answer = if is_leased { Packet::Leased { sent_at } } else { Packet::NotLeased { hub: sender } };
+                let answer = if is_leased {
+                    let suspects = suspects.into_iter().filter(|&node| node != self.node);
+                    Packet::Leased {
+                        sent_at,
+                        unreachable: self.reachability.check_nodes(now, suspects, &mut self.packets),
+                    }
+                } else {
+                    Packet::NotLeased { hub: sender }
+                };
                 self.packets.push((sender, answer));
             }
-            Packet::Leased { sent_at } => {
-                self.hub.iter_mut().for_each(|hub| hub.confirm_relay(now, sender, sent_at));
+            Packet::Leased { sent_at, unreachable } => {
+                if let Some(hub) = &mut self.hub {
+                    hub.confirm_relay(now, sender, sent_at, unreachable);
+                }
             }
             Packet::Release => self.leases.end_lease(sender),
             Packet::NotLeased { hub } if hub == self.node => {
@@ -222,6 +242,7 @@ impl Relays {
             Packet::NotLeased { hub } => self.paths.retain(|&node, path| (node, path.relay) != (hub, sender)),
             Packet::Check => self.packets.push((sender, Packet::Checked)),
             Packet::Checked => {
+                self.reachability.record_answer(sender);
                 detours.handle_direct_answer(now, sender);
                 self.paths.values_mut().filter(|path| path.relay == sender).for_each(|path| path.check_deadline = None);
             }
@@ -330,7 +351,14 @@ impl Relays {
         }
     }
 
+    fn record_probe(&mut self, peer: NodeId, body: &Body) {
+        if let (Body::Probe { .. }, Some(hub)) = (body, &mut self.hub) {
+            hub.add_suspect(peer);
+        }
+    }
+
     fn record_arrival(&mut self, source: NodeId, sender: NodeId, body: &Body) {
+        self.record_probe(source, body);
         if !body.is_relayable() {
             return;
         }

@@ -37,6 +37,8 @@ pub(super) struct Probe {
     next_round_at: Duration,
     /// The node that was thought to lead, until it answers.
     silent_leader: Option<NodeId>,
+    /// The relay through which it was asked.
+    relay: Option<NodeId>,
     /// A leader that has not answered, and a follower that hears it.
     detour_candidate: Option<(NodeId, NodeId)>,
     /// Since when replicas have reported nothing but a missing majority.
@@ -207,6 +209,12 @@ impl Router {
         } else if now >= probe.started_at + timeouts.suspicion {
             probe.health = probe.health.max(Health::Suspected);
         }
+        // A failed relay has lost the probe. The next round would come after its healthy timeline is suspected.
+        let current_relay = probe.silent_leader.and_then(|node| self.relays.get_relay(node));
+        let detector = host.timelines.get_failure_detector();
+        if probe.relay.take_if(|relay| Some(*relay) != current_relay && !detector.is_reachable(*relay)).is_some() {
+            probe.next_round_at = now;
+        }
         let is_round_due = now >= probe.next_round_at;
         let interval =
             if probe.health == Health::Unavailable { timeouts.probe_delay * 3 } else { timeouts.poll_interval };
@@ -262,6 +270,7 @@ impl Router {
             requested_at: now,
             next_round_at: now,
             silent_leader,
+            relay: silent_leader.and_then(|node| self.relays.get_relay(node)),
             detour_candidate: None,
             no_quorum_since: None,
             health: Health::Healthy,

@@ -35,7 +35,9 @@ impl PreparedBranch {
                     && let Some((_, input)) =
                         inputs.iter().find(|(address, _)| address.timeline == self.timeline && address.key == *key)
                 {
-                    cell.write = Write::Put(Some(addition.apply(input.get_column(&cell.column))));
+                    // An undone addition remains with `delta` 0, and must not create the cell of an untouched counter.
+                    let sum = addition.apply(input.get_column(&cell.column));
+                    cell.write = if addition.delta == 0 { Write::None } else { Write::Put(Some(sum)) };
                 }
             }
         }
@@ -170,7 +172,25 @@ impl Widening {
 
 #[cfg(test)]
 mod tests {
+    use vatline_model::{Bounds, TimelineId};
+
     use super::*;
+
+    #[test]
+    fn undone_addition_to_a_locked_counter_writes_nothing() {
+        let address = RowAddress { timeline: TimelineId(1), key: Key::new(KeySpace::Object) };
+        let addition = Addition::new(5, Some(Bounds { min: 0, max: 10 }));
+        let mut row = RowFootprint::default();
+        row.get_or_insert_cell(b"spent").write = Write::Add(Addition { delta: 0, ..addition });
+        let mut executed = Footprint { rows: vec![(address.key.clone(), row)], ..Footprint::default() };
+        let mut locked = executed.clone();
+        locked.rows[0].1.lock_counters(|_| true);
+        let branch =
+            PreparedBranch { timeline: address.timeline, footprint: locked.into(), snapshot: Default::default() };
+        branch.resolve_additions(&mut executed, &[(address, Row::default())]);
+        assert!(branch.covers(&executed));
+        assert_eq!(executed.rows[0].1.apply(&Row::default()), Row::default());
+    }
 
     #[test]
     fn only_a_branch_that_raises_a_class_count_covers_a_new_object() {

@@ -13,6 +13,11 @@ use vatline_model::{
 
 use crate::cells::{Footprint, RowBase, Write};
 
+/// The size of the writes above the floor. A vote from before that many bytes is refused.
+const MAX_BYTE_COUNT: usize = 32 << 20;
+/// About the memory of a row or a cell, apart from its key and value.
+const WRITE_OVERHEAD_BYTES: usize = 128;
+
 /// The writes of one cell, in a form whose reading does not get slower with their number.
 #[derive(Debug, Default)]
 struct CellWrites {
@@ -49,6 +54,9 @@ pub(super) struct Overlay {
     expiry_queue: VecDeque<(Timestamp, RowAddress)>,
     /// Writes up to this timestamp may have been dropped.
     floor: Timestamp,
+    /// The timestamp and the size of each recorded footprint above `floor`, in order.
+    sizes: VecDeque<(Timestamp, usize)>,
+    byte_count: usize,
 }
 
 impl Overlay {
@@ -58,11 +66,13 @@ impl Overlay {
     }
 
     pub fn record_writes(&mut self, timeline: TimelineId, footprint: Footprint, slot: Slot) {
+        let mut byte_count = 0;
         for (key, row) in footprint.rows {
             // Branches do not share the other rows.
             if key[0] < KeySpace::Object as u8 || !row.is_changed() {
                 continue;
             }
+            byte_count += key.len() + WRITE_OVERHEAD_BYTES;
             let writes = self.rows.entry(RowAddress { timeline, key }).or_insert_with_key(|address| {
                 self.expiry_queue.push_back((slot.timestamp, address.clone()));
                 RowWrites::default()
@@ -72,6 +82,7 @@ impl Overlay {
                 (writes.cleared_at, writes.cells) = (Some(slot), Vec::new());
             }
             for cell in row.cells.into_iter().filter(|cell| cell.is_changed()) {
+                byte_count += cell.column.len() + WRITE_OVERHEAD_BYTES;
                 let index =
                     writes.cells.binary_search_by(|other| other.column.cmp(&cell.column)).unwrap_or_else(|index| {
                         writes.cells.reserve_exact(1);
@@ -80,6 +91,7 @@ impl Overlay {
                     });
                 let written = &mut writes.cells[index];
                 if let Write::Put(value) = cell.write {
+                    byte_count += value.as_ref().map_or(0, |value| value.len());
                     written.last_put = Some((slot, value));
                     written.additions.clear();
                 } else if let Write::Add(addition) = cell.write {
@@ -88,6 +100,8 @@ impl Overlay {
                 }
             }
         }
+        self.sizes.push_back((slot.timestamp, byte_count));
+        self.byte_count += byte_count;
     }
 
     /// Returns `row` after the writes above `watermark`.
@@ -108,9 +122,15 @@ impl Overlay {
         rows.filter(|(_, writes)| writes.last_slot > watermark).map(|(address, _)| address.key.clone()).collect()
     }
 
-    /// Drops the writes up to `floor`, in at most `max_row_count` rows.
+    /// Drops the writes up to `floor` and those beyond [`MAX_BYTE_COUNT`], in at most `max_row_count` rows.
     pub fn trim(&mut self, floor: Timestamp, max_row_count: usize) {
         self.floor = self.floor.max(floor);
+        while let Some((timestamp, byte_count)) =
+            self.sizes.pop_front_if(|(timestamp, _)| *timestamp <= self.floor || self.byte_count > MAX_BYTE_COUNT)
+        {
+            (self.floor, self.byte_count) = (self.floor.max(timestamp), self.byte_count - byte_count);
+        }
+        let floor = self.floor;
         for _ in 0..max_row_count {
             let Some((_, address)) = self.expiry_queue.pop_front_if(|(timestamp, _)| *timestamp <= floor) else {
                 break;
@@ -120,9 +140,11 @@ impl Overlay {
                 self.rows.remove(&address);
                 continue;
             }
-            for cell in &mut writes.cells {
+            writes.cells.retain_mut(|cell| {
                 cell.additions.drain(..cell.additions.partition_point(|(slot, _)| slot.timestamp <= floor));
-            }
+                cell.last_put.take_if(|(slot, _)| slot.timestamp <= floor);
+                cell.last_put.is_some() || !cell.additions.is_empty()
+            });
             self.expiry_queue.push_back((writes.last_slot.timestamp, address));
         }
     }
@@ -134,6 +156,36 @@ mod tests {
 
     use super::*;
     use crate::cells::{Addition, RowFootprint};
+
+    /// Puts `value` into the cell `column` of the row `key_suffix`, at the timestamp `index`.
+    fn record_put(overlay: &mut Overlay, index: u64, key_suffix: u64, column: u64, value: &[u8]) {
+        let mut row = RowFootprint::default();
+        row.get_or_insert_cell(&column.to_be_bytes()).write = Write::Put(Some(value.into()));
+        let rows = vec![(Key::new(KeySpace::Object).with_suffix(&key_suffix.to_be_bytes()), row)];
+        let slot = Slot { timestamp: Timestamp(index), index: 0 };
+        overlay.record_writes(TimelineId(1), Footprint { rows, ..Footprint::default() }, slot);
+    }
+
+    #[test]
+    fn large_writes_raise_the_floor() {
+        let mut overlay = Overlay::default();
+        for index in 1..=400 {
+            record_put(&mut overlay, index, index, 0, &vec![0; 256 << 10]);
+            overlay.trim(Timestamp(0), 16);
+        }
+        assert_eq!(overlay.rows.len(), 127);
+        assert_eq!(overlay.floor, Timestamp(400 - 127));
+    }
+
+    #[test]
+    fn row_that_stays_hot_drops_its_old_cells() {
+        let mut overlay = Overlay::default();
+        for index in 1..=1000 {
+            record_put(&mut overlay, index, 0, index, b"value");
+            overlay.trim(Timestamp(index.saturating_sub(10)), 16);
+        }
+        assert!(overlay.rows.values().all(|writes| (10..=20).contains(&writes.cells.len())));
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]

@@ -146,6 +146,10 @@ impl SequencingTimeline {
             SequencerRequest::Open => self.require_stream(leader, services, host),
             SequencerRequest::Submit(submission) => {
                 self.first_opened_at.get_or_insert(submission.stream.first_opened_at);
+                // Roots prefer the later stream, even if a deposed leader opened it. The next one is later still.
+                if self.sequencer.get_open_stream().is_some_and(|stream| stream.id < submission.stream.id) {
+                    self.call_sequencer(leader, services, host, Sequencer::end_stream);
+                }
                 self.queue.push_back(submission);
                 self.require_stream(leader, services, host);
             }
