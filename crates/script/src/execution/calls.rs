@@ -150,7 +150,7 @@ impl<'a> Runner<'a> {
             self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
         }
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
-        self.count_write(&Location::Outbox, Access::Update(0), None);
+        self.count_access(&Location::Outbox, Access::Update(0), None);
         if !self.is_query() {
             let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
             self.turn().send_message(sender.timeline, message, delay_ms);

@@ -155,6 +155,7 @@ fn a_failed_tried_call_leaves_no_change_in_a_library() {
         "state.weakMap.delete(parse); state.weakMap.set(on, 1)",
         "state.date.setTime(1)",
         "state.bytes[0] = 1",
+        "state.bytes.offset = 1",
         "new DataView(state.bytes.buffer).setUint8(1, 1)",
         "state.pattern.test('a')",
         "state.sequence.advance()",
@@ -206,6 +207,35 @@ fn objects_share_no_changed_value_that_a_library_retains() {
         expect_json(harness.call("run", &[1.into(), false.into()]), r#"["US"]"#);
         expect_json(deploy(&format!("structuredClone({terms})")).call("run", &[2.into(), false.into()]), "[]");
     }
+}
+
+#[test]
+fn freezing_a_shared_value_is_no_change() {
+    let deploy = |change: &str| {
+        deploy_with_library(&format!(
+            "export default class Root extends Persistent {{
+               terms: any = getMemoized();
+               change() {{ {change}; }}
+               async run() {{ await create(Root, []); return (await tryCall(await create(Root, [])).change()).ok; }}
+             }}"
+        ))
+    };
+    deploy("Object.freeze(this.terms)").expect_result("run", "true");
+    deploy("Object.seal(this.terms).tags = [1]").expect_failure("run", ErrorCode::ApplicationError, "terms shares");
+}
+
+#[test]
+fn a_tried_call_retains_one_copy_of_what_its_tried_calls_change() {
+    // One copy per inner call would exceed the heap's 512 MiB.
+    let source = "export default class Root extends Persistent {
+        change() { state.bytes[0]++; }
+        async changeAndFail() { for (let i = 0; i < 70; i++) await tryCall(getRef(this)).change(); throw new Error(); }
+        async run() {
+          state.bytes = new Uint8Array(8 << 20);
+          return [(await tryCall(getRef(this)).changeAndFail()).ok, state.bytes[0]];
+        }
+      }";
+    deploy_with_library(source).expect_result("run", "[false, 0]");
 }
 
 #[test]

@@ -158,6 +158,8 @@ fn test_within_an_update_gives_the_sequential_result_or_aborts() {
         "if (this.total >= 4) throw new Error('sold'); this.total++; WAIT; this.total += 9;",
         "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
         "const isFree = this.total++ < 3; WAIT; this.total += 2; if (isFree) this.counter.add(1);",
+        "const price = this.total++ < 2 ? 100 : 1; WAIT; this.total++; this.counter.add(price);",
+        "for (const _ of [1, 2]) { this.numbers[n] += this.total++ < 2 ? 10 : 5; WAIT; }",
         "if (this.numbers.length > 5) return; this.numbers.push(0); WAIT; this.numbers.push(0);",
         "if (this.set.size > 1) return; this.set.add(n); WAIT; this.set.add(-n);",
         "if (this.bytes[0] > 1) return; this.bytes[0]++; WAIT; this.bytes[0]++;",
@@ -180,6 +182,21 @@ fn test_within_an_update_gives_the_sequential_result_or_aborts() {
 }
 
 #[test]
+fn crossed_updates_of_two_locations_abort_unless_they_commute() {
+    let run = |first: &str, second: &str| {
+        create_runner(&format!("if (n === 1) {{ {first} }} if (n === 2) {{ {second} }}"))("run0")
+    };
+    let first = "this.total += 5; await this.peer.touch(); this.#other += 5;";
+    run(first, "this.#other++; await this.peer.touch(); this.total++;").unwrap();
+    for (first, second) in [
+        (first, "const old = this.#other; this.#other -= old; await this.peer.touch(); this.total += old;"),
+        ("if (this.isSold) return; await this.peer.touch(); this.total += 5;", "this.isSold = true; this.total *= 0;"),
+    ] {
+        expect_failure(run(first, second), ErrorCode::UnawaitedCall, "race on");
+    }
+}
+
+#[test]
 fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
     for (body, expected) in [
         ("await Promise.all([1, 2].map(async (n) => { await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", "21"),
@@ -187,6 +204,15 @@ fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
             "const add = (sum, n) => sum + n, addLast = async (n) => { await self.touch(); await self.touch(); this.total = add(this.total, n); };
              await Promise.all([addLast(1), this.addTwice(2), this.addTwice(3)]);",
             "11",
+        ),
+        (
+            "await Promise.all([1, 2].map(async (n) => { await (n === 1 && self.touch()); this.total += n * (this.rate = (this.rate ?? 1) * 10); }));",
+            "120",
+        ),
+        (
+            "await Promise.all(Array.from({ length: 4000 }, (_, index) => this.addTwice(index < 2000 ? 0.1 : 0.7)));
+             this.sum = (this.sum ?? 0) + this.total; this.total = Math.round(this.sum);",
+            "3200",
         ),
         ("await Promise.all([1, 2].map(() => { this.total++; return self.touch().then(() => this.total++); }));", "4"),
         (
@@ -256,6 +282,8 @@ fn independent_functions_and_atomic_updates_give_the_sequential_result() {
         "WAIT; this.entries.set('k', await this.load('k') + n);",
         "if (this.total < -100) return; this.total -= 10; WAIT; if (n === 2) this.total += 10; else this.total--;",
         "for (const amount of [n, 10]) { WAIT; await this.peer.withdraw(amount); await tryCall(this.peer).withdraw(999); }",
+        "this.numbers.push(7); WAIT; this.numbers.splice(-1);",
+        "this.numbers.push(7); WAIT; this.numbers.shift();",
         "for (const _ of [1, 2]) { WAIT; this.numbers.push(0); send(this.peer).touch(); }",
         "for (const _ of [1, 2]) { const id = this.total++; WAIT; await create(Peer, [], { newVat: true }); this.entries.set(id, 0); }",
         "const key = [0, 1, '1', 1n][n]; if (this.map.has(key)) return; WAIT; this.map.delete(key);",

@@ -3,10 +3,11 @@
 use std::mem::Discriminant;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 use vatline_model::{Key, ObjectId, Reference};
 
 use super::order::{Position, Strands};
-use crate::quickjs::Kind;
+use crate::quickjs::{Budget, Kind};
 
 /// A part of persistent state.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -53,7 +54,7 @@ pub enum Access {
 
 /// The accesses of one location. Each `latest_` position is the last in serial order.
 #[derive(Default)]
-pub struct History {
+struct History {
     latest_read: Option<Position>,
     latest_observation: Option<Position>,
     latest_write: Option<Position>,
@@ -74,11 +75,31 @@ pub struct History {
     /// Whether the code has obtained a value in an update, and may therefore have tested it.
     has_read_in_update: bool,
     has_reordered_write: bool,
-    first_write: Option<Position>,
-    /// The start times of the branches, as seen from `first_write`, that have written.
-    writing_branches: FxHashSet<u32>,
-    /// Whether one function may have written in two segments. Otherwise any order of the updates is a serial one.
-    has_repeated_writer: bool,
+    has_several_strands: bool,
+    /// The first write of each segment.
+    writes: SmallVec<[SegmentWrite; 1]>,
+}
+
+#[derive(Clone, Copy)]
+struct SegmentWrite {
+    segment: u32,
+    position: Position,
+}
+
+/// Returns whether one function may have made two of `writes`, which are in the order of execution.
+fn has_repeated_writer(strands: &Strands, writes: &[SegmentWrite]) -> bool {
+    let [SegmentWrite { position: first_write, .. }, later_writes @ ..] = writes else { return false };
+    // The start times of the branches, as seen from `first_write`, that have written.
+    let mut writing_branches = FxHashSet::default();
+    later_writes.iter().any(|&SegmentWrite { position, .. }| {
+        let [branch, _] = strands.find_branches([position, *first_write]);
+        let is_separate = |write: Position| {
+            write.strand != branch.strand && strands.get(write.strand).is_some_and(|strand| !strand.is_within_callback)
+        };
+        // A function that starts after a write may be the next step of the writer.
+        let is_sibling = is_separate(position) && is_separate(*first_write) && branch.time < first_write.time;
+        !is_sibling || !writing_branches.insert(branch.time)
+    })
 }
 
 impl History {
@@ -89,17 +110,11 @@ impl History {
         }
     }
 
-    /// Must be called for the first write of each segment.
-    fn add_writer(&mut self, strands: &Strands, position: Position) {
-        let Some(first_write) = self.first_write else { return self.first_write = Some(position) };
-        let [branch, _] = strands.find_branches([position, first_write]);
-        let is_separate = |write: Position| {
-            write.strand != branch.strand && strands.get(write.strand).is_some_and(|strand| !strand.is_within_callback)
-        };
-        // A function that starts after a write may be the next step of the writer.
-        self.has_repeated_writer = self.has_repeated_writer
-            || !(is_separate(position) && is_separate(first_write) && branch.time < first_write.time)
-            || !self.writing_branches.insert(branch.time);
+    /// Returns whether the order of several strands decides what one of them reads here.
+    fn is_contended(&self) -> bool {
+        (self.has_several_strands || self.has_reordered_write)
+            && self.latest_write.is_some()
+            && (self.has_read_in_update || self.latest_observation.is_some())
     }
 
     fn add_access(&mut self, strands: &Strands, position: Position, access: Access) {
@@ -122,7 +137,7 @@ impl History {
                 let accumulates = matches!(access, Access::Update(_) | Access::Move);
                 let is_update = follows_read || self.is_written_in_segment || accumulates;
                 if !self.is_written_in_segment {
-                    self.add_writer(strands, position);
+                    self.writes.push(SegmentWrite { segment: self.segment, position });
                 }
                 self.has_read_in_update |= follows_read;
                 self.has_accumulated |= accumulates;
@@ -185,17 +200,24 @@ impl Detector {
         self.segment += 1;
     }
 
-    /// Returns whether `location` is new.
-    pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access) -> bool {
+    /// Returns whether `location` is new. Charges the added memory to `budget`.
+    pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access, budget: &Budget) -> bool {
         let rank = self.histories.len() as u32;
         let history = self.histories.entry(location.clone()).or_insert_with(|| History { rank, ..History::default() });
         // A callback that is the only job continues the segment, but may precede the rest of it in serial order.
         if history.segment != self.segment || strands.compare(self.position, history.position).is_lt() {
             history.end_segment(strands);
         }
+        let (is_new, old_capacity) = (history.rank == rank, history.writes.capacity());
+        history.has_several_strands |= !is_new && history.position.strand != self.position.strand;
         (history.segment, history.position) = (self.segment, self.position);
         history.add_access(strands, self.position, access);
-        history.rank == rank
+        let added_bytes = usize::from(is_new) * 2 * size_of::<(Location, History)>()
+            + (history.writes.capacity() - old_capacity) * size_of::<SegmentWrite>();
+        if added_bytes > 0 {
+            budget.charge_heap(added_bytes);
+        }
+        is_new
     }
 
     /// Classifies the last reads. Must precede the following methods.
@@ -203,22 +225,22 @@ impl Detector {
         self.histories.values_mut().for_each(|history| history.end_segment(strands));
     }
 
+    /// Returns whether each function uses the contended locations in one segment, so that any order is a serial one.
+    fn has_atomic_functions(&self, strands: &Strands) -> bool {
+        let iter_contended = || self.histories.values().filter(|history| history.is_contended());
+        let mut writes: Vec<_> = iter_contended().flat_map(|history| history.writes.iter().copied()).collect();
+        writes.sort_unstable_by_key(|write| (write.segment, write.position.time));
+        writes.dedup_by_key(|write| (write.segment, write.position.strand));
+        iter_contended().all(|history| history.latest_observation.is_none()) && !has_repeated_writer(strands, &writes)
+    }
+
     /// Returns the locations whose updates may have acted on a value that no serial execution has.
-    pub fn iter_reordered_updates(&self) -> impl Iterator<Item = &Location> {
-        // The second removal of an observed element writes only the length, and so does not race with the observation.
-        let get_object =
-            |location: &Location| if let Location::Nested(identity, _) = location { Some(*identity) } else { None };
-        let observed_objects: FxHashSet<_> = (self.histories.iter())
-            .filter(|(_, history)| history.latest_observation.is_some() && history.latest_write.is_some())
-            .filter_map(|(location, _)| get_object(location))
-            .collect();
-        let needs_replay = |(location, history): &(&Location, &History)| {
-            history.has_read_in_update
-                && history.has_reordered_write
-                && (history.has_repeated_writer
-                    || get_object(location).is_some_and(|object| observed_objects.contains(&object)))
-        };
-        let mut histories: Vec<_> = self.histories.iter().filter(needs_replay).collect();
+    pub fn iter_reordered_updates(&self, strands: &Strands) -> impl Iterator<Item = &Location> {
+        let is_reordered = |history: &History| history.has_read_in_update && history.has_reordered_write;
+        let mut histories: Vec<_> = self.histories.iter().filter(|(_, history)| is_reordered(history)).collect();
+        if !histories.is_empty() && self.has_atomic_functions(strands) {
+            histories.clear();
+        }
         histories.sort_unstable_by_key(|(_, history)| history.rank);
         histories.into_iter().map(|(location, _)| location)
     }

@@ -28,7 +28,7 @@ pub use self::{
     replay::{Replay, run_checked},
 };
 use self::{
-    detector::{Detector, History, Member},
+    detector::{Detector, Member},
     order::{Strand, Strands},
 };
 use super::{Runner, scheduler::Frame};
@@ -281,7 +281,7 @@ impl Runner<'_> {
 
     /// Returns whether `location` is new to a detector or to the replay.
     fn add_counted_access(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
-        self.add_access(location, access) | self.count_write(location, access, number)
+        self.add_access(location, access) | self.count_access(location, access, number)
     }
 
     /// Returns whether `location` is new to a detector.
@@ -295,10 +295,7 @@ impl Runner<'_> {
             let is_relevant = detector.has_running_strand()
                 || detector.overtaking_object == Some(frame.instance.reference.object)
                     && !self.has_queued_accesses(location);
-            if is_relevant && detector.add_access(&state.strands, location, access) {
-                self.context.budget().charge_heap(2 * size_of::<(Location, History)>());
-                is_new = true;
-            }
+            is_new |= is_relevant && detector.add_access(&state.strands, location, access, self.context.budget());
         }
         is_new
     }
@@ -309,7 +306,7 @@ impl Runner<'_> {
             .or(key.get_identity().map(Member::Object));
         let locate = |member| Location::Nested(identity, member);
         let is_new = match access {
-            ObjectAccess::Read => self.add_access(&locate(member.unwrap_or(Member::All)), Access::Read),
+            ObjectAccess::Read => self.add_counted_access(&locate(member.unwrap_or(Member::All)), Access::Read, None),
             ObjectAccess::Write { number, is_computed, is_move } => {
                 let write = if is_computed { Access::NumberWrite } else { Access::Write };
                 // The number of elements that a method moves depends on the order of harmless updates.
@@ -324,7 +321,9 @@ impl Runner<'_> {
                     | add_access(&locate(Member::All), if is_move { Access::Move } else { Access::Update(0) })
             }
         };
-        if is_new && let Some(state) = &mut *self.races.state.borrow_mut() {
+        if is_new {
+            let mut state = self.races.state.borrow_mut();
+            let state = state.get_or_insert_default();
             state.retained_keys.extend(key.is_object().then(|| (key.clone(), None)));
             state.retained_keys.push((object.clone(), atom.map(|atom| self.context.share_atom(atom))));
         }
@@ -359,7 +358,7 @@ impl Runner<'_> {
         let race = self.with_detector(|state| {
             let mut detector = state.detectors.pop()?;
             detector.finish_histories(&state.strands);
-            self.add_reordered_updates(detector.iter_reordered_updates());
+            self.add_reordered_updates(detector.iter_reordered_updates(&state.strands));
             detector.find_race()
         });
         race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))

@@ -3,12 +3,16 @@
 //! `this.paid += amount` has the same accesses as `if (this.stage < 2) this.stage++`, and only the second decides
 //! something. So the detector does not judge such updates. The invocation runs again in sequence, and then once more as
 //! at first. That last execution commits if it matches the serial one: it makes as many writes in total, and each location
-//! with reordered updates gets as many writes and ends with the same number. Ids and the order of elements may differ.
+//! with reordered updates or an updated number gets as many writes and ends with the same number. A reordered update may have
+//! decided what another adds to a balance. Ids and the order of elements may differ.
 //!
 //! # Invariants
 //! - Only an execution in JavaScript's own order commits. The reads of the serial one are validated with it.
 
-use std::{cell::RefCell, cmp::Ordering};
+use std::{
+    cell::{Cell, RefCell},
+    cmp::Ordering,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_model::{ErrorCode, Execution, Turn};
@@ -35,6 +39,11 @@ struct Tally {
     number: f64,
     /// A bound of the difference that another order of rounding makes to `number`.
     tolerance: f64,
+    is_read: bool,
+    /// Whether a number was written after a read, or added to a `Counter`.
+    has_updated_number: bool,
+    /// The number of locations that were accessed before this one.
+    rank: u32,
 }
 
 impl Tally {
@@ -55,6 +64,8 @@ pub struct Replay {
     mode: Mode,
     tallies: RefCell<FxHashMap<Location, Tally>>,
     reordered_updates: RefCell<Vec<Location>>,
+    /// Of all locations, also if undone.
+    write_count: Cell<u64>,
 }
 
 impl Replay {
@@ -91,7 +102,8 @@ pub fn run_checked(
     for is_eager in [false, true] {
         match execute_again(Mode::Serial { is_eager }) {
             (Execution::Returned(_), replay) if replay.has_serial_order() => {
-                let mut tallies: Vec<_> = replay.tallies.into_inner().into_values().collect();
+                let mut tallies: Vec<_> =
+                    replay.tallies.into_inner().into_values().filter(|tally| tally.write_count > 0).collect();
                 tallies.sort_unstable_by(Tally::compare);
                 return execute_again(Mode::Last { expected: Some(tallies) }).0;
             }
@@ -123,25 +135,33 @@ impl Runner<'_> {
         self.races.replay.reordered_updates.borrow_mut().extend(locations.cloned());
     }
 
-    /// Adds `access` to the tally of `location` if it is a write. Returns whether that tally is new.
-    pub(in crate::execution) fn count_write(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
+    /// Adds `access` to the tally of `location`. Returns whether that tally is new.
+    pub(in crate::execution) fn count_access(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
         if !self.races.replay.is_counting() {
             return false;
         }
         let mut tallies = self.races.replay.tallies.borrow_mut();
-        let previous = tallies.get(location).copied().unwrap_or_default();
-        let number = match access {
-            Access::Read | Access::QueuedRead | Access::Observation | Access::Move => return false,
-            Access::Write | Access::NumberWrite => number.unwrap_or(0.0),
-            Access::Update(amount) => previous.number + amount as f64,
-        };
-        let is_exact = !number.is_finite() || number.fract() == 0.0 && number.abs() * f64::EPSILON < 2.0;
-        let tolerance = previous.tolerance + if is_exact { 0.0 } else { 16.0 * f64::EPSILON * number.abs() };
-        let tally = Tally { write_count: previous.write_count + 1, number, tolerance };
-        let is_new = tallies.insert(location.clone(), tally).is_none();
+        let rank = tallies.len() as u32;
+        let tally = tallies.entry(location.clone()).or_insert(Tally { rank, ..Tally::default() });
+        let (previous, is_new) = (*tally, tally.rank == rank);
         if is_new {
             self.context.budget().charge_heap(2 * size_of::<(Location, Tally)>());
         }
+        let (number, is_update) = match access {
+            Access::Write | Access::NumberWrite => (number.unwrap_or(0.0), previous.is_read && number.is_some()),
+            Access::Update(amount) => (previous.number + amount as f64, amount != 0),
+            Access::Read | Access::QueuedRead | Access::Observation | Access::Move => {
+                tally.is_read = true;
+                return is_new;
+            }
+        };
+        let is_exact = !number.is_finite() || number.fract() == 0.0 && number.abs() * f64::EPSILON < 2.0;
+        let rounding = if is_exact { 0.0 } else { 16.0 * f64::EPSILON * number.abs() };
+        // The number may derive from a sum in another location, and then has its rounding errors.
+        let total_count = self.races.replay.write_count.replace(self.races.replay.write_count.get() + 1);
+        let tolerance = (previous.tolerance + rounding).max(rounding * total_count as f64);
+        let has_updated_number = previous.has_updated_number || is_update;
+        *tally = Tally { write_count: previous.write_count + 1, number, tolerance, has_updated_number, ..previous };
         self.record_undo(|| {
             let location = location.clone();
             move |runner: &Runner| {
@@ -168,7 +188,10 @@ impl Runner<'_> {
         let (tallies, locations) = (self.races.replay.tallies.borrow(), self.races.replay.reordered_updates.borrow());
         let Some(expected) = expected else { return locations.first().cloned() };
         let mut seen_locations = FxHashSet::default();
-        let mut actual: Vec<_> = (locations.iter().filter(|location| seen_locations.insert(*location)).enumerate())
+        let mut updated_numbers: Vec<_> = tallies.iter().filter(|(_, tally)| tally.has_updated_number).collect();
+        updated_numbers.sort_unstable_by_key(|(_, tally)| tally.rank);
+        let compared_locations = locations.iter().chain(updated_numbers.into_iter().map(|(location, _)| location));
+        let mut actual: Vec<_> = (compared_locations.filter(|location| seen_locations.insert(*location)).enumerate())
             .filter_map(|(rank, location)| {
                 Some((rank, location, tallies.get(location).filter(|tally| tally.write_count > 0)?))
             })
