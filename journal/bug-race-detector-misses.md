@@ -53,5 +53,5 @@ In `crates/script/tests/engine/races.rs`: `every_builtin_function_reports_what_i
 - A call that is compared executes three or four times. Each execution has the whole CPU limit, and the watchdog's 30 s cover all of them.
 - A method that makes calls under `Promise.all` and has used an array or object in a field now records its accesses until those calls end.
 - Interleaved updates that do not commute now abort, as do those that depend on the order of `Math.random()` and those of functions that wait for each other.
-- Locations of two executions are matched by their numbers, since new objects have other ids. A difference that changes no number of those locations and no count of writes passes.
+- Locations of two executions are matched by their numbers, since new objects have other ids. A difference that changes no [updated number](bug-reordered-updates.md) and no count of writes passes.
 - A race on a local variable, and the order in which concurrent functions `push`, give the result of Node.js. Both are documented, and worker pools and logs rely on them.
