@@ -78,7 +78,8 @@ Under that burst, late probes made executors start recoveries. One that has prop
 
 ## Tests
 
-`recovery.rs` of the simulator has a scenario for each property, and one for the fault that blocks. `legacy_polling.rs` and `killed_cluster.rs` cover attempts of 0.2.0.
+`recovery.rs` of the simulator has a scenario for each property, and one for the fault that blocks. Those of the first two failed before the fix; the third held already.
+`legacy_polling.rs` and `killed_cluster.rs` cover attempts of 0.2.0.
 
 The model checks in every state that each quorum decides after a restart of all processes. Its walks check that without the restart, and find each of 21 injected bugs,
 the rarest after 65,905 seeds. The search of a recovery with a deposed leader, which had been ignored, runs in CI. No search has a violation.

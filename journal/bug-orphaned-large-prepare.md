@@ -11,4 +11,4 @@ executor's node has restarted. It probes the timeline and not the process, becau
 
 **Not changed.** A reservation of the background lane still lasts for its whole extension after its executor has died.
 
-**Test.** `large_commits::orphaned_prepare_of_a_large_attempt_ends_within_1500_ms`.
+**Test.** `large_commits::orphaned_prepare_of_a_large_attempt_ends_within_1500_ms` takes 2.4 s without the fix.

@@ -17,4 +17,4 @@ The same holds for an entry that it has and does not know to be committed, as fo
 know of it, but have no row under its id and are not asked.
 
 **Test.** `recovery::replica_without_a_majority_answers_only_the_outcomes_that_it_has` fails without the fix. Only the script covers the Rust client's part and
-the confirmation, and nothing covers the TypeScript client's.
+the confirmation. `routing.test.ts` covers the TypeScript client.

@@ -119,3 +119,14 @@ test("only an answered key is forgotten", () => {
   assert.deepEqual([getProgress("abandoned").mayHaveEffect, getProgress("answered").mayHaveEffect], [true, false]);
   assert.equal(getProgress("running"), running);
 });
+
+test("a replica without a majority is asked for an outcome", async (context) => {
+  const outcomeRequestType = 2;
+  const notLeader: Response = { type: "not_leader", leader: undefined };
+  const cluster: MockCluster = { answerRequest: () => notLeader };
+  const { client, account } = createClient(context, cluster);
+  const id = client.prepareCall(account).deposit(1).id;
+  await assert.rejects(client.getOutcome(account, id), { code: "timeline_unavailable" });
+  cluster.answerRequest = (_, body) => (body[0] === outcomeRequestType ? { type: "outcome", isCommitted: true } : notLeader);
+  assert.equal(await client.getOutcome(account, id), "committed");
+});

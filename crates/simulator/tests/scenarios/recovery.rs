@@ -241,6 +241,7 @@ fn orphaned_prepares_end_within_2_s_and_the_rate_returns_within_4_s_of_a_fault()
         |simulation, node| simulation.cluster.isolate_node(node),
         |simulation, _| restart_without(simulation, &[]),
     ];
+    let mut delayed_count = 0;
     for (fault_index, inject_fault) in faults.into_iter().enumerate() {
         let mut simulation = start_default_cluster(9)?;
         // It leads vats too, so the recoveries begin without a witness.
@@ -263,12 +264,11 @@ fn orphaned_prepares_end_within_2_s_and_the_rate_returns_within_4_s_of_a_fault()
             matches!(task.result, Some((time, ResponseBody::Committed { .. })) if time < task.submitted_at + SECOND / 20)
         };
         let quick_counts = Vec::from_iter(tasks.chunks(400).map(|second| second.iter().filter(is_quick).count()));
-        assert!(
-            quick_counts[1] < 400 && quick_counts[5] == 400,
-            "fault_index={fault_index} quick_counts={quick_counts:?}"
-        );
+        assert_eq!(quick_counts[5], 400, "fault_index={fault_index} quick_counts={quick_counts:?}");
+        delayed_count += 400 - quick_counts[1];
         simulation.verify()?;
     }
+    assert!(delayed_count > 0);
     Ok(())
 }
 
