@@ -11,6 +11,7 @@ use crate::{
     exchanges::{CALL_TIMEOUT, Exchanges},
     map::ClusterMap,
     message::{Command, ExchangeId},
+    planning::{get_host, get_host_label, plan_domain_moves},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +34,13 @@ pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, 
     if stored.address != address {
         tracing::info!(%node, old_address = stored.address, address, "a node has changed its address");
         let mut membership = map.get_member(node).expect("the node has a profile").clone();
+        let (old_host, new_host) = (get_host(&stored.address), get_host(&address));
+        if membership.member.failure_domain == old_host && old_host != new_host {
+            membership.member.failure_domain = get_host_label(map, new_host);
+        }
         (membership.member.peer_address, membership.member.client_address) = (address.clone(), address);
         map.set_member(membership);
+        plan_domain_moves(map);
     }
     if stored.archive != archive {
         map.set_archive(node, archive);

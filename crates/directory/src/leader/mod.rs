@@ -28,7 +28,7 @@ use crate::{
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
-    planning::{Balancing, plan_moves},
+    planning::{Balancing, plan_domain_moves, plan_moves},
 };
 
 /// Each version costs every node a message, so versions are at least this far apart per node of the cluster.
@@ -75,6 +75,8 @@ impl Leader {
             map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));
             Spares::found(&map)
         } else {
+            // Releases up to 0.2.0 could leave a timeline's majority in one failure domain.
+            plan_domain_moves(&mut map);
             Spares::load(context, &map, timelines)
         };
         let health = Health::new(context.now);

@@ -62,7 +62,9 @@ pub fn build_copysets(domains: &Domains) -> Vec<Nodes> {
 pub fn update_copysets(previous: &[Nodes], domains: &Domains) -> Vec<Nodes> {
     let mut layout = Layout::new(domains, 0);
     for copyset in previous {
-        layout.insert_copyset(copyset.iter().copied().filter(|&node| domains.contains(node)).collect());
+        let mut kept_nodes = copyset.iter().copied().filter(|&node| domains.contains(node)).collect();
+        domains.remove_violations(&mut kept_nodes, COPYSET_SIZE);
+        layout.insert_copyset(kept_nodes);
     }
     while let Some(index) = layout.copysets.iter().position(|copyset| copyset.len() < COPYSET_SIZE) {
         let survivors = layout.remove_copyset(index);
@@ -71,10 +73,12 @@ pub fn update_copysets(previous: &[Nodes], domains: &Domains) -> Vec<Nodes> {
         }
     }
     for &node in domains.nodes() {
-        if layout.get_degree(node) == 0 && layout.has_no_excess() {
+        let is_new = layout.get_degree(node) == 0;
+        if is_new && layout.has_no_excess() {
             layout.split_copysets(node);
         }
         while layout.get_degree(node) < layout.target_degree && layout.replace_busiest_member(node) {}
+        while is_new && layout.replace_busier_domain_member(node) {}
     }
     layout.add_missing_copysets();
     layout.copysets
@@ -245,5 +249,22 @@ impl<'a> Layout<'a> {
             self.get_free_positions(node).filter(|&(_, member)| self.get_degree(member) > self.target_degree);
         let best = positions.max_by_key(|&(_, member)| self.get_degree(member));
         best.inspect(|&(index, member)| self.replace_member(index, member, node)).is_some()
+    }
+
+    /// Puts `node` in the position of a busier node of its domain, if that repeats no more pairs. The nodes of a small
+    /// domain all exceed `target_degree`.
+    fn replace_busier_domain_member(&mut self, node: NodeId) -> bool {
+        let max_degree = self.target_degree.max(self.get_degree(node) + 1);
+        let candidates = self.copysets.iter().enumerate().filter(|(_, copyset)| !copyset.contains(&node));
+        let positions = candidates.filter_map(|(index, copyset)| {
+            let member = copyset.iter().copied().find(|&member| {
+                self.domains.count_in_domain(&[member], node) > 0 && self.get_degree(member) > max_degree
+            })?;
+            let others: Nodes = copyset.iter().copied().filter(|&other| other != member).collect();
+            let [removed_count, added_count] = [member, node].map(|id| self.get_cost(&others, id).repeated_pair_count);
+            let pair_gain = removed_count.checked_sub(others.len() + added_count)?;
+            Some((self.get_degree(member), pair_gain, index, member))
+        });
+        positions.max().inspect(|&(_, _, index, member)| self.replace_member(index, member, node)).is_some()
     }
 }

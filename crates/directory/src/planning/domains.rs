@@ -3,9 +3,13 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use vatline_model::NodeId;
+use vatline_model::{
+    NodeId,
+    admin::directory::{MemberState, Membership},
+};
 
-use crate::map::ClusterMap;
+use super::copysets::COPYSET_SIZE;
+use crate::map::{ClusterMap, Nodes};
 
 /// The nodes that can receive replicas, and their failure domains.
 pub struct Domains {
@@ -62,4 +66,49 @@ impl Domains {
     pub fn exceeds_share(&self, nodes: &[NodeId], candidate: NodeId, replica_count: usize) -> bool {
         self.count_in_domain(nodes, candidate) >= replica_count.div_ceil(self.domain_count.max(1))
     }
+
+    /// Returns the index of the first of `nodes` that exceeds its domain's share of a set of `replica_count` nodes, if
+    /// another domain has a node to replace it.
+    pub fn find_violation(&self, nodes: &[NodeId], replica_count: usize) -> Option<usize> {
+        let index = (0..nodes.len()).find(|&index| self.exceeds_share(&nodes[..index], nodes[index], replica_count))?;
+        let is_alternative = |node: &NodeId| !nodes.contains(node) && !self.exceeds_share(nodes, *node, replica_count);
+        self.nodes.iter().any(is_alternative).then_some(index)
+    }
+
+    /// Removes from `nodes` each result of [`Self::find_violation`].
+    pub fn remove_violations(&self, nodes: &mut Nodes, replica_count: usize) {
+        while let Some(index) = self.find_violation(nodes, replica_count) {
+            nodes.remove(index);
+        }
+    }
+}
+
+/// Returns the host of a `host:port`, without the brackets of an IPv6 address.
+pub fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}
+
+/// Once the cluster has a host for each replica of a vat, puts the unlabelled nodes of each host into one domain.
+pub fn label_shared_hosts(map: &mut ClusterMap) {
+    let mut members_by_host = BTreeMap::<&str, Vec<&Membership>>::new();
+    for membership in map.members().filter(|other| ![MemberState::Joining, MemberState::Removed].contains(&other.state))
+    {
+        members_by_host.entry(get_host(&membership.member.peer_address)).or_default().push(membership);
+    }
+    if members_by_host.len() < COPYSET_SIZE {
+        return;
+    }
+    let sharing = members_by_host.into_values().filter(|members| members.len() > 1).flatten();
+    let unlabelled: Vec<_> = sharing.filter(|other| other.member.failure_domain.is_empty()).cloned().collect();
+    for mut membership in unlabelled {
+        membership.member.failure_domain = get_host_label(map, get_host(&membership.member.peer_address));
+        map.set_member(membership);
+    }
+}
+
+/// Returns the label of the members on `host`, or else its name.
+pub fn get_host_label(map: &ClusterMap, host: &str) -> String {
+    let mut members = map.members().filter(|other| other.state != MemberState::Removed).map(|other| &other.member);
+    let labelled = members.find(|member| get_host(&member.peer_address) == host && !member.failure_domain.is_empty());
+    labelled.map_or(host, |member| &member.failure_domain).to_owned()
 }

@@ -12,7 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use copysets::{COPYSET_SIZE, build_copysets};
 pub use dedications::can_dedicate_node;
 use domains::Domains;
-pub use rebalancing::{Balancing, plan_moves};
+pub use domains::{get_host, get_host_label};
+pub use rebalancing::{Balancing, plan_domain_moves, plan_moves};
 use vatline_model::{
     NodeId, TimelineId,
     admin::directory::{Member, MemberState, Membership},
@@ -110,12 +111,7 @@ pub fn get_copyset_peers(map: &ClusterMap, nodes: &[NodeId]) -> BTreeSet<NodeId>
 /// Returns the first of `replicas` that gives its failure domain more than its share, if the active nodes allow better.
 pub fn find_domain_violation(map: &ClusterMap, replicas: &[NodeId]) -> Option<NodeId> {
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
-    let exceeds_share = |index: usize, node| active.exceeds_share(&replicas[..index], node, replicas.len());
-    let has_alternative =
-        |index| active.nodes().iter().any(|&node| !replicas.contains(&node) && !exceeds_share(index, node));
-    (0..replicas.len())
-        .find(|&index| exceeds_share(index, replicas[index]) && has_alternative(index))
-        .map(|index| replicas[index])
+    active.find_violation(replicas, replicas.len()).map(|index| replicas[index])
 }
 
 fn get_singletons(domains: &Domains) -> Vec<Nodes> {

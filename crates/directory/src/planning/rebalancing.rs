@@ -11,7 +11,7 @@ use super::{
     can_move_to,
     copysets::{COPYSET_SIZE, build_copysets, update_copysets},
     dedications::prune_dedications,
-    domains::Domains,
+    domains::{Domains, label_shared_hosts},
     extend_replicas, get_singletons, limit_replica_count,
 };
 use crate::map::{Assignment, ClusterMap, Nodes, get_majority, is_same_set, put_first};
@@ -31,6 +31,7 @@ pub enum Balancing {
 /// Sets the goals of timelines so that only active nodes have replicas, as far as there are enough of them. A
 /// dedicated node keeps only its own timeline and pinned ones.
 pub fn plan_moves(map: &mut ClusterMap, balancing: Balancing) {
+    label_shared_hosts(map);
     prune_dedications(map);
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active])).without_dedicated(map);
     // Dead nodes count, so that a failure never lowers a replica count.
@@ -51,6 +52,17 @@ pub fn plan_moves(map: &mut ClusterMap, balancing: Balancing) {
         planner.balance_leaders(map);
     }
     planner.write_goals(map);
+}
+
+/// Plans moves only if a timeline has more replicas in one failure domain than the active nodes require.
+pub fn plan_domain_moves(map: &mut ClusterMap) {
+    label_shared_hosts(map);
+    let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
+    let has_violation =
+        |goal: &[NodeId]| active.contains_all(goal) && active.find_violation(goal, goal.len()).is_some();
+    if map.live_assignments().any(|(_, assignment)| has_violation(assignment.goal())) {
+        plan_moves(map, Balancing::Level);
+    }
 }
 
 struct Planner {
@@ -119,10 +131,18 @@ impl Planner {
             if !is_same_set(&self.copysets[index].0, goal) {
                 self.set_goal(timeline, &self.copysets[index].0.clone(), goal[0]);
             }
-        } else if goal.len() != replica_count || !goal.iter().all(can_stay) {
+        } else if goal.len() != replica_count
+            || !goal.iter().all(can_stay)
+            || self.active.find_violation(goal, goal.len()).is_some()
+        {
             // A move whose destination failed is undone, as far as the settled replicas allow.
             let mut replicas: Nodes = assignment.replicas().iter().copied().filter(can_stay).collect();
-            replicas.truncate(replica_count);
+            while replicas.len() > replica_count {
+                let index =
+                    (1..replicas.len()).max_by_key(|&index| self.active.count_in_domain(&replicas, replicas[index]));
+                replicas.remove(index.expect("replica_count is at least 1"));
+            }
+            self.active.remove_violations(&mut replicas, replica_count);
             extend_replicas(&mut replicas, replica_count, map, &self.active);
             if replicas.len() == replica_count {
                 self.set_goal(timeline, &replicas, assignment.replicas()[0]);

@@ -272,3 +272,75 @@ fn a_manual_placement_must_span_the_failure_domains() {
         assert_eq!(find_violation(9, domain_count, ids), None, "domain_count={domain_count}, ids={ids:?}");
     }
 }
+
+fn assert_no_domain_has_majority(map: &ClusterMap) {
+    let domains = Domains::new(map, map.get_nodes());
+    for (timeline, assignment) in map.assignments() {
+        let goal = assignment.goal();
+        let is_minority = |&node: &NodeId| domains.count_in_domain(goal, node) < get_majority(goal.len());
+        assert!(goal.iter().all(is_minority), "timeline={timeline}, goal={goal:?}");
+    }
+}
+
+#[test]
+fn timelines_span_a_failure_domain_that_has_returned() {
+    for node_count in [6, 9, 30, 90] {
+        let mut map = build_map(node_count, 3, 3000);
+        add_timelines(&mut map, 30, MAX_REPLICA_COUNT, |_| true);
+        let mut pinned = map.get_assignment(ROOT_TIMELINE).unwrap().clone();
+        pinned.is_pinned = true;
+        map.set_assignment(ROOT_TIMELINE, pinned);
+        for (state, balancing) in [(MemberState::Dead, Balancing::RepairOnly), (MemberState::Active, Balancing::Level)]
+        {
+            for id in (3..=node_count).step_by(3) {
+                map.set_state(NodeId(id), state);
+                plan_moves(&mut map, balancing);
+                finish_moves(&mut map);
+            }
+        }
+        assert_no_domain_has_majority(&map);
+        assert_even(&map, 1.25);
+        assert_peer_counts(&map, 3..=12);
+    }
+}
+
+#[test]
+fn the_directory_spans_the_failure_domains_after_it_has_shrunk() {
+    let mut map = build_map(5, 3, 0);
+    let mut pinned = Assignment::new([1, 4, 2, 5, 3].map(NodeId)[..].into(), MAX_REPLICA_COUNT);
+    pinned.is_pinned = true;
+    map.set_assignment(TimelineId::DIRECTORY, pinned);
+    map.set_state(NodeId(5), MemberState::Draining);
+    plan_moves(&mut map, Balancing::Level);
+    assert_no_domain_has_majority(&map);
+}
+
+fn build_hosted_member(id: u32, host: &str, failure_domain: &str) -> Member {
+    Member { peer_address: format!("{host}:{id}"), failure_domain: failure_domain.into(), ..build_member(id, 0) }
+}
+
+fn assert_vats_have_one_replica_among(map: &ClusterMap, ids: &[u32]) {
+    for (timeline, assignment) in map.assignments().skip(1) {
+        assert!(assignment.goal().iter().filter(|node| ids.contains(&node.0)).count() <= 1, "timeline={timeline}");
+    }
+}
+
+#[test]
+fn the_founding_host_becomes_one_failure_domain_when_the_cluster_has_three_hosts() {
+    let mut map = build_founding_map(&[1, 2, 3].map(|id| build_hosted_member(id, "a", "")));
+    add_node(&mut map, build_hosted_member(4, "b", ""));
+    add_node(&mut map, build_hosted_member(5, "c", "c"));
+    assert_vats_have_one_replica_among(&map, &[1, 2, 3]);
+}
+
+#[test]
+fn a_default_failure_domain_follows_the_host_and_an_explicit_one_does_not() {
+    let hosts = [(1, "a", "rack"), (2, "b", "b"), (3, "c", "c"), (4, "[::4]", "::4")];
+    let mut map = build_founding_map(&hosts.map(|(id, host, label)| build_hosted_member(id, host, label)));
+    for (id, address, expected) in [(1, "e:1", "rack"), (4, "[::5]:4", "::5"), (4, "c:4", "c")] {
+        let profile = crate::NodeProfile { address: address.into(), archive: None };
+        crate::profile::write_profile(&mut map, NodeId(id), profile);
+        assert_eq!(map.get_member(NodeId(id)).unwrap().member.failure_domain, expected);
+    }
+    assert_vats_have_one_replica_among(&map, &[3, 4]);
+}
