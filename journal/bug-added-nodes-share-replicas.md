@@ -8,7 +8,6 @@ Found by the `operator` tester, a model, with `added_nodes_of_one_host_share_rep
 
 **Fix.** Both commands take the default from `get_default_domain`.
 
-**Remains.** No command changes a label, so nodes that already have the empty one keep it, and `node set-address` keeps that of the old host.
-Draining such a node and adding another with `--failure-domain` replaces it.
+Nodes that already had the empty label, and those that change their host, were [fixed later](bug-failure-domains-not-restored.md).
 
 **Test.** `added_nodes_share_the_domain_of_their_host_from_the_third_host_on` in `crates/cli/src/commands/node_membership.rs` failed before the change.

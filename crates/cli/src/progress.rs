@@ -2,28 +2,54 @@
 
 use std::time::{Duration, Instant};
 
+use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
-use vatline_client::Error;
-use vatline_model::ErrorCode;
+use vatline_client::{Client, Error};
+use vatline_model::{
+    ErrorCode, TimelineId,
+    admin::directory::{ClusterStatus, DirectoryRequest, Location},
+};
 
-use crate::options::explain_error;
+use crate::options::{ask_directory, explain_error};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long the cluster can fail to answer before the command gives up.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
-/// After this long without progress, the command says what to check.
+/// After this long without progress, the command says what to check. It also separates two searches for a cause.
 const STALL_TIME: Duration = Duration::from_secs(30);
 
 /// Calls `count_remaining` until it returns 0, through failovers, and shows a bar if standard error is a terminal.
+/// It fails if it makes no progress while a timeline that `is_awaited` stays without a majority.
 pub async fn wait_for_moves(
+    client: &Client,
     description: &str,
+    is_awaited: impl Fn(&Location) -> bool,
+    count_remaining: impl AsyncFnMut() -> Result<u32, Error>,
+) -> anyhow::Result<()> {
+    let find_blocked_timeline = async || {
+        let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await.ok()?;
+        for timeline in status.unavailable_timelines {
+            if is_awaited(&ask_directory(client, DirectoryRequest::Locate { timeline }).await.ok()?) {
+                return Some(timeline);
+            }
+        }
+        None
+    };
+    poll_moves(description, STALL_TIME, find_blocked_timeline, count_remaining).await
+}
+
+async fn poll_moves(
+    description: &str,
+    stall_time: Duration,
+    mut find_blocked_timeline: impl AsyncFnMut() -> Option<TimelineId>,
     mut count_remaining: impl AsyncFnMut() -> Result<u32, Error>,
 ) -> anyhow::Result<()> {
     let style = ProgressStyle::with_template("{msg} {bar:30} {pos}/{len} timelines, {elapsed}")?;
     let bar = ProgressBar::new(0).with_style(style).with_message(description.to_owned());
-    let (mut last_answer, mut last_progress) = (Instant::now(), Some(Instant::now()));
+    let (mut last_answer, mut stall_deadline) = (Instant::now(), Instant::now() + stall_time);
+    let (mut blocked_timeline, mut has_warned) = (None, false);
     let mut interval = MIN_POLL_INTERVAL;
     loop {
         match count_remaining().await {
@@ -35,7 +61,7 @@ pub async fn wait_for_moves(
                 last_answer = Instant::now();
                 let total_count = bar.length().unwrap_or(0).max(remaining_count.into());
                 if total_count - u64::from(remaining_count) != bar.position() {
-                    last_progress = Some(last_answer);
+                    (stall_deadline, blocked_timeline, has_warned) = (last_answer + stall_time, None, false);
                 }
                 bar.set_length(total_count);
                 bar.set_position(total_count - u64::from(remaining_count));
@@ -48,15 +74,46 @@ pub async fn wait_for_moves(
             }
             Err(_) => {}
         }
-        if last_progress.take_if(|time| time.elapsed() >= STALL_TIME).is_some() {
-            bar.suspend(|| {
-                eprintln!(
-                    "still {description}; `vatline status` shows whether a node is down. The moves continue if this \
-                     command is interrupted."
+        if Instant::now() >= stall_deadline {
+            let previous_timeline = std::mem::replace(&mut blocked_timeline, find_blocked_timeline().await);
+            if let Some(timeline) = blocked_timeline.filter(|_| blocked_timeline == previous_timeline) {
+                bail!(
+                    "cannot finish {description}: timeline={timeline} has no majority. Start the nodes that `vatline \
+                     status` lists as unreachable; the moves then continue, and repeating the command waits for them"
                 );
-            });
+            }
+            stall_deadline = Instant::now() + stall_time;
+            if !std::mem::replace(&mut has_warned, true) {
+                bar.suspend(|| {
+                    eprintln!(
+                        "still {description}; `vatline status` shows whether a node is down. The moves continue if \
+                         this command is interrupted."
+                    );
+                });
+            }
         }
         sleep(interval).await;
         interval = (interval * 3 / 2).min(MAX_POLL_INTERVAL);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn wait_fails_only_if_one_timeline_stays_without_a_majority() {
+        for (blocked_ids, is_error_expected) in
+            [([Some(7), None, Some(7), Some(8)], false), ([None, Some(7), Some(7), None], true)]
+        {
+            let (mut blocked_ids, mut remaining_counts) = (blocked_ids.into_iter(), [1, 1, 1, 1, 0].into_iter());
+            let find_blocked_timeline = async || blocked_ids.next().unwrap().map(TimelineId);
+            let count_remaining = async || Ok(remaining_counts.next().unwrap());
+            let result = poll_moves("moving", Duration::ZERO, find_blocked_timeline, count_remaining).await;
+            assert_eq!(
+                result.is_err_and(|error| error.to_string().contains("timeline=7 has no majority")),
+                is_error_expected
+            );
+        }
     }
 }

@@ -29,7 +29,8 @@ use crate::{
     planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
     profile::{NodeProfile, ProfileAnnouncer},
-    unknown_vats::{UnknownVatRequest, UnknownVats},
+    silent_nodes::SilentNodes,
+    unknown_vats::{RequiredVats, UnknownVatRequest, UnknownVats},
 };
 
 const DEPLOY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,6 +80,8 @@ pub struct Directory {
     operations: Operations,
     hosting: Hosting,
     unknown_vats: UnknownVats,
+    required_vats: RequiredVats,
+    silent_nodes: SilentNodes,
     profile_announcer: Option<ProfileAnnouncer>,
     /// For [`DEFAULT_REPLICA_COUNT`] and for [`MAX_REPLICA_COUNT`].
     pools: [Pool; 2],
@@ -127,6 +130,8 @@ impl Directory {
             operations: Operations::new(seeds, root_object, sign_reference),
             hosting: Hosting::new(registration),
             unknown_vats: UnknownVats::default(),
+            required_vats: RequiredVats::default(),
+            silent_nodes: SilentNodes::default(),
             profile_announcer: None,
             pools: [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new),
             leader: None,
@@ -154,6 +159,7 @@ impl Directory {
     pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
         let context = &mut self.context;
         context.now = now.monotonic;
+        self.silent_nodes.record_arrival(sender, &message.0);
         match *message.0 {
             Body::Gossip(version) => return self.gossip.handle_gossip(context, sender, version),
             Body::Fetch(version) => return send_update(context, sender, version),
@@ -200,7 +206,7 @@ impl Directory {
                 self.gossip.observe_version(context, sender, version);
                 self.exchanges.handle_answer(sender, id, version, suspects, answer);
             }
-            Body::Pong => self.leader.iter_mut().for_each(|leader| leader.handle_pong(sender)),
+            Body::Pong => self.leader.iter_mut().for_each(|leader| leader.handle_pong(context.now, sender)),
             Body::Claims(CheckPurpose::Confirm, claims) => {
                 self.pools.iter_mut().for_each(|pool| pool.handle_claims(context, &claims));
             }
@@ -331,6 +337,8 @@ impl Directory {
         self.operations.tick(context, exchanges, replicator);
         self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
         self.unknown_vats.tick(context, exchanges);
+        self.required_vats.tick(context, exchanges);
+        self.silent_nodes.tick(context.now);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
         self.hosting.tick(context, exchanges, replicator, is_busy);
         self.gossip
@@ -345,7 +353,16 @@ impl Directory {
 
     /// Returns the next message to send. The recipient can be this node.
     pub fn poll_message(&mut self) -> Option<(NodeId, Message)> {
-        self.context.messages.pop_front()
+        let (recipient, message) = self.context.messages.pop_front()?;
+        if recipient != self.context.node_id {
+            self.silent_nodes.record_departure(self.context.now, recipient, &message.0);
+        }
+        Some((recipient, message))
+    }
+
+    /// Returns a node that has left a message unanswered, so that the link to it may need a detour.
+    pub fn poll_silent_node(&mut self) -> Option<NodeId> {
+        self.silent_nodes.poll_node()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -515,6 +532,12 @@ impl Placement for Directory {
 
     fn request_refresh(&mut self) {
         self.gossip.request_fetch(&mut self.context);
+    }
+
+    fn require_timeline(&mut self, timeline: TimelineId) {
+        if !self.has_timeline(timeline) {
+            self.required_vats.add_vat(&mut self.context, timeline);
+        }
     }
 
     fn is_message_retired(&self, message: &vatline_model::Message) -> bool {

@@ -30,6 +30,8 @@ struct Call {
     deadline: Duration,
     next_send: Duration,
     send_count: u32,
+    /// The recipient of the last copy, until it redirects the call.
+    silent_recipient: Option<NodeId>,
     reply: Option<(Version, Result<Reply, Failure>)>,
 }
 
@@ -78,6 +80,7 @@ impl Exchanges {
             deadline: context.now + timeout,
             next_send: context.now,
             send_count: 0,
+            silent_recipient: None,
             reply: None,
         };
         self.calls.insert(id, call);
@@ -123,7 +126,7 @@ impl Exchanges {
 
     pub fn handle_not_leader(&mut self, context: &Context, id: ExchangeId, leader: Option<NodeId>) {
         let Some(call) = self.calls.get_mut(&id) else { return };
-        self.leader_hint = leader;
+        (self.leader_hint, call.silent_recipient) = (leader, None);
         // Only the first redirects are followed at once, because two stale replicas can name each other.
         if leader.is_some() && call.send_count < 3 {
             call.next_send = context.now;
@@ -198,8 +201,10 @@ impl Exchanges {
         for (&id, call) in self.calls.iter_mut().filter(|(_, call)| now < call.deadline) {
             if context.poll_timer(&mut call.next_send, RESEND_INTERVAL * call.send_count.clamp(1, 5)) {
                 call.send_count += 1;
-                // The hint is used once, so that a silent leader is replaced by another replica the next time.
-                if let Some(recipient) = choose_recipient(context, timelines, self.leader_hint.take()) {
+                // A silent leader is replaced by another replica.
+                self.leader_hint.take_if(|hint| call.silent_recipient == Some(*hint));
+                call.silent_recipient = choose_recipient(context, timelines, self.leader_hint);
+                if let Some(recipient) = call.silent_recipient {
                     let version = context.map.version();
                     context.send(
                         recipient,
@@ -238,7 +243,10 @@ fn choose_recipient(context: &mut Context, timelines: &impl Timelines, hint: Opt
     let hosts = context.map.get_hosts(TimelineId::DIRECTORY);
     let first_index = context.rng.random_range(0..hosts.len().max(1));
     let rotated = hosts[first_index..].iter().chain(&hosts[..first_index]).copied();
-    hint.into_iter().chain(rotated).min_by_key(|&node| timelines.get_failure_detector().is_suspected(node))
+    // A suspected node can be the leader, if only its link to this node is cut.
+    hint.or_else(|| {
+        rotated.min_by_key(|&node| node == context.node_id || timelines.get_failure_detector().is_suspected(node))
+    })
 }
 
 #[cfg(test)]

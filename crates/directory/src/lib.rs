@@ -22,6 +22,7 @@ mod pool;
 mod profile;
 mod restore;
 mod retirement;
+mod silent_nodes;
 mod unknown_vats;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};

@@ -145,6 +145,12 @@ pub enum Command {
     GetSearchEpoch,
     /// Like `Synchronize`, and no deploy is stored afterwards that relies on an earlier search.
     AdvanceSearchEpoch,
+    CheckMove {
+        timeline: TimelineId,
+        replicas: Vec<NodeId>,
+    },
+    /// Adds free spares, a limited number at a time, until the map has this timeline.
+    AddSparesThrough(TimelineId),
 }
 
 /// A search that found nothing that the code of a deploy cannot read.

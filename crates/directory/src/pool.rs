@@ -2,7 +2,7 @@
 //!
 //! A pool is refilled in proportion to what was recently taken from it, so it grows geometrically while an application
 //! creates vats as fast as it can. A spare is offered only after its leader has confirmed that it is running and
-//! unclaimed. Spares expire, and the directory then reclaims them.
+//! unclaimed. Spares expire, and the directory then reclaims them. If it fails to answer, expired ones are confirmed again.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -42,6 +42,8 @@ pub struct Pool {
     unconfirmed: BTreeMap<TimelineId, Check>,
     /// Each spare with its expiry time, oldest first.
     spares: VecDeque<(TimelineId, Duration)>,
+    /// The spares that have expired since the last grant.
+    expired: Vec<TimelineId>,
     /// When the latest spares were taken.
     take_times: VecDeque<Duration>,
     /// Whether a spare was asked for since the last tick.
@@ -51,8 +53,8 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(requested_replica_count: u8) -> Self {
-        let (unconfirmed, spares, take_times) = Default::default();
-        Self { requested_replica_count, unconfirmed, spares, take_times, is_in_demand: false, call: None }
+        let (unconfirmed, spares, expired, take_times) = Default::default();
+        Self { requested_replica_count, unconfirmed, spares, expired, take_times, is_in_demand: false, call: None }
     }
 
     pub fn get_spare_count(&self) -> usize {
@@ -87,9 +89,13 @@ impl Pool {
     }
 
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
-        while self.spares.pop_front_if(|(_, expiry)| *expiry <= context.now).is_some() {}
+        while let Some((timeline, _)) = self.spares.pop_front_if(|(_, expiry)| *expiry <= context.now) {
+            self.expired.push(timeline);
+        }
         while self.take_times.pop_front_if(|time| *time + DEMAND_WINDOW < context.now).is_some() {}
-        if let Some(Ok(Reply::Spares(timelines))) = exchanges.poll_call(context, &mut self.call) {
+        if let Some(result) = exchanges.poll_call(context, &mut self.call) {
+            let expired = std::mem::take(&mut self.expired);
+            let timelines = if let Ok(Reply::Spares(granted)) = result { granted } else { expired };
             timelines.into_iter().for_each(|timeline| self.add_spare(context, timeline));
         }
         self.send_checks(context);

@@ -3,6 +3,9 @@
 //! A vat is in the directory before any token for it exists. So either the map is behind, or the vat was created after
 //! the backup from which the cluster was restored. The directory decides, through a call that starts after the request
 //! arrived. Its answer is final: a later vat with the same id never has the token's object, whose id is random.
+//!
+//! A transaction or a message needs more than an answer: rows to validate, or an inbox. So the directory adds empty spares up
+//! to the id of the vat that it names.
 
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ const MAX_WAITING_REQUEST_COUNT: usize = 16_384;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each check is a log entry of the directory, so the requests of this interval share one.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// Usually the map is only behind, and catches up within this time.
+const CREATION_DELAY: Duration = Duration::from_millis(60);
 const RETRY_ELSEWHERE: ResponseBody = ResponseBody::NotLeader { leader: None };
 
 pub struct UnknownVatRequest {
@@ -77,6 +82,35 @@ impl UnknownVats {
             } else {
                 context.wake_at(self.next_check);
             }
+        }
+    }
+}
+
+/// Has the directory add the vats that transactions and outboxes are waiting for.
+#[derive(Default)]
+pub struct RequiredVats {
+    last_vat: Option<TimelineId>,
+    next_call: Duration,
+    call: Option<ExchangeId>,
+}
+
+impl RequiredVats {
+    pub fn add_vat(&mut self, context: &mut Context, vat: TimelineId) {
+        if self.last_vat.is_none() {
+            self.next_call = context.now + CREATION_DELAY;
+            context.wake_at(self.next_call);
+        }
+        self.last_vat = self.last_vat.max(Some(vat));
+    }
+
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
+        exchanges.poll_call(context, &mut self.call);
+        self.last_vat.take_if(|vat| vat.0 < context.map.timeline_count());
+        let Some(vat) = self.last_vat.filter(|_| self.call.is_none()) else { return };
+        if context.poll_timer(&mut self.next_call, CREATION_DELAY) {
+            self.call = Some(exchanges.start_call(context, Command::AddSparesThrough(vat), CHECK_TIMEOUT));
+        } else {
+            context.wake_at(self.next_call);
         }
     }
 }

@@ -198,6 +198,11 @@ pub trait Turn {
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
 
+    /// Returns false if `timeline` is a spare, which only a reference from after a restored backup can name. It fetches nothing.
+    fn is_vat_claimed(&mut self, _timeline: TimelineId) -> bool {
+        true
+    }
+
     /// Undoes all writes, messages and claims, for another execution. The reads remain. Requires that no savepoint is open.
     fn restart(&mut self);
 

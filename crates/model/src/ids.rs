@@ -63,6 +63,8 @@ impl Revision {
 
 impl TimelineId {
     pub const DIRECTORY: Self = Self(0);
+    /// The vat of the root object. It is never a spare.
+    pub const ROOT: Self = Self(1);
 }
 
 /// An object within its timeline: 80 random bits, so that an id is never reused after `destroy`, and a **founding tag**.

@@ -20,6 +20,10 @@ pub trait Placement {
     /// The directory limits the rate of the resulting requests.
     fn request_refresh(&mut self);
 
+    /// Reports that a transaction or an outbox waits for `timeline`. If that is newer than the backup from which the
+    /// cluster was restored, the directory adds it as an empty spare. Never call it with an id that a request chose freely.
+    fn require_timeline(&mut self, _timeline: TimelineId) {}
+
     /// Reports work of the leader of `timeline` that its row writes do not show, as a number of writes of equal cost.
     fn record_load(&mut self, timeline: TimelineId, write_count: u64);
 

@@ -24,6 +24,12 @@ pub(crate) enum Message {
     Transaction(vatline_transaction::PeerMessage),
     Directory(vatline_directory::Message),
     BackupRelay(Box<RelayMessage>),
+    /// Passes through a third node, because the link from `source` to `destination` is cut.
+    DetouredDirectory {
+        source: NodeId,
+        destination: NodeId,
+        message: vatline_directory::Message,
+    },
 }
 
 /// Iterates over the messages of a frame. It ends after an error.
@@ -226,7 +232,8 @@ mod tests {
         assert!(matches!(decode(1), Ok(Message::Transaction(_))));
         assert!(matches!(decode(2), Ok(Message::Directory(_))));
         assert!(matches!(decode(3), Ok(Message::BackupRelay(_))));
-        assert!(matches!(decode(4), Err(FrameError::Malformed { offset: 1, .. })));
+        assert!(matches!(decode(4), Ok(Message::DetouredDirectory { .. })));
+        assert!(matches!(decode(5), Err(FrameError::Malformed { offset: 1, .. })));
     }
 
     #[test]

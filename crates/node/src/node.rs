@@ -123,6 +123,13 @@ impl Node {
                 Message::Directory(message) => {
                     self.directory.handle_message(now, &mut self.replicator, sender, message)
                 }
+                message @ Message::DetouredDirectory { destination, .. } if destination != self.id => {
+                    self.outbox.push(destination, &message);
+                }
+                Message::DetouredDirectory { source, message, .. } => {
+                    self.transactions.accept_detour(now, source, sender);
+                    self.directory.handle_message(now, &mut self.replicator, source, message);
+                }
                 Message::BackupRelay(message) => self.handle_relay_message(now, sender, *message),
             }
             self.deliver_timeline_events(now);
@@ -362,6 +369,9 @@ impl Node {
             is_busy,
         );
         self.drain_directory(now, &mut perform);
+        while let Some(peer) = self.directory.poll_silent_node() {
+            self.call_transactions(now, |transactions, host| transactions.check_link(host, peer));
+        }
         self.call_transactions(now, Transactions::run)
     }
 
@@ -534,7 +544,12 @@ impl Node {
                 Some((peer, message)) if peer == self.id => {
                     self.directory.handle_message(now, &mut self.replicator, peer, message);
                 }
-                Some((peer, message)) => self.outbox.push(peer, &Message::Directory(message)),
+                Some((destination, message)) => match self.transactions.get_detour_relay(destination) {
+                    Some(relay) => {
+                        self.outbox.push(relay, &Message::DetouredDirectory { source: self.id, destination, message });
+                    }
+                    None => self.outbox.push(destination, &Message::Directory(message)),
+                },
                 None => return,
             }
         }

@@ -79,7 +79,8 @@ class Delivery {
 
   #describeExpiry(): Error {
     const { isClosed } = this.router;
-    if (this.#outstanding.size > 0 || !this.#canRefuse()) {
+    const hasCause = isClosed || this.#route.outage !== undefined || this.#unconfirmedRefusal !== undefined;
+    if (this.#outstanding.size > 0 || !this.#canRefuse() || !hasCause) {
       const cause = isClosed ? "the client is closed" : `no answer within timeout_ms=${this.timeoutMs}`;
       return new TimeoutError(cause, this.request.call?.getId());
     }

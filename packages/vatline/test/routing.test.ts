@@ -1,7 +1,7 @@
 // Repeats, results and searches for a leader, against mock connections.
 
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { test, type Mock, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { rootCertificates } from "node:tls";
 
@@ -129,4 +129,11 @@ test("a replica without a majority is asked for an outcome", async (context) => 
   await assert.rejects(client.getOutcome(account, id), { code: "timeline_unavailable" });
   cluster.answerRequest = (_, body) => (body[0] === outcomeRequestType ? { type: "outcome", isCommitted: true } : notLeader);
   assert.equal(await client.getOutcome(account, id), "committed");
+});
+
+test("a timeout that expires before the first connection does not blame the timeline", async (context) => {
+  const { client, account } = createClient(context, { answerRequest: () => COMMITTED });
+  const connect = Connection.prototype.connect as Mock<Connection["connect"]>;
+  connect.mock.mockImplementation(() => new Promise(() => {}));
+  await assert.rejects(client.prepareCall(account, { timeoutMs: 2 }).deposit(1).send(), { name: "TimeoutError" });
 });

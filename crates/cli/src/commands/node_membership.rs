@@ -15,7 +15,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         backup::ArchiveReport,
-        directory::{ClusterStatus, DirectoryRequest, Member, MemberState, Membership, Progress},
+        directory::{ClusterStatus, DirectoryRequest, Location, Member, MemberState, Membership, Progress},
         server::ServerRequest,
     },
 };
@@ -184,7 +184,8 @@ fn plan_node(arguments: &AddArguments, members: &[Membership]) -> anyhow::Result
 
 async fn wait_for_balance(client: &Client, node: NodeId) -> anyhow::Result<()> {
     let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
-    wait_for_moves(&format!("moving replicas to node {node}"), async || {
+    let is_awaited = |location: &Location| location.moving_to.is_some();
+    wait_for_moves(client, &format!("moving replicas to node {node}"), is_awaited, async || {
         let status: ClusterStatus = client.send_admin_request(Destination::AnyNode, &request).await?;
         let is_active = status.nodes.iter().any(|other| other.member.id == node && other.state == MemberState::Active);
         Ok(status.moving_timeline_count.max((!is_active).into()))
@@ -203,7 +204,8 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     // Readers ignore a removed node, and the drain continues if this command is interrupted. A failure shows again below.
     let _ = record_transfer::copy_missing_segments(&client, node, &other_nodes).await;
     let request = AdminRequest::Directory(DirectoryRequest::DrainNode { node });
-    wait_for_moves(&format!("draining node {node}"), async || {
+    let is_awaited = |location: &Location| location.replicas.contains(&node) || location.moving_to.is_some();
+    wait_for_moves(&client, &format!("draining node {node}"), is_awaited, async || {
         let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
         Ok(reply.inspect_err(|_| other_nodes.rotate_left(1))?.remaining_timeline_count)
     })

@@ -29,10 +29,12 @@ pub struct Arguments {
 pub async fn run(Arguments { timeline, nodes, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let timeline = TimelineId(timeline);
-    let replicas = nodes.iter().copied().map(NodeId).collect();
-    let request = AdminRequest::Directory(DirectoryRequest::MoveTimeline { timeline, replicas });
-    wait_for_moves(&format!("moving timeline {timeline}"), async || {
+    let replicas: Vec<_> = nodes.iter().copied().map(NodeId).collect();
+    let mut request = AdminRequest::Directory(DirectoryRequest::MoveTimeline { timeline, replicas: replicas.clone() });
+    let is_awaited = |location: &Location| location.timeline == timeline;
+    wait_for_moves(&client, &format!("moving timeline {timeline}"), is_awaited, async || {
         let progress: Progress = client.send_admin_request(Destination::AnyNode, &request).await?;
+        request = AdminRequest::Directory(DirectoryRequest::CheckMove { timeline, replicas: replicas.clone() });
         Ok(progress.remaining_timeline_count)
     })
     .await?;

@@ -355,6 +355,34 @@ fn a_vat_that_is_newer_than_the_backup_gets_final_answers() {
 }
 
 #[test]
+fn a_reference_into_a_vat_that_is_newer_than_the_backup_is_destroyed_for_every_use() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["deploy", LEDGER_PATH]);
+    let open_account = || cluster.run(&["call", "root", "openAccount"]);
+    let (sender, receiver, path) = (open_account(), open_account(), get_backup_path(&cluster, "backup"));
+    cluster.run(&["backup", &path]);
+    let get_timeline = |account: &String| cluster.run_json(&["locate", account])["timeline"].as_u64();
+    let mut newer: Vec<_> = (0..16).map(|_| open_account()).collect();
+    newer.sort_by_cached_key(get_timeline);
+    let (newer, restored) = (&newer[10..], restore_cluster(&path, 3, &[]));
+    assert!(get_timeline(&newer[0]) >= restored.run_json(&["status"])["timeline_count"].as_u64());
+
+    // Each use is the first to name its vat.
+    restored.assert_failure(&["call", &sender, "transfer", &newer[0], "1"], "object_destroyed");
+    assert!(restored.run(&["query", &sender, "getStatusOf", &newer[1]]).contains("destroyed"));
+    assert!(restored.run(&["call", &sender, "tryCredit", &newer[2]]).contains("object_destroyed"));
+    restored.assert_failure(&["call", &sender, "openAccountNear", &newer[3]], "object_destroyed");
+    restored.run(&["call", &sender, "sendAmount", &newer[4], "1"]);
+    wait_until(|| restored.run(&["dead-letters", "list"]).contains("object_destroyed"));
+    restored.run(&["call", &sender, "sendTransfer", &receiver, &newer[5]]);
+    restored.run(&["call", &sender, "sendAmount", &receiver, "7"]);
+    wait_until(|| restored.run(&["query", &receiver, "getState"]).contains('7'));
+
+    restored.assert_failure(&["call", &sender, "openAccountNear", &newer[0]], "object_destroyed");
+    restored.run(&["call", &sender, "openAccountNear", &receiver]);
+}
+
+#[test]
 fn a_restored_node_ignores_the_known_members_of_the_old_cluster() {
     let cluster = TestCluster::start(1);
     cluster.deploy_bank();

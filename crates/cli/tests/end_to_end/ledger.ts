@@ -1,4 +1,4 @@
-import { Counter, Persistent, PersistentList, PersistentMap, create, facet, getRef, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentList, PersistentMap, create, facet, getRef, getRefStatus, send, tryCall, type Ref } from "vatline";
 
 /** Moves money in three ways: within one transaction, by a message, and by a timer. */
 export class Account extends Persistent {
@@ -67,6 +67,22 @@ export class Account extends Persistent {
 
   getReceivers() {
     return this.receivers.slice(0, 10);
+  }
+
+  getStatusOf(other: Ref<Account>) {
+    return getRefStatus(other);
+  }
+
+  tryCredit(receiver: Ref<Account>) {
+    return tryCall(receiver).credit(1);
+  }
+
+  openAccountNear(other: Ref<Account>) {
+    return create(Account, [], { near: other });
+  }
+
+  sendTransfer(payer: Ref<Account>, receiver: Ref<Account>) {
+    send(payer).transfer(receiver, 1);
   }
 
   createViewer() {

@@ -15,12 +15,12 @@ use super::{
 use crate::{
     config::check_node_id,
     context::Context,
-    map::{Deploy, Generation, is_same_set},
+    map::Deploy,
     message::{Command, DeploySearch, Reply},
     operations::{check_application, refuse_request},
     planning::{
-        Balancing, DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node,
-        can_move_to, find_domain_violation, limit_replica_count, plan_moves,
+        Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, limit_replica_count,
+        plan_moves,
     },
     pool::MAX_GRANT_SIZE,
     profile::write_profile,
@@ -32,8 +32,8 @@ const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
 /// That of the row with the counter that [`Command::AdvanceSearchEpoch`] raises.
 const SEARCH_EPOCH_KEY: &[u8] = b"e";
-const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack replicas; repeat \
-                                           this when `vatline status` lists no lost or under-replicated timelines";
+pub(super) const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack \
+    replicas; repeat this when `vatline status` lists no lost or under-replicated timelines";
 
 fn read_search_epoch(timelines: &mut impl Timelines) -> i64 {
     decode_counter(timelines.read_row(TimelineId::DIRECTORY, &SEARCH_EPOCH_KEY.into()).get_value())
@@ -63,6 +63,7 @@ impl Leader {
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }
+            Command::AddSparesThrough(timeline) => self.add_spares_through(timeline),
             Command::GetSearchEpoch => return Ok(Reply::SearchEpoch(read_search_epoch(timelines))),
             Command::AdvanceSearchEpoch => {
                 let row = Row::from_value(&encode_counter(read_search_epoch(timelines) + 1));
@@ -74,8 +75,9 @@ impl Leader {
             Command::Deploy { previous, search, nonce, root_object, application } => {
                 return self.store_deploy(context, previous, search, nonce, root_object, application);
             }
-            Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timeline, &replicas),
-            Command::FinishMoves(moves) => self.finish_moves(&moves),
+            Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timelines, timeline, &replicas),
+            Command::CheckMove { timeline, replicas } => return self.check_move(timeline, &replicas),
+            Command::FinishMoves(moves) => self.finish_moves(timelines, &moves),
             Command::PreferLeaders(leaders) => {
                 for (timeline, leader) in leaders {
                     if let Some(assignment) = self.map.get_assignment(timeline)
@@ -107,7 +109,7 @@ impl Leader {
             Command::Activate => {
                 if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
                     tracing::info!(node = %sender, "activating a node");
-                    self.health.mark_reachable(sender);
+                    self.health.mark_reachable(context.now, sender);
                     self.map.set_state(sender, MemberState::Active);
                     plan_moves(&mut self.map, Balancing::Level);
                 }
@@ -140,6 +142,16 @@ impl Leader {
         Ok(Reply::Spares(timelines))
     }
 
+    fn add_spares_through(&mut self, last_timeline: TimelineId) {
+        let missing_count = (last_timeline.0.min(MAX_TIMELINE_COUNT - 1) + 1).saturating_sub(self.map.timeline_count());
+        let (count, is_reachable) = (MAX_GRANT_SIZE.min(missing_count as usize), |node| self.health.is_reachable(node));
+        if count > 0 {
+            for timeline in add_timelines(&mut self.map, count, DEFAULT_REPLICA_COUNT, is_reachable) {
+                self.spares.mark_free(&self.map, timeline);
+            }
+        }
+    }
+
     fn store_deploy(
         &mut self,
         context: &Context,
@@ -167,67 +179,8 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn move_timeline(&mut self, timeline: TimelineId, replicas: &[NodeId]) -> Result<Reply, Failure> {
-        let Some(assignment) = self.map.get_assignment(timeline) else {
-            return refuse_request(format!("timeline={timeline} does not exist"));
-        };
-        let present_count = assignment.goal().len();
-        let is_standard_count = [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(usize::from).contains(&replicas.len());
-        if replicas.len() != present_count && !is_standard_count {
-            return refuse_request(format!(
-                "timeline={timeline} has replica_count={present_count} and cannot move to node_count={}",
-                replicas.len()
-            ));
-        }
-        for (index, &node) in replicas.iter().enumerate() {
-            if replicas[..index].contains(&node) {
-                return refuse_request(format!("node={node} appears twice in the destination"));
-            }
-            match self.map.get_state(node) {
-                Some(MemberState::Active) => {}
-                None | Some(MemberState::Removed) => return refuse_request(format!("node={node} is not a member")),
-                Some(MemberState::Joining) => return refuse_request(format!("node={node} has not started yet")),
-                Some(MemberState::Dead) => return refuse_request(format!("node={node} is dead")),
-                Some(MemberState::Draining) => return refuse_request(format!("node={node} is draining")),
-            }
-        }
-        if let Some(node) = find_domain_violation(&self.map, replicas) {
-            let domain = &self.map.get_member(node).expect("the node is active").member.failure_domain;
-            return refuse_request(format!(
-                "node={node} would put too many replicas of timeline={timeline} into failure_domain={domain:?}"
-            ));
-        }
-        if !can_move_to(&self.map, assignment, replicas) {
-            return refuse_request(format!("cannot move timeline={timeline}: {RECOVERING_MAJORITY_MESSAGE}"));
-        }
-        // A repeated request leaves the order alone, since leaderships may have been shed in the meantime.
-        let is_repeated = assignment.destination().is_some_and(|destination| is_same_set(destination, replicas));
-        let mut moved = if is_repeated { assignment.clone() } else { assignment.with_goal(replicas) };
-        moved.is_pinned = true;
-        if replicas.len() != present_count {
-            moved.requested_replica_count = replicas.len() as u8;
-        }
-        let remaining_count = moved.destination().is_some().into();
-        self.map.set_assignment(timeline, moved);
-        Ok(report_progress(remaining_count))
-    }
-
-    fn finish_moves(&mut self, moves: &[(TimelineId, Generation)]) {
-        for &(timeline, generation) in moves {
-            if let Some(assignment) = self.map.get_assignment(timeline)
-                && assignment.destination().is_some()
-                && assignment.generation() == generation
-            {
-                self.map.set_assignment(timeline, assignment.with_move_finished());
-            }
-        }
-        for node in self.map.get_nodes_in(&[MemberState::Draining]) {
-            self.remove_if_drained(node);
-        }
-    }
-
     /// Returns the number of timelines that `node` still hosts.
-    fn remove_if_drained(&mut self, node: NodeId) -> u32 {
+    pub(super) fn remove_if_drained(&mut self, node: NodeId) -> u32 {
         let hosted_count = self.map.count_hosted_timelines(node);
         if hosted_count == 0 {
             tracing::info!(%node, "removed a drained node");
@@ -260,7 +213,8 @@ impl Leader {
         match self.map.get_state(node) {
             None => return refuse_request(format!("node={node} is not a member")),
             Some(MemberState::Removed) => return Ok(report_progress(0)),
-            Some(MemberState::Draining) => {}
+            // Other nodes can have died since the drain began.
+            Some(MemberState::Draining) => self.check_capacity_without(node)?,
             Some(_) => {
                 self.check_capacity_without(node)?;
                 self.spares.check_spares_on(context, &self.map, node);
@@ -282,7 +236,7 @@ impl Leader {
             if replica_count > active_count && assignment.hosts().contains(&node) {
                 return refuse_request(format!(
                     "draining node={node} would leave active_node_count={active_count}, and timeline={timeline} needs \
-                     replica_count={replica_count}; add a node first"
+                     replica_count={replica_count}; add a node first, or start one that is dead"
                 ));
             }
         }
@@ -290,6 +244,6 @@ impl Leader {
     }
 }
 
-fn report_progress(remaining_timeline_count: u32) -> Reply {
+pub(super) fn report_progress(remaining_timeline_count: u32) -> Reply {
     Reply::Progress(Progress { is_complete: remaining_timeline_count == 0, remaining_timeline_count })
 }

@@ -33,6 +33,8 @@ struct Suspect {
 
 pub struct Health {
     suspects: BTreeMap<NodeId, Suspect>,
+    /// When each node last answered. Across a cut link, its peers suspect it nevertheless.
+    answer_times: BTreeMap<NodeId, Duration>,
     next_ping: Duration,
     next_destination_check: Duration,
     /// When a mass failure was last observed. Stragglers get the full delay from then on.
@@ -50,6 +52,7 @@ impl Health {
     pub fn new(now: Duration) -> Self {
         Self {
             suspects: BTreeMap::new(),
+            answer_times: BTreeMap::new(),
             next_ping: now,
             next_destination_check: now + DESTINATION_CHECK_INTERVAL,
             last_mass_failure: Duration::ZERO,
@@ -61,7 +64,8 @@ impl Health {
         !self.suspects.get(&node).is_some_and(Suspect::is_unreachable)
     }
 
-    pub fn mark_reachable(&mut self, node: NodeId) {
+    pub fn mark_reachable(&mut self, now: Duration, node: NodeId) {
+        self.answer_times.insert(node, now);
         self.suspects.remove(&node);
     }
 
@@ -69,7 +73,8 @@ impl Health {
         for &(node, duration) in suspects.iter().filter(|(node, _)| map.get_state(*node) == Some(MemberState::Active)) {
             let suspect = self.suspects.entry(node).or_insert(Suspect { since: now, ping_count: 0, is_reported: true });
             // The reporter's duration survives a change of the directory's leader.
-            suspect.since = suspect.since.min(now.saturating_sub(duration));
+            let answer_time = self.answer_times.get(&node).copied().unwrap_or_default();
+            suspect.since = suspect.since.min(now.saturating_sub(duration).max(answer_time));
             suspect.is_reported = true;
         }
     }

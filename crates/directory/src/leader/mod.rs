@@ -11,6 +11,7 @@
 mod commands;
 mod disks;
 mod health;
+mod moves;
 mod spares;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -109,8 +110,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_pong(&mut self, sender: NodeId) {
-        self.health.mark_reachable(sender);
+    pub fn handle_pong(&mut self, now: Duration, sender: NodeId) {
+        self.health.mark_reachable(now, sender);
     }
 
     pub fn handle_claims(&mut self, sender: NodeId, claims: &Claims) {

@@ -85,7 +85,7 @@ impl Spares {
         spares
     }
 
-    fn mark_free(&mut self, map: &ClusterMap, timeline: TimelineId) {
+    pub fn mark_free(&mut self, map: &ClusterMap, timeline: TimelineId) {
         let assignment = map.get_assignment(timeline).expect("a spare is in the map");
         self.free.entry(assignment.requested_replica_count).or_default().insert(timeline);
         self.edits.insert(timeline, Some(FREE));

@@ -76,6 +76,9 @@ impl Operations {
             DirectoryRequest::MoveTimeline { timeline, replicas } => {
                 start_command(Command::MoveTimeline { timeline, replicas })
             }
+            DirectoryRequest::CheckMove { timeline, replicas } => {
+                start_command(Command::CheckMove { timeline, replicas })
+            }
             DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
             DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
             DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),

@@ -23,8 +23,7 @@ use crate::map::{Assignment, ClusterMap, Nodes, get_majority, put_first};
 
 pub const DEFAULT_REPLICA_COUNT: u8 = 3;
 pub const MAX_REPLICA_COUNT: u8 = 5;
-/// The vat of the root object. It is never a spare.
-pub const ROOT_TIMELINE: TimelineId = TimelineId(1);
+pub const ROOT_TIMELINE: TimelineId = TimelineId::ROOT;
 
 /// Returns version 1 of the map, which is a function of the set of `members`.
 pub fn build_founding_map(members: &[Member]) -> ClusterMap {

@@ -119,19 +119,21 @@ impl Planner {
         if assignment.is_abandoned || !can_have_majority(map, assignment) {
             return;
         }
-        let replica_count = limit_replica_count(assignment.requested_replica_count, self.member_count);
+        let replica_count = self.choose_replica_count(map, timeline, assignment);
         let is_on_copyset = self.copysets.first().is_some_and(|(copyset, _)| copyset.len() == replica_count);
         let can_stay = |&node: &NodeId| match map.dedications().get(&node) {
             Some(&dedicated_timeline) => dedicated_timeline == timeline || assignment.is_pinned,
             None => self.active.contains(node),
         };
+        // Its replica count becomes the requested one only when it has finished.
+        let is_manual_move = assignment.is_pinned && assignment.destination().is_some();
         if is_on_copyset && !is_exempt_from_balancing(map, timeline, assignment) {
             let index = self.find_nearest_copyset(assignment);
             self.copysets[index].1.push(timeline);
             if !is_same_set(&self.copysets[index].0, goal) {
                 self.set_goal(timeline, &self.copysets[index].0.clone(), goal[0]);
             }
-        } else if goal.len() != replica_count
+        } else if (goal.len() != replica_count && !is_manual_move)
             || !goal.iter().all(can_stay)
             || self.active.find_violation(goal, goal.len()).is_some()
         {
@@ -148,6 +150,15 @@ impl Planner {
                 self.set_goal(timeline, &replicas, assignment.replicas()[0]);
             }
         }
+    }
+
+    /// A count rises only as far as the active nodes allow. No failure lowers it, and a drain only that of the directory.
+    fn choose_replica_count(&self, map: &ClusterMap, timeline: TimelineId, assignment: &Assignment) -> usize {
+        let is_draining = |&node: &NodeId| map.get_state(node) == Some(MemberState::Draining);
+        let can_shrink = timeline == TimelineId::DIRECTORY && assignment.hosts().iter().any(is_draining);
+        let settled_count = if can_shrink { 0 } else { assignment.replicas().len() | 1 };
+        let node_count = self.active.nodes().len().max(settled_count).max(COPYSET_SIZE).min(self.member_count);
+        limit_replica_count(assignment.requested_replica_count, node_count)
     }
 
     /// Returns the copyset that has most of the goal and then of the settled replicas, and among those the emptiest.

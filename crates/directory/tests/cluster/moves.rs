@@ -123,6 +123,91 @@ fn a_move_to_a_node_that_stays_dead_is_undone() {
     cluster.check_vats(&vats);
 }
 
+fn start_with_short_repair_delay(node_count: u32) -> Cluster {
+    Cluster::start_with(node_count, 1, Settings { repair_delay: 3 * SECOND, ..Settings::default() })
+}
+
+fn wait_until_dead(cluster: &mut Cluster, id: u32) {
+    cluster.wait_until(60 * SECOND, |cluster| {
+        cluster.get_status().nodes.iter().any(|node| node.member.id.0 == id && node.state == MemberState::Dead)
+    });
+}
+
+fn build_move(timeline: TimelineId, ids: &[u32]) -> DirectoryRequest {
+    DirectoryRequest::MoveTimeline { timeline, replicas: ids.iter().copied().map(NodeId).collect() }
+}
+
+#[test]
+fn a_drain_ends_while_other_nodes_are_dead() {
+    for (dead_ids, drained_id) in [(&[6][..], 1), (&[5, 6], 6)] {
+        let mut cluster = start_with_short_repair_delay(6);
+        let vats = cluster.create_vats(NodeId(1), 12, None);
+        for &id in dead_ids {
+            cluster.crash_node(NodeId(id));
+            wait_until_dead(&mut cluster, id);
+            cluster.run_for(5 * SECOND);
+        }
+        cluster.wait_until(60 * SECOND, |cluster| {
+            let request_id = cluster.send_request(NodeId(2), DirectoryRequest::DrainNode { node: NodeId(drained_id) });
+            cluster.wait_for_reply::<Progress>(request_id).unwrap().is_complete
+        });
+        cluster.partition(&[NodeId(drained_id)]);
+        assert_eq!(cluster.get_replicas(TimelineId::DIRECTORY).len(), 3);
+        cluster.check_vats(&vats);
+    }
+}
+
+#[test]
+fn a_drain_fails_when_its_only_destination_dies_and_resumes_when_that_returns() {
+    let mut cluster = start_with_short_repair_delay(4);
+    cluster.crash_node(NodeId(3));
+    let request = DirectoryRequest::DrainNode { node: NodeId(4) };
+    assert!(!cluster.ask::<Progress>(request.clone()).unwrap().is_complete);
+    wait_until_dead(&mut cluster, 3);
+    assert!(cluster.ask::<Progress>(request.clone()).unwrap_err().message.contains("active_node_count=2"));
+    cluster.start_node(NodeId(3));
+    cluster.run_for(5 * SECOND);
+    wait_for_completion(&mut cluster, request);
+}
+
+#[test]
+fn a_move_changes_the_replica_count_only_if_it_finishes() {
+    for (node_count, origin, destination) in [
+        (5, &[1, 2, 3][..], &[1, 2, 3, 4, 5][..]),
+        (9, &[1, 2, 3], &[1, 2, 3, 4, 9]),
+        (9, &[1, 2, 3, 4, 5], &[1, 2, 9]),
+    ] {
+        let mut cluster = start_with_short_repair_delay(node_count);
+        let vats = cluster.create_vats(NodeId(1), 1, None);
+        wait_for_completion(&mut cluster, build_move(vats[0], origin));
+        let expected = cluster.get_replicas(vats[0]);
+        cluster.crash_node(NodeId(node_count));
+        assert!(!cluster.ask::<Progress>(build_move(vats[0], destination)).unwrap().is_complete);
+        wait_until_dead(&mut cluster, node_count);
+        cluster.wait_until(20 * SECOND, |cluster| cluster.get_replicas(vats[0]) == expected);
+        cluster.start_node(NodeId(node_count));
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_replicas(vats[0]), expected);
+        cluster.check_vats(&vats);
+    }
+}
+
+#[test]
+fn a_check_of_a_replaced_move_fails_and_does_not_restart_it() {
+    let (mut cluster, timeline) = (Cluster::start(5, 1), TimelineId(1));
+    let build_check = |ids: [u32; 3]| DirectoryRequest::CheckMove { timeline, replicas: ids.map(NodeId).into() };
+    wait_for_completion(&mut cluster, build_move(timeline, &[1, 2, 3]));
+    cluster.crash_node(NodeId(4));
+    for request in [build_move(timeline, &[1, 2, 4]), build_check([1, 2, 4]), build_move(timeline, &[1, 2, 5])] {
+        assert!(!cluster.ask::<Progress>(request).unwrap().is_complete);
+    }
+    for _ in 0..2 {
+        let failure = cluster.ask::<Progress>(build_check([1, 2, 4])).unwrap_err();
+        assert!(failure.message.ends_with("replaced by a later move to nodes=[1, 2, 5]"), "{failure}");
+        wait_for_completion(&mut cluster, build_check([1, 2, 5]));
+    }
+}
+
 #[test]
 fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
     let mut cluster = Cluster::start(1, 4);

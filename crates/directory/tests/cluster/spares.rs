@@ -104,3 +104,18 @@ fn a_new_vat_with_two_dead_nodes_and_an_empty_disk_is_unavailable_and_not_abando
     cluster.wait_until_healthy(60 * SECOND);
     cluster.check_vats(&vats);
 }
+
+#[test]
+fn expired_spares_are_used_while_the_directory_has_no_majority() {
+    let mut cluster = Cluster::start(9, 1);
+    let lost_nodes = cluster.get_replicas(TimelineId::DIRECTORY)[2..].to_vec();
+    let node = cluster.get_running_nodes().into_iter().find(|node| !lost_nodes.contains(node)).unwrap();
+    cluster.create_vats(node, 1, None);
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(40 * SECOND);
+    let vats = cluster.create_vats(node, 1, None);
+    lost_nodes.iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(90 * SECOND);
+    assert!(!cluster.create_vats(node, 40, None).contains(&vats[0]));
+    cluster.check_vats(&vats);
+}

@@ -30,8 +30,10 @@ pub enum DirectoryRequest {
     /// Refused as `Deploy` would be, or else answered with the [`DeployNumber`] that it would get. It changes nothing.
     CheckDeploy { application: Application },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
-    /// its way. Answered with a [`Progress`]; repeat the request until that is complete.
+    /// its way. Answered with a [`Progress`]. A repetition replaces any later move, so poll with `CheckMove`.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
+    /// Answered with the [`Progress`] of a `MoveTimeline`, or refused if that was replaced or cannot finish. It changes nothing.
+    CheckMove { timeline: TimelineId, replicas: Vec<NodeId> },
     /// Adds a member, which receives replicas once it runs. Answered with a [`Progress`], which is complete.
     AddNode(Member),
     /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a

@@ -43,6 +43,8 @@ pub struct Instance {
 #[derive(Clone, Copy)]
 pub enum Placement {
     Timeline(TimelineId),
+    /// In the vat of this reference, which is not the creator's.
+    Near(Reference),
     NewVat {
         replica_count: Option<u8>,
     },
@@ -135,7 +137,12 @@ impl Runner<'_> {
         let placement = match (near.is_undefined(), is_new_vat.get_kind(), replica_count.get_kind()) {
             (true, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => Placement::Timeline(own_timeline),
             (false, Kind::Undefined | Kind::Boolean(false), Kind::Undefined) => {
-                Placement::Timeline(self.require_target(&near, "create: near")?.timeline)
+                let target = self.require_target(&near, "create: near")?;
+                if target.timeline == own_timeline {
+                    Placement::Timeline(own_timeline)
+                } else {
+                    Placement::Near(target)
+                }
             }
             (true, Kind::Boolean(true), Kind::Undefined) => Placement::NewVat { replica_count: None },
             (true, Kind::Boolean(true), Kind::Number(count @ (3.0 | 5.0))) => {
@@ -164,6 +171,8 @@ impl Runner<'_> {
     fn allocate_object(&self, class_index: usize, placement: Placement) -> Step<Option<Rc<Instance>>> {
         let timeline = match placement {
             Placement::Timeline(timeline) => timeline,
+            Placement::Near(target) if self.turn().is_vat_claimed(target.timeline) => target.timeline,
+            Placement::Near(target) => return Err(self.fail_on_destroyed(&target).into()),
             Placement::NewVat { replica_count } => self.turn().claim_vat(replica_count)?,
             Placement::Root(root) => root.timeline,
         };

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use rand::{Rng, seq::IndexedRandom};
 use vatline_model::{
-    Degradation, NodeId,
+    Degradation, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{ClusterStatus, DirectoryRequest},
+        directory::{ClusterStatus, DirectoryRequest, MemberState},
         replication::ReplicationReport,
     },
     client::ResponseBody,
@@ -18,6 +18,7 @@ use vatline_simulator::{
     clients::Route,
     cluster::{ClusterOptions, Host},
     scenario::{PeakFault, PeakOptions, RequestKind, run_peak_scenario},
+    workload::Step,
 };
 
 use crate::support::*;
@@ -46,8 +47,7 @@ fn sum_counter(simulation: &Simulation, get_count: impl Fn(ReplicationReport) ->
 }
 
 fn list_degraded_nodes(simulation: &mut Simulation) -> Result<Vec<(NodeId, Degradation)>, Violation> {
-    let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
-    let status: ClusterStatus = simulation.request_admin(Route::Node(SLOW_NODE), &request)?;
+    let status = get_status(simulation, SLOW_NODE)?;
     Ok(status.nodes.iter().filter_map(|node| Some((node.member.id, node.degradation?))).collect())
 }
 
@@ -247,4 +247,38 @@ fn purchases_take_at_most_three_seconds_while_links_fail_one_by_one() -> TestRes
     let mut run = run_peak_scenario(0, &options)?;
     assert!(run.get_latency(100, |_| true) < MAX_PARTITION_LATENCY, "{run}");
     run.simulation.verify()
+}
+
+pub fn get_status(simulation: &mut Simulation, node: NodeId) -> Result<ClusterStatus, Violation> {
+    simulation.request_admin(Route::Node(node), &AdminRequest::Directory(DirectoryRequest::GetStatus))
+}
+
+#[test]
+fn cut_link_to_the_directory_leader_stops_no_creation_and_gets_no_node_declared_dead() -> TestResult {
+    for (node_count, blocked_directions) in [(3, 0..2), (6, 0..2), (6, 0..1), (6, 1..2), (18, 0..2)] {
+        let mut options = ClusterOptions::new(node_count);
+        options.settings.directory.repair_delay = 4 * SECOND;
+        let mut simulation = Simulation::new(1, options);
+        simulation.deploy(3)?;
+        simulation.run_for(SECOND)?;
+        let directory_leader = simulation.locate_timeline(TimelineId::DIRECTORY)?.leader.unwrap();
+        let root = if simulation.find_leader(A)? == directory_leader { B } else { A };
+        let root_leader = simulation.find_leader(root)?;
+        for &(sender, receiver) in
+            &[(directory_leader, root_leader), (root_leader, directory_leader)][blocked_directions]
+        {
+            simulation.cluster.network.block_link(sender, receiver);
+        }
+        for _ in 0..15 {
+            simulation.run_for(SECOND)?;
+            let (_, task) = simulation.submit_call(root, vec![Step::CreateVat { replica_count: None }]);
+            expect_commit_within(&mut simulation, task, 3 * SECOND)?;
+            let status = get_status(&mut simulation, directory_leader)?;
+            assert!(status.nodes.iter().all(|node| node.state == MemberState::Active), "node_count={node_count}");
+        }
+        assert!(get_status(&mut simulation, root_leader)?.nodes.iter().all(|node| node.is_reachable));
+        simulation.cluster.network.heal();
+        simulation.verify()?;
+    }
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::{mem, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{
     NodeId, TimelineId,
-    admin::{AdminRequest, directory::DirectoryRequest},
+    admin::{AdminRequest, directory::DirectoryRequest, transaction::TransactionRequest},
 };
 use vatline_simulator::{
     Simulation,
@@ -13,7 +13,7 @@ use vatline_simulator::{
     cluster::{ClusterOptions, Crash, DataDirectory, WALL_CLOCK_ORIGIN, get_member},
 };
 
-use crate::support::*;
+use crate::{degradation::get_status, support::*};
 
 /// Restarts `node` on `data_directory`, and returns its previous one.
 fn replace_disk(simulation: &mut Simulation, node: NodeId, data_directory: DataDirectory) -> DataDirectory {
@@ -127,4 +127,20 @@ fn timer_fires_after_growth_from_one_node_and_a_correction_of_the_clock() -> Tes
     simulation.run_for(Duration::from_secs(12))?;
     assert_eq!(get_length(&mut simulation, A, 1)?, 1);
     simulation.verify()
+}
+
+#[test]
+fn vat_beyond_the_map_is_added_for_a_transaction_but_not_for_an_operator() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let timeline_count = get_status(&mut simulation, NodeId(1))?.timeline_count;
+    let timeline = TimelineId(timeline_count + 1100);
+    let request = TransactionRequest::ListDeadLetters { timeline: Some(timeline), limit: 1, after_id: None };
+    simulation.submit_admin(Route::AnyNode, &AdminRequest::Transaction(request));
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(get_status(&mut simulation, NodeId(1))?.timeline_count, timeline_count);
+
+    let (_, task) = simulation.submit_call(A, vec![read(timeline, 0), append(A, 0)]);
+    expect_commit(&mut simulation, task)?;
+    assert_eq!(get_status(&mut simulation, NodeId(1))?.timeline_count, timeline.0 + 1);
+    Ok(())
 }

@@ -473,6 +473,18 @@ impl Turn for WorkspaceTurn<'_> {
         }
     }
 
+    fn is_vat_claimed(&mut self, timeline: TimelineId) -> bool {
+        if timeline == TimelineId::ROOT {
+            return true;
+        }
+        // It is assumed to be claimed. If it is not, validation fails and the retry fetches the row.
+        let address = RowAddress { timeline, key: Key::new(KeySpace::VatClaim) };
+        if self.peek_row(&address).is_none() {
+            self.workspace.get_state(&address).original = Some(Row::from_value(&[]));
+        }
+        self.read_cell(&address, &[]).is_ok_and(|claim| claim.is_some())
+    }
+
     fn restart(&mut self) {
         let workspace = &mut *self.workspace;
         let is_created = |(row, footprint): &(&RowAddress, &RowFootprint)| {

@@ -5,6 +5,8 @@
 //! is cut, which no timeout could: a node that is slow or down delays both kinds. Every node may be waiting for the same
 //! saturated leader, so an unanswered check is repeated only rarely.
 
+mod other_layers;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
@@ -16,8 +18,9 @@ use crate::{Host, wire::Body};
 /// The time between an answer on the detour and the check that confirms the cut.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(200);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The first answer may only have overtaken the direct one.
-const MIN_CUT_LINK_ANSWER_COUNT: u32 = 2;
+/// The confirming check must also follow the first answer by this many round trips of the detour. Where those are long,
+/// the nodes are saturated, and the queue of the direct link can be several times as long.
+const CONFIRMATION_ROUND_TRIP_COUNT: u32 = 16;
 const MAX_UNANSWERED_CHECK_COUNT: u32 = 3;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -31,22 +34,33 @@ pub(crate) struct DetouredMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Content {
     Body(Box<Body>),
-    Check,
-    Checked,
+    /// With the time at which the check was sent.
+    Check(Duration),
+    Checked(Duration),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Detour {
     relay: NodeId,
     used_at: Duration,
     next_check_at: Duration,
-    answer_count: u32,
+    /// That answer may only have overtaken the direct one.
+    first_answer_at: Option<Duration>,
+    max_round_trip: Duration,
+    is_link_cut: bool,
     unanswered_count: u32,
 }
 
 impl Detour {
-    fn is_link_cut(&self) -> bool {
-        self.answer_count >= MIN_CUT_LINK_ANSWER_COUNT
+    fn record_answer(&mut self, now: Duration, sent_at: Duration) {
+        self.unanswered_count = 0;
+        self.max_round_trip = self.max_round_trip.max(now.saturating_sub(sent_at));
+        let delay = CONFIRMATION_DELAY.max(self.max_round_trip * CONFIRMATION_ROUND_TRIP_COUNT);
+        let confirmation_time = *self.first_answer_at.get_or_insert(now) + delay;
+        self.is_link_cut |= sent_at >= confirmation_time;
+        if !self.is_link_cut {
+            self.next_check_at = self.next_check_at.min(confirmation_time);
+        }
     }
 }
 
@@ -79,7 +93,7 @@ impl Detours {
     }
 
     pub fn is_link_cut(&self, destination: NodeId) -> bool {
-        self.by_destination.get(&destination).is_some_and(Detour::is_link_cut)
+        self.by_destination.get(&destination).is_some_and(|detour| detour.is_link_cut)
     }
 
     /// Returns true if `node` may serve this one as a relay or a mirror.
@@ -88,9 +102,9 @@ impl Detours {
         detector.is_reachable(node) && !detector.is_degraded(node) && !self.is_link_cut(node)
     }
 
-    fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
+    pub fn open_detour(&mut self, now: Duration, destination: NodeId, relay: NodeId) {
         if !self.closed_until.contains_key(&destination) {
-            let detour = Detour { relay, used_at: now, next_check_at: now, answer_count: 0, unanswered_count: 0 };
+            let detour = Detour { relay, used_at: now, next_check_at: now, ..Detour::default() };
             let detour = self.by_destination.entry(destination).or_insert(detour);
             (detour.relay, detour.used_at, detour.unanswered_count) = (relay, now, 0);
         }
@@ -101,7 +115,7 @@ impl Detours {
     }
 
     pub fn count_cut_links(&self) -> u32 {
-        self.by_destination.values().filter(|detour| detour.is_link_cut()).count() as u32
+        self.by_destination.values().filter(|detour| detour.is_link_cut).count() as u32
     }
 
     pub fn remove_relay(&mut self, relay: NodeId) {
@@ -109,6 +123,7 @@ impl Detours {
     }
 
     pub(super) fn handle_direct_answer(&mut self, now: Duration, sender: NodeId) {
+        self.record_probe_answer(sender);
         if self.by_destination.remove(&sender).is_some() {
             self.closed_until.insert(sender, now + CONFIRMATION_DELAY);
         }
@@ -127,22 +142,19 @@ impl Detours {
                 self.open_detour(now, source, relay);
                 return Some(*body);
             }
-            Content::Check => {
-                let answer = DetouredMessage { source: destination, destination: source, content: Content::Checked };
+            Content::Check(sent_at) => {
+                let answer =
+                    DetouredMessage { source: destination, destination: source, content: Content::Checked(sent_at) };
                 packets.push((relay, Packet::Detoured(answer)));
             }
-            Content::Checked => {
+            Content::Checked(sent_at) => {
                 if self.trials.get(&source).is_some_and(|trial| !trial.is_probe_answered)
                     && self.get_relay(source).is_none()
                 {
                     self.open_detour(now, source, relay);
                     return None;
                 }
-                let detour = self.by_destination.get_mut(&source)?;
-                (detour.answer_count, detour.unanswered_count) = (detour.answer_count.saturating_add(1), 0);
-                if !detour.is_link_cut() {
-                    detour.next_check_at = now + CONFIRMATION_DELAY;
-                }
+                self.by_destination.get_mut(&source)?.record_answer(now, sent_at);
             }
         }
         None
@@ -152,7 +164,7 @@ impl Detours {
     pub(super) fn send_checks(&mut self, now: Duration, source: NodeId, packets: &mut Packets) {
         self.closed_until.retain(|_, time| now < *time);
         self.trials.retain(|&destination, trial| {
-            let check = Packet::Detoured(DetouredMessage { source, destination, content: Content::Check });
+            let check = Packet::Detoured(DetouredMessage { source, destination, content: Content::Check(now) });
             packets.extend(trial.relay.take().map(|relay| (relay, check)));
             now < trial.expires_at
         });
@@ -165,9 +177,51 @@ impl Detours {
             }
             detour.unanswered_count += 1;
             detour.next_check_at = now + CHECK_INTERVAL;
-            let check = DetouredMessage { source, destination, content: Content::Check };
+            let check = DetouredMessage { source, destination, content: Content::Check(now) };
             packets.extend([(destination, Packet::Check), (detour.relay, Packet::Detoured(check))]);
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns after how many milliseconds a link with these round trips counts as cut, if it does.
+    fn measure_time_to_cut(detour_round_trip_ms: u64, direct_round_trip_ms: u64) -> Option<u64> {
+        let [node, relay, peer] = [1, 2, 3].map(NodeId);
+        let (mut detours, mut answers) = (Detours::default(), Vec::new());
+        detours.open_detour(Duration::ZERO, peer, relay);
+        (0..60_000).find(|&time_ms| {
+            let (now, mut checks) = (Duration::from_millis(time_ms), Packets::new());
+            detours.send_checks(now, node, &mut checks);
+            for (_, check) in checks {
+                if let Packet::Detoured(message) = check {
+                    let mut packets = Packets::new();
+                    Detours::default().handle_message(now, relay, message, &mut packets);
+                    answers.push((time_ms + detour_round_trip_ms, packets.remove(0).1));
+                } else {
+                    answers.push((time_ms + direct_round_trip_ms, Packet::Checked));
+                }
+            }
+            for (_, answer) in answers.extract_if(.., |(arrival_ms, _)| *arrival_ms <= time_ms) {
+                match answer {
+                    Packet::Detoured(message) => drop(detours.handle_message(now, relay, message, &mut Packets::new())),
+                    _ => detours.handle_direct_answer(now, peer),
+                }
+            }
+            detours.count_cut_links() > 0
+        })
+    }
+
+    #[test]
+    fn link_between_saturated_nodes_does_not_count_as_cut() {
+        assert_eq!(
+            [(50, 600), (300, 3000)].map(|(detour_ms, direct_ms)| measure_time_to_cut(detour_ms, direct_ms)),
+            [None; 2]
+        );
+        assert!(measure_time_to_cut(2, 100_000).is_some_and(|time_ms| time_ms < 250));
+        assert!(measure_time_to_cut(300, 100_000).is_some());
     }
 }

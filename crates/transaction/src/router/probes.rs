@@ -94,6 +94,7 @@ impl Router {
     }
 
     pub fn park_request(&mut self, host: &mut Host, routed: Routed) {
+        host.placement.require_timeline(routed.timeline);
         let probe = self.start_probe(host, routed.timeline);
         if probe.health != Health::Unavailable && probe.parked.len() < MAX_PARKED_REQUESTS {
             probe.parked.push(Routed { forward_count: 0, ..routed });

@@ -147,8 +147,9 @@ impl FormingBatch {
         let stream = &submission.stream;
         // Two attempts of one transaction must not share a batch.
         let mut claims = footprint.rows.iter().take_while(|(key, _)| key[0] < KeySpace::Object as u8);
-        if claims.any(|(key, _)| self.predicted.footprints.contains_key(key))
-            || leader.contention.is_attracted_elsewhere(host.now, footprint, stream)
+        if claims.any(|(key, row)| {
+            (row.is_written() || !key.is_in(KeySpace::VatClaim)) && self.predicted.footprints.contains_key(key)
+        }) || leader.contention.is_attracted_elsewhere(host.now, footprint, stream)
         {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
