@@ -77,3 +77,15 @@ object whose own timeline survived. They can now, if they hold the directory, th
 A first version dropped a mirror's unanswered batches when its leadership moved, and `leadership_transfers_of_participants_cost_no_batch_its_timeout` took 245 ms against 200.
 The mirror now returns them to the sequencer, and its successor repeats their receipts once. Repeating them for every repeated batch was a mistake: on 600 simulated
 nodes it kept a saturated mirror saturated, and the slowest purchase of one seed took 4.5 s instead of 2.6.
+
+## Further runs
+
+| Run | Result |
+|---|---|
+| 8,000 fresh simulator seeds, on three successive builds | No failure |
+| 2,000 seeds of a patched build that drops appends, ends streams and switches quorums at random | No violation of safety. Seed 7200461 made no progress, because the patch ended its streams faster than a branch could prepare |
+| `streams/random_programs.py` on 5, 6 and 9 nodes, under kills and pauses | No violation in 21,150 calls |
+| The ignored search `ballots_of_two_branches_agree` | Stopped after 7 minutes, without a counterexample. So only the walks cover two ballots with two participants. The other ignored searches were not run again |
+
+A partition that spreads around the hot leader on 200 simulated nodes still leaves a median of over 1 s at offset 7 s in 2 of 6 seeds, and did so in those seeds before. In the one that we traced, the old
+leader kept its majority until offset 6 s. Its successor was then saturated by the fetches of waiting queries, and opened its stream 0.8 s after its election.
