@@ -182,6 +182,12 @@ pub(crate) enum Reply {
         report: Report,
     },
     /// Ends a large footprint that has no other participant. Any other attempt gets only [`Conclusion::Unknown`].
+    /// Answers [`Request::PreparePart`].
+    PartReceived {
+        attempt: AttemptId,
+        timeline: TimelineId,
+        index: u32,
+    },
     Concluded {
         attempt: AttemptId,
         conclusion: Conclusion,

@@ -129,3 +129,21 @@ fn recorded_counter_totals_are_consecutive_around_a_footprint_in_parts() -> Test
     }
     Ok(())
 }
+
+#[test]
+fn a_large_attempt_sends_few_parts_ahead_of_their_receiver() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let receiver = simulation.find_leader(B)?;
+    let steps = (0..80).map(|_| create_large_send(&mut simulation, B)).collect();
+    let (_, task) = simulation.submit_call(A, steps);
+    simulation.cluster.set_paused(receiver, true);
+    simulation.cluster.captured_frames = Some(Vec::new());
+    simulation.run_for(Duration::from_millis(50))?;
+    let frames = simulation.cluster.captured_frames.take().unwrap();
+    let sent_bytes: usize =
+        frames.iter().filter(|frame| frame.receiver == receiver).map(|frame| frame.bytes.len()).sum();
+    assert!((1 << 20..3 << 20).contains(&sent_bytes), "sent_bytes={sent_bytes}");
+    simulation.cluster.set_paused(receiver, false);
+    expect_commit(&mut simulation, task)?;
+    simulation.verify()
+}

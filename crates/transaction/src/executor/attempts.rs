@@ -54,6 +54,10 @@ impl Attempt {
         self.id
     }
 
+    pub fn restart_timeout(&mut self, context: &Context) {
+        self.started_at = context.host.now.monotonic;
+    }
+
     /// Must be called for each participant, in ascending order.
     pub fn send_prepare(
         &mut self,
@@ -174,6 +178,7 @@ impl Executor {
     /// Removes the attempt, tells its participants, and continues its transaction.
     pub(crate) fn conclude_attempt(&mut self, context: &mut Context, id: AttemptId, conclusion: Conclusion) {
         let Some(Attempt { descriptor, initiator, owner, refusals, .. }) = self.attempts.remove(&id) else { return };
+        self.large_attempts.cancel_receipts(id);
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
         }

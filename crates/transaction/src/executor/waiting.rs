@@ -64,6 +64,9 @@ impl Executor {
                 self.handle_fetched(context, task, round, timeline, result)
             }
             Reply::Commit { attempt, report } => self.handle_report(context, attempt, report),
+            Reply::PartReceived { attempt, timeline, index } => {
+                self.handle_part_receipt(context, attempt, (timeline, index))
+            }
             Reply::Concluded { attempt, conclusion } => self.conclude_attempt(context, attempt, conclusion),
             Reply::Refusal { attempt, timeline, refusal } => self.handle_refusal(attempt, timeline, refusal),
             Reply::BranchPrepared { attempt, timeline, reply } => {

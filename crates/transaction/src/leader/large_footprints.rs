@@ -114,6 +114,7 @@ impl Leader {
         index: u32,
         part: Footprint,
     ) {
+        services.router.reply(attempt.executor, Reply::PartReceived { attempt, timeline: self.timeline, index });
         self.update_upload(services, host, attempt, |upload| drop(upload.early_parts.insert(index, part)));
     }
 
