@@ -127,6 +127,33 @@ fn timer_that_needs_a_lost_timeline_delays_nothing_else_of_its_channel() -> Test
 }
 
 #[test]
+fn retries_of_many_stalled_timers_leave_their_channel_free() -> TestResult {
+    let mut simulation = start_cluster()?;
+    crash_majority(&mut simulation, C)?;
+    let create_timer = |_| {
+        let mut handler = simulation.generator.create_program(vec![append(A, 1), append(C, 1)]);
+        handler.is_prefetching = false;
+        Step::Send { sender: get_field(B, 0).object, destination: B, delay_ms: 100, handler }
+    };
+    let steps = (0..2000).map(create_timer).collect();
+    let (_, task) = simulation.submit_call(B, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(30))?;
+    for _ in 0..100 {
+        simulation.run_for(Duration::from_millis(100))?;
+        let undelivered_count = count_undelivered(&simulation);
+        assert!(undelivered_count <= 50, "undelivered_count={undelivered_count}");
+    }
+    simulation.cluster.list_nodes().for_each(|node| {
+        simulation.cluster.crash_node(node, Crash::Process);
+        simulation.cluster.start_node(node);
+    });
+    simulation.run_for(Duration::from_secs(60))?;
+    assert_eq!(get_length(&mut simulation, C, 1)?, 2000);
+    simulation.verify()
+}
+
+#[test]
 fn sender_is_not_refused_for_the_backlog_of_a_lost_vat() -> TestResult {
     let mut simulation = start_cluster()?;
     let lost_nodes = simulation.move_to_exclusive_majority(B)?;

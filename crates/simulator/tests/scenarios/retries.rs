@@ -6,6 +6,7 @@ use vatline_model::{TimelineId, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
     clients::TaskId,
+    cluster::Crash,
     workload::{Set, Step},
 };
 
@@ -111,6 +112,27 @@ fn call_that_outlasts_a_reservation_commits_while_others_write_its_cell() -> Tes
     expect_commit_within(&mut simulation, long_call, Duration::from_secs(50))?;
     assert!(simulation.time() - started_at > Duration::from_secs(24), "each execution must outlast a reservation");
     assert_eq!(sum_reports(&simulation, None, |report| report.background_executions_total), 2);
+    simulation.verify()
+}
+
+#[test]
+fn reservation_of_a_long_call_ends_within_2_s_of_its_leader() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let leader = simulation.find_leader(A)?;
+    assert_ne!(simulation.find_leader(C)?, leader);
+    schedule_call(&mut simulation, Duration::ZERO, A, [vec![append(C, 0)], create_slow_steps(B, 3000)].concat());
+    schedule_call(&mut simulation, 1500 * MILLISECOND, C, vec![append(C, 0)]);
+    let count_executions =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.background_executions_total);
+    assert!(simulation.run_until(Duration::from_secs(50), |simulation| count_executions(simulation) == 2)?);
+    let (_, task) = simulation.submit_call(C, vec![append(C, 0)]);
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(get_length(&mut simulation, C, 0)?, 1, "the reservation must block the call");
+    simulation.cluster.crash_node(leader, Crash::Process);
+    let crashed_at = simulation.time();
+    expect_commit(&mut simulation, task)?;
+    let lock_time = simulation.time() - crashed_at;
+    assert!(lock_time < 2100 * MILLISECOND, "lock_time={lock_time:?}");
     simulation.verify()
 }
 

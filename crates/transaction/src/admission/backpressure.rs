@@ -17,22 +17,42 @@ const MIN_BACKLOG_LENGTH: usize = 8;
 /// Above the limit, each delivered message admits this many new ones. A backlog from an outage thus shrinks without
 /// stopping the senders.
 const CREDIT_PER_DELIVERY: f64 = 0.875;
+/// The credit that calls keep whatever handlers send, at a delay of [`MAX_MESSAGE_DELAY`]. It falls in proportion to a longer
+/// delay, so the backlog stops growing however many further messages each one of a call causes.
+const RESERVED_CREDIT_PER_DELIVERY: f64 = 0.5;
 /// A call can send more messages than there is credit for, which stops other senders for up to about this time.
 const MAX_DEBT_TIME: Duration = Duration::from_secs(5);
 /// Bounds of the time without an acknowledgement after which a destination counts as stalled.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum MessageOrigin {
+    Call,
+    Handler,
+    Timer,
+}
+
 struct Destination {
     rule: AdmissionRule,
     message_count: i64,
     credit: f64,
+    /// The messages of handlers and timers that have yet to be subtracted from `credit`.
+    handler_debt: f64,
     acknowledged_at: Duration,
     stalled_at: Duration,
     throttled_until: Duration,
 }
 
 impl Destination {
+    fn add_credit(&mut self, delivered_count: f64) {
+        let delay = self.rule.estimate_delay(self.message_count as f64).max(MAX_MESSAGE_DELAY);
+        let reserved_credit = RESERVED_CREDIT_PER_DELIVERY * MAX_MESSAGE_DELAY.div_duration_f64(delay);
+        let repayment = self.handler_debt.min(delivered_count * (CREDIT_PER_DELIVERY - reserved_credit));
+        self.handler_debt = (self.handler_debt - repayment).min(self.message_count as f64);
+        self.credit = self.credit.min(MIN_BACKLOG_LENGTH as f64) + delivered_count * CREDIT_PER_DELIVERY - repayment;
+    }
+
     fn check_backlog(&self, now: Duration) -> Result<(), Overload> {
         if now >= self.throttled_until {
             return Ok(());
@@ -53,6 +73,7 @@ impl Backpressure {
             rule: AdmissionRule::new(MAX_MESSAGE_DELAY, MIN_BACKLOG_LENGTH),
             message_count: 0,
             credit: 0.0,
+            handler_debt: 0.0,
             acknowledged_at: now,
             stalled_at: now + MIN_STALL_TIMEOUT,
             throttled_until: Duration::ZERO,
@@ -63,13 +84,16 @@ impl Backpressure {
         }
     }
 
-    /// Charges one message of a call. Those of handlers and timers cannot be refused, so they would use up all credit.
-    pub fn charge_message(&mut self, now: Duration, destination: TimelineId) {
+    /// Charges one message. Those of handlers and timers cannot be refused, so they take only a part of the credit.
+    pub fn charge_message(&mut self, now: Duration, destination: TimelineId, origin: MessageOrigin) {
         let Some(state) = self.0.get_mut(&destination) else { return };
-        let can_borrow =
-            || state.check_backlog(now).is_err() && state.rule.estimate_delay(-state.credit) < MAX_DEBT_TIME;
-        if state.credit > 0.0 || can_borrow() {
-            state.credit -= 1.0;
+        let can_borrow = |debt| state.check_backlog(now).is_err() && state.rule.estimate_delay(debt) < MAX_DEBT_TIME;
+        match origin {
+            MessageOrigin::Call if state.credit > 0.0 || can_borrow(-state.credit) => state.credit -= 1.0,
+            // With a bound on this debt, the messages beyond it would admit more calls than have caused them.
+            MessageOrigin::Handler if can_borrow(0.0) => state.handler_debt += 1.0,
+            MessageOrigin::Timer if can_borrow(state.handler_debt) => state.handler_debt += 1.0,
+            _ => {}
         }
     }
 
@@ -83,7 +107,7 @@ impl Backpressure {
             return state.rule.reset_rate();
         }
         state.rule.record_service(interval, message_count as f64);
-        state.credit = state.credit.min(MIN_BACKLOG_LENGTH as f64) + message_count as f64 * CREDIT_PER_DELIVERY;
+        state.add_credit(message_count as f64);
         if age >= PROGRESS_INTERVAL {
             state.throttled_until = state.stalled_at;
         }

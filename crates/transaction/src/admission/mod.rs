@@ -25,7 +25,7 @@ mod rule;
 mod tests;
 mod window;
 
-pub(crate) use backpressure::{Backpressure, PROGRESS_INTERVAL};
+pub(crate) use backpressure::{Backpressure, MessageOrigin, PROGRESS_INTERVAL};
 pub(crate) use byte_share::ByteShare;
 pub(crate) use channel_memory::{ChannelMemory, MAX_SMALL_SHIPMENT_BYTES};
 pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};

@@ -180,7 +180,7 @@ fn run_channel(state: &mut (Backpressure, Duration, usize), offered: usize, capa
             if backpressure.check_sender(*now, destination).is_ok() {
                 for _ in 0..MESSAGES_PER_CALL {
                     backpressure.resize_backlog(*now, destination, 1);
-                    backpressure.charge_message(*now, destination);
+                    backpressure.charge_message(*now, destination, MessageOrigin::Call);
                 }
                 *backlog += MESSAGES_PER_CALL;
             } else {
@@ -204,6 +204,60 @@ fn senders_are_held_to_the_rate_of_their_handlers() {
     let refused_count = run_channel(&mut state, 1000, 100, 10);
     assert!((88_000..90_000).contains(&refused_count), "refused_count={refused_count}");
     assert!((500..=1100).contains(&state.2), "backlog={}", state.2);
+}
+
+/// Offers calls without end for a minute, while 100 messages are handled in each progress interval. The handler of a call's
+/// message sends `successor_count` more, and `chain_count` others each send themselves. Returns the number of admitted
+/// calls and the longest backlog.
+fn run_sending_handlers(successor_count: usize, chain_count: usize) -> (usize, usize) {
+    #[derive(Clone, Copy)]
+    enum Kind {
+        Call,
+        Successor,
+        Chain,
+    }
+    let (mut backpressure, destination) = (Backpressure::default(), TimelineId(1));
+    let (mut queue, mut admitted_count, mut max_length) = (vec![Kind::Chain; chain_count], 0, 0);
+    backpressure.resize_backlog(Duration::ZERO, destination, chain_count as i64);
+    for now in (1..=600).map(|step| PROGRESS_INTERVAL * step) {
+        for _ in 0..100 {
+            if backpressure.check_sender(now, destination).is_ok() {
+                backpressure.resize_backlog(now, destination, 1);
+                backpressure.charge_message(now, destination, MessageOrigin::Call);
+                queue.push(Kind::Call);
+                admitted_count += 1;
+            }
+        }
+        let delivered: Vec<_> = queue.drain(..queue.len().min(100)).collect();
+        for kind in delivered.iter().flat_map(|kind| match kind {
+            Kind::Call => vec![Kind::Successor; successor_count],
+            Kind::Successor => Vec::new(),
+            Kind::Chain => vec![Kind::Chain],
+        }) {
+            backpressure.resize_backlog(now, destination, 1);
+            backpressure.charge_message(now, destination, MessageOrigin::Handler);
+            queue.push(kind);
+        }
+        backpressure.record_delivery(now, destination, delivered.len(), PROGRESS_INTERVAL);
+        backpressure.resize_backlog(now, destination, -(delivered.len() as i64));
+        max_length = max_length.max(queue.len());
+    }
+    (admitted_count, max_length)
+}
+
+#[test]
+fn backlog_stays_bounded_when_handlers_send() {
+    for (successor_count, limit) in [(1, 1500), (2, 2500), (9, 12_000)] {
+        let (admitted_count, max_length) = run_sending_handlers(successor_count, 0);
+        assert!(max_length <= limit, "successor_count={successor_count} max_length={max_length}");
+        assert!(admitted_count * (1 + successor_count) >= 60_000, "admitted_count={admitted_count}");
+    }
+}
+
+#[test]
+fn calls_keep_a_share_beside_endless_chains_of_handlers() {
+    let (admitted_count, max_length) = run_sending_handlers(0, 3000);
+    assert!(admitted_count >= 6000 && max_length <= 4000, "admitted_count={admitted_count} max_length={max_length}");
 }
 
 #[test]

@@ -187,6 +187,8 @@ struct Transaction {
     is_on_log_reserve: bool,
     has_timer: bool,
     has_renewal_timer: bool,
+    /// Until then, its reservations are renewed also while it waits.
+    extension_end: Duration,
     /// It is in [`Executor::originals`].
     is_original: bool,
     /// Later requests with the same id.

@@ -1,4 +1,4 @@
-//! Renews the reservations of a long execution. They still expire if its node fails.
+//! Renews the reservations of a long execution. Each lease is short, so they end soon after its node fails.
 
 use std::time::Duration;
 
@@ -10,17 +10,27 @@ use crate::{
 };
 
 const MAX_RESERVATION_EXTENSION: Duration = Duration::from_secs(10);
+/// The part of the extension that one request grants. Each further reservation of the transaction adds it again, in case
+/// that late renewals have ended the last.
+const LEASE_EXTENSION: Duration = Duration::from_millis(1500);
 
 impl Transaction {
-    /// Returns the time by which a long execution's reservations outlast others, and schedules their renewal.
+    /// Returns the time by which the first lease of a long execution's reservations outlasts others.
     pub(super) fn extend_reservations(&mut self, context: &mut Context) -> Duration {
         // Its age bounds how long the last execution took.
-        let extension = context.host.now.monotonic.saturating_sub(self.started_at).min(MAX_RESERVATION_EXTENSION);
+        let now = context.host.now.monotonic;
+        self.extension_end = now + now.saturating_sub(self.started_at).min(MAX_RESERVATION_EXTENSION);
+        self.schedule_renewal(context)
+    }
+
+    /// Returns the extension of the lease until then.
+    fn schedule_renewal(&mut self, context: &mut Context) -> Duration {
+        let extension = self.extension_end.saturating_sub(context.host.now.monotonic);
         if !std::mem::replace(&mut self.has_renewal_timer, true) {
-            let delay = (context.services.timeouts().reservation + extension) / 3;
+            let delay = (context.services.timeouts().reservation + extension.min(LEASE_EXTENSION)) / 3;
             context.services.schedule(context.host.now, delay, Timer::RenewReservations(self.id));
         }
-        extension
+        extension.min(LEASE_EXTENSION * self.reservation_count)
     }
 }
 
@@ -35,9 +45,12 @@ impl Executor {
         {
             return;
         }
-        let duration_ms = transaction.extend_reservations(context).as_millis() as u32;
         // One that still waits for a reservation must not pass on the delay of its blocker.
-        if transaction.job.is_some() || matches!(transaction.phase, Phase::Committing { .. }) {
+        let is_running = transaction.job.is_some() || matches!(transaction.phase, Phase::Committing { .. });
+        let extension =
+            if is_running { transaction.extend_reservations(context) } else { transaction.schedule_renewal(context) };
+        let duration_ms = extension.as_millis() as u32;
+        if duration_ms > 0 {
             for &timeline in &transaction.reserved {
                 let request = Request::Renew { priority: transaction.priority, duration_ms };
                 context.services.router.send_request(context.host, timeline, request, false);

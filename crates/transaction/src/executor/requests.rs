@@ -214,6 +214,7 @@ impl Executor {
             is_on_log_reserve: false,
             has_timer: false,
             has_renewal_timer: false,
+            extension_end: Duration::ZERO,
             is_original: false,
             repeats: Vec::new(),
         })

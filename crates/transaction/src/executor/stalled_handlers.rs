@@ -1,5 +1,7 @@
 //! Keeps a handler that cannot continue from holding anything but its position in the send order.
 
+use std::time::Duration;
+
 use vatline_model::{Message, RowAddress, client::ResponseBody};
 
 use super::{Executor, Transaction, answers::Durability};
@@ -10,7 +12,11 @@ use crate::{
     context::Context,
 };
 
-const TIMER_RETRY_DELAY_MS: u64 = 2000;
+const TIMER_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The retries of a vat's timers are this many times their duration apart, so that no number of them fills its channel.
+const RETRY_SPACING_FACTOR: u32 = 3;
+/// The clock does not advance within a step, which can run many handlers.
+const MIN_RETRY_SPACING: Duration = Duration::from_millis(1);
 
 impl Executor {
     /// Runs a transaction again after its sleep. A handler can sleep without end, so it yields if others need its room.
@@ -38,8 +44,14 @@ impl Executor {
             // A deploy that searches for this message could miss it in both timelines.
             && !context.host.placement.is_message_retired(&message)
         {
-            let now_ms = context.host.timelines.get_wall_time(context.host.now).as_millis() as u64;
-            let timer = Sending { message, due_ms: Some(now_ms + TIMER_RETRY_DELAY_MS), is_from_call: false };
+            let now = context.host.now.monotonic;
+            let spacing = now.saturating_sub(transaction.started_at) * RETRY_SPACING_FACTOR;
+            let spaced_at = leader.last_timer_retry_at + spacing.clamp(MIN_RETRY_SPACING, TIMER_RETRY_DELAY);
+            // Retries that became due behind a backlog would lose their spacing.
+            let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(root);
+            leader.last_timer_retry_at = spaced_at.max(now + TIMER_RETRY_DELAY + backlog_time);
+            let due_time = context.host.timelines.get_wall_time(context.host.now) + (leader.last_timer_retry_at - now);
+            let timer = Sending { message, due_ms: Some(due_time.as_millis() as u64), is_from_call: false };
             let (mut workspace, inbox) = (Workspace::default(), RowAddress { timeline: root, key: claim.get_key() });
             workspace.write_cell(&inbox, &[], Write::Put(Some(encode_cell(&position)[..].into())));
             workspace.get_footprint(root).sends.push(timer);

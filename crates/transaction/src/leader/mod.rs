@@ -116,6 +116,8 @@ pub(crate) struct Leader {
     inboxes: BTreeMap<TimelineId, Inbox>,
     /// The due time of the application timer for which a `FireTimers` is scheduled.
     pub next_timer_ms: Option<u64>,
+    /// The monotonic time of the last scheduled retry of a timer that needs a lost timeline.
+    pub last_timer_retry_at: Duration,
     /// While a purge is scheduled, its own row and the key from which it continues.
     purge_cursor: Option<(Key, Key)>,
     /// `None` unless they have been counted since their last change.
@@ -167,6 +169,7 @@ impl Leader {
             channels: BTreeMap::new(),
             inboxes: BTreeMap::new(),
             next_timer_ms: None,
+            last_timer_retry_at: Duration::ZERO,
             purge_cursor: None,
             dead_letter_count: None,
             dead_letter_clock: None,

@@ -12,7 +12,7 @@ use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, Timel
 use super::{Gated, Leader};
 use crate::{
     Host,
-    admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES},
+    admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
     cells::{Footprint, Sending},
     codec::{decode_row, encode_row},
     router::Health,
@@ -82,6 +82,10 @@ impl Leader {
         self.channels.values().map(|channel| channel.message_count as u64).sum()
     }
 
+    pub fn get_channel_length(&self, destination: TimelineId) -> u32 {
+        self.channels.get(&destination).map_or(0, |channel| channel.message_count as u32)
+    }
+
     /// Returns true if calls must not send to `destination` now.
     pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
         let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
@@ -111,9 +115,12 @@ impl Leader {
                     encode_row(&(position, message)),
                 );
                 self.resize_channel(services, host, destination, 1);
-                if *is_from_call {
-                    services.backpressure.charge_message(host.now.monotonic, destination);
-                }
+                let origin = match is_from_call {
+                    true => MessageOrigin::Call,
+                    false if position.is_timer() => MessageOrigin::Timer,
+                    false => MessageOrigin::Handler,
+                };
+                services.backpressure.charge_message(host.now.monotonic, destination, origin);
             }
         }
     }
