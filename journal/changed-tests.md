@@ -38,7 +38,9 @@ The abort remains in the code, and no longer has a test.
 unreleased bundle format 3 was generated again, with the added fields.
 
 `a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
-timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged. No tester has compared that change.
+timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged.
+A tester found it weaker only in that one client may now wait until the others have finished, and kept it.
+
 ## With the [durable ballot 0](bug-locks-after-lost-timeline.md)
 
 | Test | Change |
@@ -48,3 +50,7 @@ timed the whole load. The waits of `memory.rs` now fail after 60 s without any c
 | `loss_of_a_participant_and_of_all_holders_fails_calls_until_the_participant_returns` | It asserted the bug. One successor expects no lock under that fault, and another the same refusal when the directory is lost too |
 | `no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call` | A crash alone no longer gives such a cut, so the root's last entry is lost too, and its successor recovers alone. The same assertions apply to the participant that has accepted the commit |
 | `query_that_follows_constantly_changing_references_has_a_bounded_execution_count` | Its client no longer repeats the query after a timeout. The repetition's job was counted as a sixth, in 3 of seeds 1 to 40 both before and after the fix |
+
+A tester compared these and both models. The burst test and the cost limits are weaker, and the rest is as strict or stricter.
+The old burst test was not wrong. Restored, it passed on seed 1, failed on 4 of seeds 1 to 10 by 1 to 3 calls of under 400 ms, and failed on seed 1 after unrelated commits.
+So the system has become slower there, and that is a known issue.
