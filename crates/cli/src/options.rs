@@ -82,7 +82,7 @@ impl ClusterOptions {
 /// Converts a client's error into one that says what to do next.
 pub fn explain_error(error: Error) -> anyhow::Error {
     let hint = match (&error, error.code()) {
-        (Error::Timeout { id: Some(_), .. }, _) => {
+        (Error::Timeout { id: Some(_), .. } | Error::Unresolved(_), _) => {
             "\nRepeat the call with that --id, or run `vatline outcome TOKEN ID`."
         }
         (Error::Timeout { .. }, _) | (_, ErrorCode::TimelineUnavailable) => {

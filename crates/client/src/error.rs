@@ -10,10 +10,14 @@ pub enum Error {
     /// The transaction or query failed and had no effect. This is final for a call's id.
     #[error("aborted: {0}")]
     Aborted(Failure),
-    /// The request started nothing, nor did another call of this client with its id. It says nothing about a key that
-    /// another client has sent. If [`Error::is_retryable`], send it again later with the same id.
+    /// The request started nothing, nor did another call of this client with its id. If [`Error::is_retryable`], send it
+    /// again later with the same id.
     #[error("refused: {0}")]
     Refused(Failure),
+    /// The request started nothing, but no leader has looked up its key. If another process has sent that key, the call
+    /// may commit: send it again later, or ask for its outcome.
+    #[error("unresolved: {0}; an earlier request with the same id may commit")]
+    Unresolved(Failure),
     /// No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome.
     #[error("no answer within timeout={timeout:?}{}", describe_id(id.as_ref()))]
     Timeout { id: Option<TransactionId>, timeout: Duration },
@@ -25,7 +29,7 @@ pub enum Error {
 impl Error {
     pub fn code(&self) -> ErrorCode {
         match self {
-            Self::Aborted(failure) | Self::Refused(failure) => failure.code,
+            Self::Aborted(failure) | Self::Refused(failure) | Self::Unresolved(failure) => failure.code,
             Self::Timeout { .. } | Self::InvalidResponse { .. } => ErrorCode::Timeout,
         }
     }
@@ -34,14 +38,14 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Refused(failure) => is_transient(failure),
-            Self::Timeout { .. } => true,
+            Self::Timeout { .. } | Self::Unresolved(_) => true,
             Self::Aborted(_) | Self::InvalidResponse { .. } => false,
         }
     }
 
     /// Returns how long an overloaded node asks the caller to wait before it sends the request again.
     pub fn get_retry_delay(&self) -> Option<Duration> {
-        if let Self::Refused(failure) = self { failure.get_retry_delay() } else { None }
+        if let Self::Refused(failure) | Self::Unresolved(failure) = self { failure.get_retry_delay() } else { None }
     }
 
     pub(crate) fn from_invalid_response(cause: impl ToString) -> Self {

@@ -48,23 +48,26 @@ export class AbortedError extends VatlineError {
   }
 }
 
-/**
- * The request started nothing, nor did another call of this client with its id. It says nothing about a key that another
- * client has sent. If `isRetryable`, send it again later.
- */
+/** The request started nothing, nor did another call of this client with its id. If `isRetryable`, send it again later. */
 export class RefusedError extends VatlineError {
   readonly isRetryable = isTransient(this.code);
   /** How long an overloaded node asks the caller to wait before it sends the request again. */
   readonly retryDelayMs: number | undefined = parseRetryDelay(this);
 }
 
-/** No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome. */
+/**
+ * No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome. `code` is
+ * `timeline_unavailable` or `overloaded` if the client gave up early on a key that another process may have sent.
+ */
 export class TimeoutError extends VatlineError {
   readonly isRetryable = true;
   readonly id: string | undefined;
+  /** How long an overloaded node asks the caller to wait before it sends the request again. */
+  readonly retryDelayMs: number | undefined;
 
-  constructor(cause: string, id?: string) {
-    super({ code: "timeout", message: id === undefined ? cause : `${cause}: the call with id=${id} may commit` });
+  constructor(cause: string, id?: string, code: ErrorCode = "timeout") {
+    super({ code, message: id === undefined ? cause : `${cause}: the call with id=${id} may commit` });
     this.id = id;
+    this.retryDelayMs = parseRetryDelay({ code, message: cause });
   }
 }

@@ -2,7 +2,7 @@
 
 import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
-import { RefusedError, VatlineError } from "./errors.js";
+import { RefusedError, TimeoutError, VatlineError } from "./errors.js";
 import { encodeCall, type Invocation, type Response } from "./protocol.js";
 import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
@@ -98,6 +98,12 @@ export class Call implements PreparedCall<unknown> {
     this.#sessionNumber = undefined;
   }
 
+  /** Takes an `error` for which no leader has looked up the id. Another process may have sent an id that the caller chose. */
+  #qualifyRefusal(error: unknown): unknown {
+    const isUnresolved = error instanceof RefusedError && this.#callerId !== undefined;
+    return isUnresolved ? new TimeoutError(error.message, this.id, error.code) : error;
+  }
+
   async #fetchResult(): Promise<unknown> {
     const { session, router, retryBudget, sentKeys, decodeResult } = this.#context;
     if (this.#callerId !== undefined && "key" in this.#callerId) {
@@ -106,7 +112,11 @@ export class Call implements PreparedCall<unknown> {
       this.#progress.mayBeProposed ||= mayBeProposed;
     }
     const [progress, isRepeat] = [this.#progress, this.#progress.mayHaveEffect];
-    if (!isRepeat) retryBudget.acquireToken(this.#invocation, !this.#isUnstarted);
+    try {
+      if (!isRepeat) retryBudget.acquireToken(this.#invocation, !this.#isUnstarted);
+    } catch (error) {
+      throw this.#qualifyRefusal(error);
+    }
     const { timeline } = this.#invocation.target;
     const acknowledged = this.#callerId === undefined ? session.takeAcknowledgements(timeline) : [];
     const body = encodeCall(this.#invocation, this.#allocateId(), this.#isRetained, acknowledged, this.#timeoutMs);
@@ -119,7 +129,7 @@ export class Call implements PreparedCall<unknown> {
       if (error instanceof RefusedError) this.#releaseUnusedNumber();
       retryBudget.recordError(this.#invocation, error);
       if (!isRepeat && error instanceof RefusedError && error.retryDelayMs !== undefined) this.#isUnstarted = true;
-      throw error;
+      throw error instanceof RefusedError && error.code === "timeline_unavailable" ? this.#qualifyRefusal(error) : error;
     } finally {
       progress.senderCount--;
     }

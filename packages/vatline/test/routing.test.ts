@@ -78,6 +78,14 @@ test("a repeat with an id that the HTTP API has assigned is not refused", async 
   await assert.rejects(repeat.send(), { name: "TimeoutError" });
 });
 
+test("a key is not reported as without effect while its timeline is unavailable", async (context) => {
+  const refusal: Response = { type: "refused", failure: { code: "timeline_unavailable", message: "" } };
+  const { client, account } = createClient(context, { answerRequest: () => refusal });
+  await assert.rejects(account.deposit(1), { name: "RefusedError", code: "timeline_unavailable" });
+  const call = client.prepareCall(account, { id: "order" }).deposit(1);
+  await assert.rejects(call.send(), { name: "TimeoutError", code: "timeline_unavailable", id: "order" });
+});
+
 test("a missing result is not undefined", async (context) => {
   const { account } = createClient(context, { answerRequest: () => ({ ...COMMITTED, result: undefined }) });
   await assert.rejects(account.deposit(1), { name: "ResultExpiredError" });

@@ -148,13 +148,16 @@ fn a_lost_majority_is_never_answered_as_final() {
     followers.iter().for_each(|&node| cluster.pause_node(node));
     let deposit = json!({"ref": account, "method": "deposit", "args": [5], "id": "in doubt", "timeout_ms": 200});
     let (status, body) = cluster.post(leader, "/v1/call", deposit.clone());
-    assert!(status == 503 || (status == 504 && body["id"] == "in doubt"), "{status} {body}");
+    assert!(status == 504 && body["id"] == "in doubt", "{status} {body}");
     wait_until(|| cluster.call(leader, &account, "deposit", json!([0])).1["error"]["code"] == "timeline_unavailable");
     assert_error(
         cluster.post(leader, "/v1/outcome", json!({"ref": account, "id": "other"})),
         503,
         "timeline_unavailable",
     );
+    // Another gateway may have sent this key.
+    let keyed_call = json!({"ref": account, "method": "deposit", "args": [7], "id": "sent elsewhere"});
+    assert_error(cluster.post(leader, "/v1/call", keyed_call), 504, "timeline_unavailable");
 
     followers.iter().for_each(|&node| cluster.signal_node(node, Signal::CONT));
     wait_until(|| cluster.post(leader, "/v1/call", deposit.clone()).0 == 200);

@@ -391,3 +391,18 @@ async fn retry_of_a_dead_letter_is_refused_only_if_no_leader_may_have_proposed_i
         assert_eq!(error.code(), expected, "error={error}");
     }
 }
+
+#[tokio::test]
+async fn key_that_no_leader_has_looked_up_is_unresolved() {
+    let overloaded = [Role::Overloaded(OverloadScope::Node); 3];
+    for (roles, code) in [(LEADERLESS, ErrorCode::TimelineUnavailable), (overloaded, ErrorCode::Overloaded)] {
+        let cluster = MockCluster::start(roles).await;
+        let client = cluster.create_client().with_timeout(Duration::MAX);
+        // Uses up the retry budget.
+        for _ in 0..20 {
+            assert!(matches!(send_call(&client).await, Err(Error::Refused(failure)) if failure.code == code));
+        }
+        let answer = prepare_call_with_id(&client, Some(TransactionId::Keyed("order".into())), Duration::MAX).send().await;
+        assert!(matches!(&answer, Err(Error::Unresolved(failure)) if failure.code == code), "{answer:?}");
+    }
+}

@@ -36,7 +36,7 @@ impl From<Error> for Reply {
     fn from(error: Error) -> Self {
         Self::from(match error {
             Error::Aborted(failure) => Answer::Aborted(Some(failure.into())),
-            Error::Refused(failure) => Answer::Refused(failure.into()),
+            Error::Refused(failure) | Error::Unresolved(failure) => Answer::Refused(failure.into()),
             Error::Timeout { .. } => Answer::Unknown,
             Error::InvalidResponse { cause } => Answer::Invalid(cause),
         })
@@ -69,6 +69,8 @@ impl Reply {
             }
             (Request::Call | Request::Query, 409, _, failure @ Some(_)) => Answer::Aborted(failure).into(),
             (_, 400 | 403 | 413 | 429 | 503, None, Some(failure)) => Answer::Refused(failure).into(),
+            // This request of a keyed call has started nothing.
+            (_, 504, None, Some(failure)) if failure.code != vatline_client::ErrorCode::Timeout => Answer::Refused(failure).into(),
             (_, 504, None, Some(_)) => Answer::Unknown.into(),
             _ => Answer::Invalid(format!("status={status} with error={}", body["error"])).into(),
         };

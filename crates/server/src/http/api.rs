@@ -37,6 +37,7 @@ impl ApiError {
         let build_timeout = |cause: String| (StatusCode::GATEWAY_TIMEOUT, Failure::new(ErrorCode::Timeout, cause));
         let (status, failure) = match error {
             Error::Refused(failure) => return failure.into(),
+            Error::Unresolved(failure) => (StatusCode::GATEWAY_TIMEOUT, failure),
             Error::Aborted(failure) => (StatusCode::CONFLICT, failure),
             // The error's own text would show the session.
             Error::Timeout { id: Some(_), timeout } => build_timeout(format!(
@@ -78,8 +79,9 @@ impl From<Failure> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
+        let needs_delay = matches!(self.failure.code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable);
         let mut response = (self.status, Json(self.into_document())).into_response();
-        if matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        if needs_delay || response.status() == StatusCode::SERVICE_UNAVAILABLE {
             response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
         }
         response
