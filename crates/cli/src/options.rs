@@ -7,7 +7,10 @@ use serde::de::DeserializeOwned;
 use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
     ClassId, ErrorCode, NodeId, Reference, TimelineId, Token,
-    admin::{AdminRequest, directory::DirectoryRequest},
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, Location},
+    },
 };
 use vatline_server::{read_key_ring, read_text_file};
 
@@ -109,9 +112,25 @@ pub async fn ask_directory<Reply: DeserializeOwned>(
     client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await.map_err(explain_error)
 }
 
-/// Returns the members that have not been removed.
+/// Returns the members that have not been removed. It warns if the directory does not confirm them.
 pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
-    client.list_node_ids().await.map_err(explain_error)
+    let members = client.list_members().await.map_err(explain_error)?;
+    if !members.is_confirmed {
+        eprintln!(
+            "warning: the directory does not answer, so any node that node {} does not know is omitted",
+            members.map_node
+        );
+    }
+    Ok(members.list_node_ids())
+}
+
+/// Warns if neither the timeline nor the directory confirms the location.
+pub async fn locate_timeline(client: &Client, timeline: TimelineId) -> anyhow::Result<Location> {
+    let (location, is_confirmed) = client.locate_timeline(timeline).await.map_err(explain_error)?;
+    if !is_confirmed {
+        eprintln!("warning: neither timeline {timeline} nor the directory answers, so these replicas may be outdated");
+    }
+    Ok(location)
 }
 
 /// Sends each request to its node, and waits at most `NODE_TIMEOUT` for each reply.

@@ -1,6 +1,7 @@
 //! Operator requests and deploys. They need the operator's credential, and all are safe to repeat.
 
 mod dead_letters;
+mod membership;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use vatline_model::{
     client::{CallKind, RequestBody, ResponseBody},
 };
 
+pub use self::membership::MemberList;
 use crate::{CallOptions, Client, Error, Seed, client::check_request_size, delivery::send_to_node};
 
 const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -77,8 +79,15 @@ impl Client {
                 if router.get_connection(node).is_none() {
                     router.fetch_page(TimelineId::DIRECTORY).await?;
                 }
+                let is_absence_confirmed =
+                    router.get_connection(node).is_none() && self.list_members().await?.is_confirmed;
                 let connection = router.get_connection(node).ok_or_else(|| {
-                    Error::Refused(Failure::new(ErrorCode::InvalidRequest, format!("node={node} is not a member")))
+                    Error::Refused(if is_absence_confirmed {
+                        Failure::new(ErrorCode::InvalidRequest, format!("node={node} is not a member"))
+                    } else {
+                        let message = format!("node={node} is unknown, and the directory (timeline=0) does not answer");
+                        Failure::new(ErrorCode::TimelineUnavailable, message)
+                    })
                 })?;
                 send_to_node(router, Some(&connection), &request, self.timeout).await?.1
             }

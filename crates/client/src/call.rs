@@ -191,7 +191,10 @@ impl PreparedCall {
         let (is_repeat, may_be_repeat) = (self.progress.may_have_effect(), !self.is_unstarted);
         if !is_repeat {
             let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
-            shared.retry_budget.acquire_token(Instant::now().into(), &key).map_err(|error| self.qualify_refusal(error))?;
+            shared
+                .retry_budget
+                .acquire_token(Instant::now().into(), &key)
+                .map_err(|error| self.qualify_refusal(error))?;
         }
         let id = self.allocate_id().clone();
         let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };

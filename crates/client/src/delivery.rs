@@ -41,6 +41,8 @@ const MAX_OVERLOAD_DELAY: Duration = Duration::from_secs(1);
 const HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
 /// A request for a node, or for any node, is refused when no connection could be made for this long.
 const UNREACHABLE_DELAY: Duration = Duration::from_millis(1500);
+/// A request for any node fails when this many have refused it as unavailable.
+const MAX_REFUSING_NODE_COUNT: usize = 3;
 
 /// The progress of one request to the leader of `timeline`.
 pub(crate) struct Delivery<'a> {
@@ -251,21 +253,24 @@ impl Drop for Delivery<'_> {
 }
 
 /// Sends a request that is safe to repeat to `target`, or to any node. Returns the node that answered, and its answer.
+///
+/// A node that answers `timeline_unavailable` may be cut off, so a request for any node then moves on to another.
 pub(crate) async fn send_to_node(
     router: &Router,
     target: Option<&Arc<Connection>>,
     request: &RequestBody,
     request_timeout: Duration,
 ) -> Result<(Arc<Connection>, ResponseBody), Error> {
-    let mut was_sent = false;
+    let (mut was_sent, mut refusal, mut refusing_nodes) = (false, None, Vec::new());
     let describe_unreachable = || match target {
         Some(target) => describe_failure(format!("node={} is unreachable", target.node), std::slice::from_ref(target)),
         None => describe_failure("no node is reachable".into(), &router.list_connections()),
     };
     let send_copies = async {
-        let start_time = Instant::now();
-        loop {
-            let connection = target.map_or_else(|| router.choose_connection(), Arc::clone);
+        let mut start_time = Instant::now();
+        while refusing_nodes.len() < MAX_REFUSING_NODE_COUNT
+            && let Some(connection) = target.cloned().or_else(|| router.choose_other_connection(&refusing_nodes))
+        {
             // If the handshake takes longer, it continues, and `choose_connection` returns the node once it is ready.
             let _ = timeout(HANDSHAKE_WAIT, connection.connect()).await;
             if let Some(response) = connection.send_request(request) {
@@ -274,27 +279,31 @@ pub(crate) async fn send_to_node(
                     None | Some(ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. }) => {
                         sleep(RESEND_DELAY).await;
                     }
-                    Some(answer) => {
-                        if let ResponseBody::Refused(Failure { code: ErrorCode::TimelineUnavailable, .. }) = answer {
-                            router.avoid_node(connection.node);
+                    Some(answer @ ResponseBody::Refused(Failure { code: ErrorCode::TimelineUnavailable, .. })) => {
+                        router.avoid_node(connection.node);
+                        refusing_nodes.push(connection.node);
+                        (refusal, was_sent, start_time) = (Some((connection, answer)), false, Instant::now());
+                        if target.is_some() {
+                            break;
                         }
-                        return Ok((connection, answer));
                     }
+                    Some(answer) => return Some((connection, answer)),
                 }
             } else if let Some(error) = connection.get_error() {
                 if matches!(error, ConnectionError::Rejected(_))
                     || (!was_sent && start_time.elapsed() > UNREACHABLE_DELAY)
                 {
-                    return Err(Error::Refused(describe_unreachable()));
+                    break;
                 }
                 sleep(RESEND_DELAY / 4).await;
             }
         }
+        None
     };
     match timeout(request_timeout, send_copies).await {
-        Ok(result) => result,
-        Err(_) if was_sent => Err(Error::Timeout { id: None, timeout: request_timeout }),
-        Err(_) => Err(Error::Refused(describe_unreachable())),
+        Ok(Some(answer)) => Ok(answer),
+        Err(_) if was_sent && refusal.is_none() => Err(Error::Timeout { id: None, timeout: request_timeout }),
+        _ => refusal.ok_or_else(|| Error::Refused(describe_unreachable())),
     }
 }
 

@@ -198,14 +198,20 @@ impl Router {
 
     /// Returns a node that is ready and not avoided, or else each node in turn.
     pub fn choose_connection(&self) -> Arc<Connection> {
+        self.choose_other_connection(&[]).expect("a client has a seed")
+    }
+
+    /// Like [`Self::choose_connection`], without `excluded_nodes`.
+    pub fn choose_other_connection(&self, excluded_nodes: &[NodeId]) -> Option<Arc<Connection>> {
         let mut connections = self.list_connections();
-        let first_index = self.next_node_index.fetch_add(1, Ordering::Relaxed) % connections.len();
+        connections.retain(|connection| !excluded_nodes.contains(&connection.node));
+        let first_index = self.next_node_index.fetch_add(1, Ordering::Relaxed).checked_rem(connections.len())?;
         connections.rotate_left(first_index);
         let now = Instant::now();
         let is_avoided =
             |node| self.table.lock().avoidance_deadlines.get(&node).is_some_and(|&deadline| now < deadline);
         let preferred = connections.iter().find(|connection| connection.is_ready() && !is_avoided(connection.node));
-        preferred.unwrap_or(&connections[0]).clone()
+        preferred.or(connections.first()).cloned()
     }
 
     /// Records that `node` may be cut off from its peers, so that the next requests for any node also try others.

@@ -12,7 +12,7 @@ use vatline_model::{
     ClassId, NodeId, Reference, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DeployDescription, DirectoryRequest},
+        directory::{DeployDescription, DirectoryRequest, Location},
         transaction::{DeadLetterPage, DeadLetterSelection, EntryPage, TransactionRequest},
     },
 };
@@ -64,7 +64,11 @@ impl Cluster {
     }
 
     pub async fn list_node_ids(&self) -> Result<Vec<NodeId>, Error> {
-        self.client.list_node_ids().await
+        Ok(self.client.list_members().await?.list_node_ids())
+    }
+
+    pub async fn locate_timeline(&self, timeline: TimelineId) -> Result<Location, Error> {
+        Ok(self.client.locate_timeline(timeline).await?.0)
     }
 
     pub async fn list_dead_letters(&self, selection: &DeadLetterSelection) -> Result<DeadLetterPage, Error> {

@@ -13,7 +13,6 @@ use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location},
         replication::{ReplicaDescription, ReplicationRequest},
         transaction::{DeadLetterSelection, EntryPage, PreparedAttempt, TransactionRequest},
     },
@@ -61,7 +60,7 @@ async fn describe_timeline(
     Query(selection): Query<TurnSelection>,
 ) -> ApiResult {
     let cluster = &session.cluster;
-    let location: Location = cluster.ask_directory(DirectoryRequest::Locate { timeline }).await?;
+    let location = cluster.locate_timeline(timeline).await?;
     let mut hosts = location.replicas.clone();
     hosts.extend(location.moving_to.iter().flatten().filter(|node| !location.replicas.contains(node)));
     let request = AdminRequest::Replication(ReplicationRequest::DescribeReplica { timeline });

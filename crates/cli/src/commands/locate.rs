@@ -1,12 +1,9 @@
 //! `vatline locate`.
 
-use vatline_model::{
-    TimelineId,
-    admin::directory::{DirectoryRequest, Location},
-};
+use vatline_model::TimelineId;
 
 use crate::{
-    options::{ClusterOptions, ask_directory},
+    options::{ClusterOptions, locate_timeline},
     output::{format_list, print_json, print_table},
 };
 
@@ -25,7 +22,7 @@ pub async fn run(Arguments { target, cluster }: Arguments) -> anyhow::Result<()>
         Ok(id) => TimelineId(id),
         Err(_) => cluster.resolve_object(&target)?.timeline,
     };
-    let location: Location = ask_directory(&client, DirectoryRequest::Locate { timeline }).await?;
+    let location = locate_timeline(&client, timeline).await?;
     if cluster.is_json {
         return print_json(&location);
     }

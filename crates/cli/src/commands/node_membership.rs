@@ -112,7 +112,7 @@ fn set_address(SetAddressArguments { node, address, cluster }: SetAddressArgumen
 async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let directory = ClusterDirectory::open(&arguments.cluster.directory)?;
     let client = arguments.cluster.create_operator_client()?;
-    let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ListMembers).await?;
+    let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ConfirmMembers).await?;
     let plan = plan_node(&arguments, &members)?;
     let node = plan.member.id;
     let is_started = !arguments.is_start_skipped && plan.member.address.get_default_listen_address().ip().is_loopback();

@@ -5,12 +5,12 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location, Progress},
+        directory::{DirectoryRequest, Progress},
     },
 };
 
 use crate::{
-    options::{ClusterOptions, ask_directory},
+    options::{ClusterOptions, locate_timeline},
     output::{format_list, print_json, print_line},
     progress::wait_for_moves,
 };
@@ -39,7 +39,7 @@ pub async fn run(Arguments { timeline, nodes, cluster }: Arguments) -> anyhow::R
     })
     .await?;
     if cluster.is_json {
-        print_json(&ask_directory::<Location>(&client, DirectoryRequest::Locate { timeline }).await?)
+        print_json(&locate_timeline(&client, timeline).await?)
     } else {
         print_line(format!("Timeline {timeline} is on nodes {}.", format_list(&nodes, usize::MAX)))
     }

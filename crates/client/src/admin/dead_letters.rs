@@ -8,7 +8,6 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, MemberState, Membership},
         transaction::{DeadLetter, DeadLetterPage, DeadLetterSelection, NodeDeadLetters, TransactionRequest},
     },
     client::{RequestBody, ResponseBody},
@@ -52,14 +51,6 @@ impl Client {
         Ok(page)
     }
 
-    /// Returns the members that have not been removed.
-    pub async fn list_node_ids(&self) -> Result<Vec<NodeId>, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::ListMembers);
-        let memberships: Vec<Membership> = self.send_admin_request(Destination::AnyNode, &request).await?;
-        let current = memberships.into_iter().filter(|membership| membership.state != MemberState::Removed);
-        Ok(current.map(|membership| membership.member.id).collect())
-    }
-
     /// Sends the `ResolveDeadLetter` request in `json`. A refusal says nothing of a copy that was interrupted before it.
     pub(super) async fn resolve_dead_letter(&self, timeline: TimelineId, json: String) -> Result<String, Error> {
         check_request_size(json.len())?;
@@ -81,9 +72,11 @@ impl Client {
             page.letters.extend(part.letters);
             page.next_after_id = page.next_after_id.take().into_iter().chain(part.next_after_id).min();
         };
-        let (mut page, mut uncovered_vats) = (DeadLetterPage::default(), self.list_vat_replicas().await?);
+        let members = self.list_members().await?;
+        let (mut page, mut uncovered_vats) = (DeadLetterPage::default(), self.list_replicas(members.map_node).await?);
+        let directory_replicas = uncovered_vats.remove(&TimelineId::DIRECTORY).unwrap_or_default();
         let read_part = |node| async move { (node, self.read_dead_letters(Destination::Node(node), selection).await) };
-        let mut parts = stream::iter(self.list_node_ids().await?).map(read_part).buffer_unordered(MAX_CONCURRENT_NODES);
+        let mut parts = stream::iter(members.list_node_ids()).map(read_part).buffer_unordered(MAX_CONCURRENT_NODES);
         while let Some((node, part)) = parts.next().await {
             match part {
                 Ok((part, timelines)) => {
@@ -109,24 +102,30 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+        if !members.is_confirmed && page.missing_timeline.is_none() {
+            page.missing_timeline = Some(TimelineId::DIRECTORY);
+            if page.unreachable_nodes.is_empty() {
+                page.unreachable_nodes = directory_replicas;
+            }
+        }
         page.unreachable_nodes.sort_unstable();
         page.unreachable_nodes.dedup();
         Ok(page)
     }
 
-    async fn list_vat_replicas(&self) -> Result<BTreeMap<TimelineId, Vec<NodeId>>, Error> {
-        let mut replicas = Vec::new();
+    async fn list_replicas(&self, map_node: NodeId) -> Result<BTreeMap<TimelineId, Vec<NodeId>>, Error> {
+        let (mut replicas, connection) = (Vec::new(), self.shared.router.get_connection(map_node));
         loop {
             let request =
                 RequestBody::Topology { first_timeline: TimelineId(replicas.len() as u32), timeline_count: u32::MAX };
-            match send_to_node(&self.shared.router, None, &request, self.timeout).await?.1 {
+            match send_to_node(&self.shared.router, connection.as_ref(), &request, self.timeout).await?.1 {
                 ResponseBody::Topology(topology) if topology.replicas.is_empty() => break,
                 ResponseBody::Topology(topology) => replicas.extend(topology.replicas),
                 response => return Err(Error::from_response(response)),
             }
         }
         let timelines = (0..).map(TimelineId).zip(replicas);
-        Ok(timelines.filter(|(timeline, nodes)| *timeline != TimelineId::DIRECTORY && !nodes.is_empty()).collect())
+        Ok(timelines.filter(|(_, nodes)| !nodes.is_empty()).collect())
     }
 
     /// Also returns the timelines that every answer of `source` has covered.

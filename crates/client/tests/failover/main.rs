@@ -402,7 +402,21 @@ async fn key_that_no_leader_has_looked_up_is_unresolved() {
         for _ in 0..20 {
             assert!(matches!(send_call(&client).await, Err(Error::Refused(failure)) if failure.code == code));
         }
-        let answer = prepare_call_with_id(&client, Some(TransactionId::Keyed("order".into())), Duration::MAX).send().await;
+        let answer =
+            prepare_call_with_id(&client, Some(TransactionId::Keyed("order".into())), Duration::MAX).send().await;
         assert!(matches!(&answer, Err(Error::Unresolved(failure)) if failure.code == code), "{answer:?}");
     }
+}
+
+#[tokio::test]
+async fn request_for_any_node_leaves_an_isolated_node() {
+    let cluster = MockCluster::start([Leader, Role::Outdated, Role::Outdated]).await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    assert_eq!(client.warm_connections().await, Ok(vec![]));
+    for _ in 0..3 {
+        assert_eq!(client.send_admin_json(Destination::AnyNode, "{}".into()).await, Ok("1".into()));
+    }
+    cluster.set_roles([Role::Outdated; 3]);
+    let error = client.send_admin_json(Destination::AnyNode, "{}".into()).await.unwrap_err();
+    assert_eq!(error, Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, "no directory")));
 }

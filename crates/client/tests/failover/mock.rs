@@ -165,6 +165,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
             state.acknowledged.extend(numbers);
             ResponseBody::Done
         }
+        (_, RequestBody::Admin(_)) => ResponseBody::Admin(node.to_string()),
         (_, request) => panic!("the mock does not support {request:?}"),
     })
 }

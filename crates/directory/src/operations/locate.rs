@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use vatline_model::{Failure, LeaderStatus, NodeId, TimelineId, Timelines, admin::directory::Location};
 
-use super::refuse_request;
+use super::{CONFIRMATION_TIMEOUT, refuse_request};
 use crate::{
     context::Context,
     exchanges::{Answers, Exchanges},
     map::{Assignment, Nodes, get_majority},
-    message::{Answer, ExchangeId, Question},
+    message::{Answer, Command, ExchangeId, Question},
 };
 
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -19,6 +19,8 @@ pub struct Locator {
     /// The hosts according to the map when the survey started.
     asked_hosts: Nodes,
     survey: ExchangeId,
+    /// The call that follows the survey if the map lacks the timeline. Only the directory can confirm an absence.
+    confirmation: Option<ExchangeId>,
 }
 
 impl Locator {
@@ -27,7 +29,7 @@ impl Locator {
         let asked_hosts = Nodes::from(context.map.get_hosts(timeline));
         let nodes = if asked_hosts.is_empty() { context.map.get_hosts(TimelineId::DIRECTORY) } else { &asked_hosts };
         let survey = exchanges.start_survey(context, nodes.iter().copied(), Question::Leader(timeline), LOCATE_TIMEOUT);
-        Self { timeline, asked_hosts, survey }
+        Self { timeline, asked_hosts, survey, confirmation: None }
     }
 
     pub fn poll(
@@ -37,6 +39,13 @@ impl Locator {
         timelines: &impl Timelines,
     ) -> Option<Result<Location, Failure>> {
         let timeline = self.timeline;
+        if let Some(call) = self.confirmation {
+            let result = exchanges.take_reply(context, call)?;
+            if context.map.get_assignment(timeline).is_none() {
+                return Some(result.and_then(|_| refuse_request(format!("timeline={timeline} does not exist"))));
+            }
+            *self = Self::start(context, exchanges, timeline);
+        }
         if context.map.get_hosts(timeline) != &self.asked_hosts[..] {
             exchanges.cancel_survey(self.survey);
             *self = Self::start(context, exchanges, timeline);
@@ -44,7 +53,8 @@ impl Locator {
         }
         let Some(assignment) = context.map.get_assignment(timeline) else {
             exchanges.take_answers(context, timelines, self.survey)?;
-            return Some(refuse_request(format!("timeline={timeline} does not exist")));
+            self.confirmation = Some(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT));
+            return None;
         };
         let leader =
             match exchanges.peek_answers(context, self.survey).and_then(|answers| find_leader(assignment, answers)) {

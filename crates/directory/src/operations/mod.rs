@@ -28,6 +28,8 @@ use crate::{
 const MAX_RUNNING_OPERATIONS: usize = 64;
 /// A node that has not answered a status survey within this time counts as unreachable.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for the directory's confirmation of the map, after which the client can still try another node.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A JSON document, or the reason for a refusal.
 type Outcome = Result<String, Failure>;
@@ -41,6 +43,8 @@ enum Operation {
     Command(ExchangeId),
     /// Waits until the cache is current.
     Catalog(ExchangeId, TimelineId),
+    /// Likewise.
+    Members(ExchangeId),
 }
 
 pub struct Operations {
@@ -112,6 +116,9 @@ impl Operations {
                 let members = encode_json(&context.map.members().collect::<Vec<_>>());
                 return respond(context, connection, request_id, Ok(members));
             }
+            DirectoryRequest::ConfirmMembers => {
+                Operation::Members(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT))
+            }
             DirectoryRequest::DescribeMap => {
                 let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
                 let members = members.map(|membership| membership.member.clone()).collect();
@@ -166,6 +173,9 @@ impl Operations {
                 Operation::Catalog(id, first_timeline) => exchanges
                     .take_reply(context, *id)
                     .map(|result| encode_result(result.map(|_| build_catalog(&context.map, *first_timeline)))),
+                Operation::Members(id) => exchanges
+                    .take_reply(context, *id)
+                    .map(|result| encode_result(result.map(|_| context.map.members().collect::<Vec<_>>()))),
                 Operation::Command(id) => exchanges.take_reply(context, *id).map(|result| match result? {
                     Reply::Progress(progress) => Ok(encode_json(&progress)),
                     reply => refuse_request(format!("the directory sent an unexpected reply={reply:?}")),

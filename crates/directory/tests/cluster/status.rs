@@ -36,6 +36,21 @@ fn locate_refuses_an_unknown_timeline() {
 }
 
 #[test]
+fn isolated_node_confirms_neither_an_absence_nor_the_members() {
+    let (mut cluster, node) = (Cluster::start(3, 1), NodeId(3));
+    cluster.partition(&[node]);
+    let timeline = cluster.create_vats(NodeId(1), 200, None).into_iter().max().unwrap();
+    assert!(!cluster.get_process(node).directory.has_timeline(timeline));
+    for request in [DirectoryRequest::Locate { timeline }, DirectoryRequest::ConfirmMembers] {
+        for (node, expected) in [(node, Some(ErrorCode::TimelineUnavailable)), (NodeId(2), None)] {
+            let request_id = cluster.send_request(node, request.clone());
+            let reply = cluster.wait_for_reply::<serde_json::Value>(request_id);
+            assert_eq!(reply.err().map(|failure| failure.code), expected, "request={request:?}");
+        }
+    }
+}
+
+#[test]
 fn locate_never_names_a_paused_leader() {
     let mut cluster = Cluster::start(5, 2);
     let old_leader = cluster.locate(ROOT).leader.unwrap();

@@ -41,6 +41,8 @@ pub enum DirectoryRequest {
     DrainNode { node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
+    /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.
+    ConfirmMembers,
     /// Answered with a [`MapDescription`] from the receiving node's cache.
     DescribeMap,
     /// Answered from the receiving node's cache with the [`TimelineId`] of a vat that has no majority among `nodes`, or with

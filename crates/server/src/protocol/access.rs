@@ -99,6 +99,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                 DirectoryRequest::GetStatus
                     | DirectoryRequest::Locate { .. }
                     | DirectoryRequest::ListMembers
+                    | DirectoryRequest::ConfirmMembers
                     | DirectoryRequest::DescribeMap
                     | DirectoryRequest::FindVatWithoutMajority { .. }
                     | DirectoryRequest::DescribeDeploy
