@@ -56,8 +56,10 @@ const SUSPICION_DELAY: Duration = Duration::from_millis(250);
 const DISCONNECT_DELAY: Duration = Duration::from_secs(4);
 /// An idle connection is pinged at this interval, which keeps address caches and middleboxes warm.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-/// Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request.
 const WRITE_CHUNK_BYTES: usize = MAX_WRITE_BYTES;
+/// The kernel keeps about this many unsent bytes. So a write of this size shows that earlier bytes have left, and counts as
+/// activity of the node, since a ping waits behind a large request.
+const MAX_UNSENT_BYTES: usize = 16 << 10;
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
 /// Resolves to an error if the connection is lost first.
@@ -126,7 +128,7 @@ struct State {
     announced_topology: Option<Topology>,
     next_request_id: u64,
     pending: FxHashMap<u64, oneshot::Sender<ResponseBody>>,
-    /// Counts reads and full chunk writes.
+    /// Counts reads, and writes of [`MAX_UNSENT_BYTES`].
     activity_count: u64,
     last_commit_time: Option<Instant>,
     is_monitor_idle: bool,
@@ -294,6 +296,9 @@ impl Connection {
             Box::pin(async move {
                 let socket = TcpStream::connect(address).await?;
                 socket.set_nodelay(true)?;
+                // A kernel without the option only reports the progress of an upload later.
+                #[cfg(target_os = "linux")]
+                let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32);
                 connector.connect(name, socket).await
             })
         };
@@ -444,14 +449,14 @@ impl Connection {
                         let _ = socket.send_to(&packet, destination).await;
                     }
                 }
-                if !stream_output.is_empty() {
-                    writer.write_all(&stream_output).await?;
+                for part in stream_output.chunks(MAX_UNSENT_BYTES) {
+                    writer.write_all(part).await?;
                     writer.flush().await?;
-                    stream_output.clear();
+                    if part.len() == MAX_UNSENT_BYTES {
+                        self.state.lock().activity_count += 1;
+                    }
                 }
-                if chunk.len() == WRITE_CHUNK_BYTES {
-                    self.state.lock().activity_count += 1;
-                }
+                stream_output.clear();
             }
             output.clear();
             output.shrink_to(WRITE_CHUNK_BYTES);

@@ -43,6 +43,8 @@ const HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
 const UNREACHABLE_DELAY: Duration = Duration::from_millis(1500);
 /// A request for any node fails when this many have refused it as unavailable.
 const MAX_REFUSING_NODE_COUNT: usize = 3;
+/// A larger request stays with a suspected node. The ping may be waiting behind it, and a second copy would share the uplink.
+const MAX_HEDGED_REQUEST_BYTES: usize = 8 << 10;
 
 /// The progress of one request to the leader of `timeline`.
 pub(crate) struct Delivery<'a> {
@@ -139,6 +141,7 @@ impl<'a> Delivery<'a> {
         }
         self.search = Some(self.router.join_search(self.timeline));
         if self.can_refuse() && self.router.is_unavailable(self.timeline, self.start_time) {
+            self.router.monitor_outage(self.timeline);
             return Err(Error::Refused(self.router.describe_outage(self.timeline)));
         }
         Ok(None)
@@ -266,6 +269,7 @@ pub(crate) async fn send_to_node(
         Some(target) => describe_failure(format!("node={} is unreachable", target.node), std::slice::from_ref(target)),
         None => describe_failure("no node is reachable".into(), &router.list_connections()),
     };
+    let is_large = matches!(request, RequestBody::Admin(json) if json.len() > MAX_HEDGED_REQUEST_BYTES);
     let send_copies = async {
         let mut start_time = Instant::now();
         while refusing_nodes.len() < MAX_REFUSING_NODE_COUNT
@@ -275,7 +279,7 @@ pub(crate) async fn send_to_node(
             let _ = timeout(HANDSHAKE_WAIT, connection.connect()).await;
             if let Some(response) = connection.send_request(request) {
                 was_sent = true;
-                match wait_for_response(&connection, response, target.is_none()).await {
+                match wait_for_response(&connection, response, target.is_none() && !is_large).await {
                     None | Some(ResponseBody::NotLeader { .. } | ResponseBody::Interrupted { .. }) => {
                         sleep(RESEND_DELAY).await;
                     }

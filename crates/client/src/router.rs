@@ -55,8 +55,9 @@ const UNAVAILABILITY_DELAY: Duration = Duration::from_millis(1500);
 const MAX_SEARCH_DURATION: Duration = Duration::from_millis(350);
 /// For this long, a node that may be cut off is not preferred to those without a connection.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
-/// An unavailable timeline stays so if the next failed search is within this time.
-const OUTAGE_EXPIRY: Duration = Duration::from_secs(60);
+/// An unavailable timeline is searched for this long after its last refusal, so that its recovery is not missed.
+const OUTAGE_MONITOR_DURATION: Duration = Duration::from_secs(60);
+const OUTAGE_MONITOR_INTERVAL: Duration = Duration::from_millis(250);
 /// The first and the longest delay between attempts to fetch the nodes after the loss of a connection.
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(10);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
@@ -75,8 +76,7 @@ struct Outage {
 impl Outage {
     /// Returns false if the timeline may have had a leader between the last search and one that starts at `start_time`.
     fn is_continued_at(&self, start_time: Instant, spacing: Duration) -> bool {
-        let expiry = if self.duration >= UNAVAILABILITY_DELAY { OUTAGE_EXPIRY } else { UNAVAILABILITY_DELAY + spacing };
-        start_time < self.last_search_time + expiry
+        start_time < self.last_search_time + UNAVAILABILITY_DELAY + spacing
     }
 }
 
@@ -88,6 +88,8 @@ struct Route {
     search: Option<Search>,
     last_search_start: Option<Instant>,
     outage: Option<Outage>,
+    /// `None` unless [`Router::monitor_outage`] is running.
+    monitor_deadline: Option<Instant>,
 }
 
 impl Route {
@@ -302,6 +304,29 @@ impl Router {
         self.table.lock().routes.get(&timeline).and_then(|route| route.outage).is_some_and(|outage| {
             outage.duration >= UNAVAILABILITY_DELAY && outage.last_search_time + SEARCH_STEP_TIMEOUT >= time
         })
+    }
+
+    /// Keeps searching for the leader of `timeline` without requests. Only an unbroken series of searches shows that a later
+    /// lack of a leader is the same outage, and not a failover.
+    pub fn monitor_outage(self: &Arc<Self>, timeline: TimelineId) {
+        let deadline = Instant::now() + OUTAGE_MONITOR_DURATION;
+        if self.update_route(timeline, |route| route.monitor_deadline.replace(deadline)) != Some(None) {
+            return;
+        }
+        let weak_router = Arc::downgrade(self);
+        let is_monitored = |route: &mut Route| {
+            route.monitor_deadline.take_if(|deadline| route.outage.is_none() || *deadline <= Instant::now());
+            route.monitor_deadline.is_some()
+        };
+        tokio::spawn(async move {
+            while let Some(router) = weak_router.upgrade()
+                && router.update_route(timeline, is_monitored) == Some(true)
+            {
+                router.join_search(timeline);
+                drop(router);
+                sleep(OUTAGE_MONITOR_INTERVAL).await;
+            }
+        });
     }
 
     /// Returns the refusal for a timeline whose leader cannot be reached, with the state of each replica.

@@ -131,6 +131,7 @@ class Delivery {
     }
     this.#joinSearch();
     if (this.#canRefuse() && this.#route.isUnavailable(this.#startTime)) {
+      void this.router.monitorOutage(this.#route);
       this.#finish(new RefusedError(this.router.describeOutage(this.#route)));
     }
     return undefined;

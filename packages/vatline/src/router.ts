@@ -32,8 +32,9 @@ const UNAVAILABILITY_DELAY_MS = 1500;
 const MAX_SEARCH_DURATION_MS = 350;
 /** For this long, a node that may be cut off is not preferred to those without a connection. */
 const AVOIDANCE_DURATION_MS = 5000;
-/** An unavailable timeline stays so if the next failed search is within this time. */
-const OUTAGE_EXPIRY_MS = 60_000;
+/** An unavailable timeline is searched for this long after its last refusal, so that its recovery is not missed. */
+const OUTAGE_MONITOR_DURATION_MS = 60_000;
+const OUTAGE_MONITOR_INTERVAL_MS = 250;
 /** The first and the longest delay between attempts to fetch the nodes after the loss of a connection. */
 const MIN_RECONNECT_DELAY_MS = 10;
 const MAX_RECONNECT_DELAY_MS = 1000;
@@ -48,6 +49,8 @@ export class Route {
   nextSearchTime = -Infinity;
   /** Consecutive searches that found no leader, and the time spent in them. */
   outage: { durationMs: number; lastSearchTime: number } | undefined;
+  /** Set while `Router.monitorOutage` is running. */
+  monitorDeadline: number | undefined;
 
   #leader: Connection | undefined;
 
@@ -75,8 +78,7 @@ export class Route {
   recordFailedSearch(startTime: number): void {
     let { durationMs = 0, lastSearchTime = startTime } = this.outage ?? {};
     // The timeline may have had a leader since the last search.
-    const expiryMs = durationMs >= UNAVAILABILITY_DELAY_MS ? OUTAGE_EXPIRY_MS : UNAVAILABILITY_DELAY_MS;
-    if (startTime >= lastSearchTime + expiryMs) [durationMs, lastSearchTime] = [0, startTime];
+    if (startTime >= lastSearchTime + UNAVAILABILITY_DELAY_MS) [durationMs, lastSearchTime] = [0, startTime];
     const now = performance.now();
     durationMs += Math.min(now - lastSearchTime, MAX_SEARCH_DURATION_MS);
     this.outage = { durationMs, lastSearchTime: now };
@@ -186,6 +188,21 @@ export class Router {
   joinSearch(route: Route): Promise<void> {
     route.search ??= this.#searchLeader(route).finally(() => (route.search = undefined));
     return route.search;
+  }
+
+  /**
+   * Keeps searching for the leader without requests. Only an unbroken series of searches shows that a later lack of a leader is
+   * the same outage, and not a failover. It does not keep the process alive.
+   */
+  async monitorOutage(route: Route): Promise<void> {
+    const isRunning = route.monitorDeadline !== undefined;
+    route.monitorDeadline = performance.now() + OUTAGE_MONITOR_DURATION_MS;
+    if (isRunning) return;
+    while (route.outage && performance.now() < route.monitorDeadline && !this.isClosed) {
+      await this.joinSearch(route);
+      await sleep(OUTAGE_MONITOR_INTERVAL_MS, undefined, { ref: false });
+    }
+    route.monitorDeadline = undefined;
   }
 
   close(): void {

@@ -17,6 +17,7 @@ const TOKEN = formatToken({ timeline: 1, object: Buffer.alloc(12), classId: 1, f
 const [TOPOLOGY_REQUEST_TYPE, CALL_REQUEST_TYPE] = [4, 7];
 const NODES = [1, 2].map((id) => ({ id, address: `127.0.0.1:${id}` }));
 const COMMITTED: Response = { type: "committed", result: Buffer.of(0x87), isRetained: false };
+const NO_LEADER: Response = { type: "not_leader", leader: undefined };
 
 interface MockCluster {
   /** The answer to a request for the timeline, or `undefined` for none. */
@@ -116,6 +117,22 @@ for (const isBlocking of [false, true]) {
     assert.ok(performance.now() - startTime >= 300, "the query was refused before its timeout");
   });
 }
+
+test("an idle client notices the end of an outage", { timeout: 30_000 }, async (context) => {
+  const cluster: MockCluster = { answerRequest: () => NO_LEADER };
+  const { account } = createClient(context, cluster);
+  await assert.rejects(account.deposit(1), { code: "timeline_unavailable" });
+  // The call's last search ends meanwhile.
+  await sleep(500);
+  const answerProbe = context.mock.fn((): Response => ({ type: "done" }));
+  cluster.answerRequest = answerProbe;
+  while (answerProbe.mock.callCount() === 0) await sleep(10, undefined, { signal: context.signal });
+  await new Promise(setImmediate);
+  let requestCount = 0;
+  cluster.answerRequest = (_, body) =>
+    ++requestCount <= 3 ? NO_LEADER : body[0] === CALL_REQUEST_TYPE ? COMMITTED : { type: "done" };
+  assert.equal(await account.deposit(1), 7);
+});
 
 test("only an answered key is forgotten", () => {
   const [keys, token] = [new SentKeys(), parseToken(TOKEN)];

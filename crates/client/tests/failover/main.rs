@@ -420,3 +420,32 @@ async fn request_for_any_node_leaves_an_isolated_node() {
     let error = client.send_admin_json(Destination::AnyNode, "{}".into()).await.unwrap_err();
     assert_eq!(error, Error::Refused(Failure::new(ErrorCode::TimelineUnavailable, "no directory")));
 }
+
+#[tokio::test]
+async fn slow_upload_is_not_repeated() {
+    let cluster = MockCluster::start([Leader; 3]).await;
+    cluster.state.lock().admin_delay = Duration::from_secs(1);
+    let answer = cluster.create_client().send_admin_json(Destination::AnyNode, " ".repeat(1 << 20)).await;
+    assert_eq!((answer.map(drop), cluster.state.lock().admin_request_count), (Ok(()), 1));
+}
+
+#[tokio::test]
+async fn idle_client_notices_the_end_of_an_outage() {
+    let cluster = MockCluster::start(LEADERLESS).await;
+    let client = cluster.create_client().with_timeout(Duration::MAX);
+    assert_eq!(send_call(&client).await.unwrap_err().code(), ErrorCode::TimelineUnavailable);
+    // The call's last search ends meanwhile.
+    sleep(Duration::from_millis(500)).await;
+    cluster.set_roles(LED_BY_1);
+    let wait_for_probe = async {
+        while cluster.state.lock().leader_probe_count == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), wait_for_probe).await.expect("the client probes the leader");
+    // Its response follows that of the probe.
+    client.send_admin_json(Destination::Node(NodeId(1)), "{}".into()).await.unwrap();
+    cluster.set_roles(LEADERLESS);
+    let error = send_call(&client.with_timeout(Duration::from_millis(300))).await.unwrap_err();
+    assert_eq!(error.code(), ErrorCode::Timeout);
+}

@@ -44,6 +44,10 @@ pub struct State {
     pub acknowledged: Vec<u64>,
     /// This node closes the connection of its next request, once.
     pub disconnecting_node: Option<u32>,
+    /// A node reads nothing for this long after an operator request.
+    pub admin_delay: Duration,
+    pub admin_request_count: usize,
+    pub leader_probe_count: usize,
     /// The addresses that the nodes advertise.
     pub seeds: Vec<Seed>,
 }
@@ -121,6 +125,11 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
         if state.lock().disconnecting_node.take_if(|other| *other == node).is_some() {
             return None;
         }
+        if let RequestBody::Admin(_) = body {
+            state.lock().admin_request_count += 1;
+            let delay = state.lock().admin_delay;
+            tokio::time::sleep(delay).await;
+        }
         let answer = answer_request(node, body, &mut state.lock());
         if let Some(body) = answer {
             write_frame(&mut stream, &Response { request_id, body }).await?;
@@ -163,6 +172,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
         }
         (_, RequestBody::Acknowledge { numbers, .. }) => {
             state.acknowledged.extend(numbers);
+            state.leader_probe_count += 1;
             ResponseBody::Done
         }
         (_, RequestBody::Admin(_)) => ResponseBody::Admin(node.to_string()),
