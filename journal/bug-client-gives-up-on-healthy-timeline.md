@@ -13,4 +13,4 @@
 **Cost:** the Rust client locks its routing table once more for each answer.
 
 **Limit:** a client that has found a timeline unavailable, and sends it nothing while it recovers, refuses at once in a failover within
-the next 60 s. It cannot tell that from one long outage, in which refusals are to be immediate.
+the next 60 s. It cannot tell that from one long outage, in which refusals are to be immediate. [A later fix](bug-failover-after-outage.md) removed this limit.

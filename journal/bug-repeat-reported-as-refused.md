@@ -18,7 +18,7 @@ bitmap of 2 MiB, where a collision turns a refusal into a timeout. An HTTP gatew
 **Cost:** such a repeat waits for its timeout during an outage. The Rust client allocates once more for each call.
 
 **Limit:** a client cannot know that another process has sent a key. Treating every key as sent would remove 403, 429 and 503 from all
-keyed calls. The documents say what a refusal covers.
+keyed calls. [A later fix](bug-key-refused-by-other-gateway.md) covers the keys that no leader has looked up.
 
 ## A client of 0.1.0
 
