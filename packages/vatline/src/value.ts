@@ -9,6 +9,7 @@ import { findToken } from "./reference.js";
 import { FACET_TOKEN_TAG, TOKEN_TAG, readToken, writeToken, type Token } from "./token.js";
 
 const MAX_DEPTH = 100;
+const MAX_INSPECTED_BYTES = 4096;
 
 const enum Tag {
   Undefined,
@@ -40,7 +41,9 @@ const CANONICAL_NAN = Uint8Array.of(0, 0, 0, 0, 0, 0, 0xf8, 0x7f);
 export function encodeValue(value: unknown, rootName: string): Buffer {
   const writer = new ByteWriter();
   const path: (string | number)[] = [];
-  const annotation: Annotation = { prototypelessOffsets: [], holes: new Map() };
+  const annotation: Annotation = { sharedOffsets: new Map(), prototypelessOffsets: [], holes: new Map() };
+  const firstOffsets = new Map<object, number>();
+  let isInLaterOccurrence = false;
 
   function writeCount(count: number, tag: Tag, shortTag: Tag, shortLimit: number): void {
     if (count < shortLimit) writer.writeByte(shortTag + count);
@@ -138,7 +141,28 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
     else if (typeof value === "bigint") writeBigInt(writer, value);
     else if (typeof value === "string") writeText(value);
     else if (typeof value !== "object") refuseValue(`a ${typeof value}`);
-    else if (types.isUint8Array(value)) {
+    else {
+      const token = findToken(value);
+      if (token === undefined) writeOccurrence(value);
+      else writeToken(writer, token);
+    }
+  }
+
+  function writeOccurrence(object: object): void {
+    const [firstOffset, wasInLaterOccurrence] = [firstOffsets.get(object), isInLaterOccurrence];
+    if (firstOffset === undefined) firstOffsets.set(object, writer.length);
+    else if (!isInLaterOccurrence) annotation.sharedOffsets.set(firstOffset, firstOffset).set(writer.length, firstOffset);
+    isInLaterOccurrence ||= firstOffset !== undefined;
+    writeObject(object);
+    isInLaterOccurrence = wasInLaterOccurrence;
+    const hiddenKey = findHiddenData(object);
+    if (hiddenKey === undefined) return;
+    path.push(String(hiddenKey));
+    refuseValue("a property that is not enumerable");
+  }
+
+  function writeObject(value: object): void {
+    if (types.isUint8Array(value)) {
       // Unlike listing the keys, the comparison creates no string for each byte.
       checkBuiltIn(value, isDeepStrictEqual(value, value.subarray()) ? undefined : findNonIndexKey(value));
       writer.writeByte(Tag.Bytes).writeSizedBytes(value);
@@ -146,9 +170,7 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
       checkBuiltIn(value, findLastKey(value));
       writeDate(writer, value.getTime());
     } else {
-      const token = findToken(value);
-      if (token === undefined) writeContainer(value);
-      else writeToken(writer, token);
+      writeContainer(value);
     }
   }
 
@@ -159,6 +181,20 @@ export function encodeValue(value: unknown, rootName: string): Buffer {
 function countPrototypes(object: object): number {
   const prototype = Object.getPrototypeOf(object);
   return prototype === null ? 0 : 1 + countPrototypes(prototype);
+}
+
+/** Returns the key of a property that is not enumerable, unless it only attaches a library's methods to the data. */
+function findHiddenData(object: object): string | symbol | undefined {
+  // Listing the names would create a string for each byte.
+  const isLarge = types.isUint8Array(object) && object.length > MAX_INSPECTED_BYTES;
+  const keys = isLarge ? Object.getOwnPropertySymbols(object) : Reflect.ownKeys(object);
+  // The indexes of an array precede its length.
+  return keys.slice(Array.isArray(object) ? keys.lastIndexOf("length") + 1 : 0).find((key) => {
+    if (Object.prototype.propertyIsEnumerable.call(object, key)) return false;
+    const { value } = Object.getOwnPropertyDescriptor(object, key)!;
+    const members = typeof value === "object" && value !== null ? Object.values(Object.getOwnPropertyDescriptors(value)) : [];
+    return [{ value }, ...members].every((member) => typeof member.value !== "function");
+  });
 }
 
 function findSymbolKey(object: object): symbol | undefined {

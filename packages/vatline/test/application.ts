@@ -64,6 +64,11 @@ export default class Bank extends Persistent {
     return values.map((value) => (Object.getPrototypeOf(value) === null ? "no prototype" : Object.keys(value).join()));
   }
 
+  findFirstIndexes(_reference: unknown, values: unknown[]) {
+    const flattened = values.flat();
+    return flattened.map((value) => flattened.indexOf(value));
+  }
+
   echo<Value>(value: Value) {
     return value;
   }
