@@ -5,6 +5,7 @@
 //! so a request that is not accepted has provably not been sent.
 
 mod datagrams;
+mod detour;
 mod pacing;
 
 use std::{
@@ -41,6 +42,7 @@ use vatline_model::{
 
 use self::{
     datagrams::{DatagramSocket, DatagramSockets},
+    detour::Detour,
     pacing::WritePacer,
 };
 use crate::router::Router;
@@ -112,6 +114,9 @@ enum Status {
 struct State {
     address: String,
     status: Status,
+    /// The flags of the node's welcome.
+    features: u8,
+    detour: Option<Detour>,
     task: Option<AbortHandle>,
     last_error: Option<(Instant, ConnectionError)>,
     output: Vec<u8>,
@@ -182,8 +187,10 @@ impl Connection {
         self.state.lock().address = address;
     }
 
+    /// Returns true if the node answers, directly or on a detour.
     pub fn is_ready(&self) -> bool {
-        self.state.lock().status == Status::Ready
+        let state = self.state.lock();
+        state.status == Status::Ready || state.has_open_detour()
     }
 
     /// Returns why the node is not ready, unless no attempt to connect has failed yet.
@@ -191,6 +198,7 @@ impl Connection {
         let state = self.state.lock();
         match state.status {
             Status::Ready => None,
+            _ if state.has_open_detour() => None,
             Status::Suspected => Some(ConnectionError::Transport("no answer to a ping".into())),
             _ => state.last_error.as_ref().map(|(_, error)| error.clone()),
         }
@@ -203,7 +211,11 @@ impl Connection {
     /// Queues a request, or returns `None` if the node is not ready.
     pub fn send_request(&self, body: &RequestBody) -> Option<PendingResponse> {
         let mut state = self.state.lock();
-        (state.status == Status::Ready).then(|| self.queue_request(&mut state, body))
+        if state.status == Status::Ready {
+            return Some(self.queue_request(&mut state, body));
+        }
+        drop(state);
+        self.send_on_detour(body)
     }
 
     /// Connects unless the last attempt has just failed, and returns whether the node is ready.
@@ -211,20 +223,21 @@ impl Connection {
         let connect_finished = self.connect_finished.notified();
         {
             let mut state = self.state.lock();
-            let is_delayed = state.last_error.as_ref().is_some_and(|(time, _)| time.elapsed() < RECONNECT_DELAY);
-            match state.status {
-                Status::Ready => return true,
-                Status::Suspected => return false,
-                Status::Disconnected if is_delayed => return false,
-                Status::Disconnected => {
-                    state.status = Status::Connecting;
-                    state.task = Some(tokio::spawn(self.clone().run()).abort_handle());
-                }
-                Status::Connecting => {}
+            self.start_connecting(&mut state);
+            if state.status != Status::Connecting || state.has_open_detour() {
+                return state.status == Status::Ready || state.has_open_detour();
             }
         }
         connect_finished.await;
         self.is_ready()
+    }
+
+    fn start_connecting(self: &Arc<Self>, state: &mut State) {
+        let is_delayed = state.last_error.as_ref().is_some_and(|(time, _)| time.elapsed() < RECONNECT_DELAY);
+        if state.status == Status::Disconnected && !is_delayed {
+            state.status = Status::Connecting;
+            state.task = Some(tokio::spawn(self.clone().run()).abort_handle());
+        }
     }
 
     /// Ends the connection's task. Only for a connection that is not used again.
@@ -365,7 +378,8 @@ impl Connection {
 
     fn dispatch_input(&self, state: &mut State) -> Result<(), ConnectionError> {
         if state.status == Status::Connecting {
-            let Some(welcome) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
+            let Some((welcome, features)) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
+            state.features = features;
             welcome.map_err(|failure| match failure.code {
                 // The node cannot check the credential, and another may.
                 ErrorCode::TimelineUnavailable => ConnectionError::Transport(failure.message),
@@ -380,7 +394,7 @@ impl Connection {
         state.status = Status::Ready;
         state.activity_count += 1;
         let mut has_committed = false;
-        while let Some(Response { request_id, body }) = take_frame(&mut state.input)? {
+        while let Some((Response { request_id, body }, _)) = take_frame(&mut state.input)? {
             has_committed |= matches!(body, ResponseBody::Committed { .. });
             if request_id == NOTIFICATION_REQUEST_ID
                 && let ResponseBody::Topology(topology) = body
@@ -497,14 +511,16 @@ impl Connection {
     }
 }
 
-/// Removes and decodes the first frame of `input`, if it is complete.
-fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option<Body>> {
+/// Removes and decodes the first frame of `input`, if it is complete. Also returns the byte after its body, or 0.
+fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option<(Body, u8)>> {
     let Some(length) = get_frame_length(input) else { return Ok(None) };
     if length > MAX_FRAME_BYTES {
         return Err(io::Error::other(format!("frame of length={length} exceeds max_frame_bytes={MAX_FRAME_BYTES}")));
     }
     let Some(frame) = input[FRAME_HEADER_BYTES..].get(..length) else { return Ok(None) };
-    let body = postcard::from_bytes(frame).map_err(|cause| io::Error::other(format!("malformed frame: {cause}")))?;
+    let (body, remaining) =
+        postcard::take_from_bytes(frame).map_err(|cause| io::Error::other(format!("malformed frame: {cause}")))?;
+    let flags = remaining.first().copied().unwrap_or(0);
     input.advance(FRAME_HEADER_BYTES + length);
-    Ok(Some(body))
+    Ok(Some((body, flags)))
 }

@@ -1,7 +1,7 @@
 //! Repeats a request until a node answers it.
 //!
 //! A copy that was sent to a node is awaited even after another node has taken over, and is never sent to that node
-//! again while it is outstanding. So suspecting a node that is merely slow does not add to its load.
+//! again on the same path while it is outstanding. So suspecting a node that is merely slow does not add to its load.
 
 use std::{
     future::poll_fn,
@@ -53,7 +53,8 @@ pub(crate) struct Delivery<'a> {
     request: &'a RequestBody,
     progress: &'a CallProgress,
     start_time: Instant,
-    outstanding: SmallVec<[(Arc<Connection>, PendingResponse); 1]>,
+    /// Each with whether its node had a detour.
+    outstanding: SmallVec<[(Arc<Connection>, PendingResponse, bool); 1]>,
     copy_count: u32,
     resend_time: Instant,
     /// When the last copy was sent or the last search for a slow leader's successor was joined.
@@ -125,14 +126,20 @@ impl<'a> Delivery<'a> {
             return Err(Error::Refused(failure));
         }
         if let Some(leader) = leader {
-            if self.outstanding.iter().any(|(connection, _)| connection.node == leader.node) {
+            let has_detour = leader.has_detour();
+            // A detour shows that the direct link is cut, and that a copy on it may not arrive.
+            if self
+                .outstanding
+                .iter()
+                .any(|(connection, _, had_detour)| connection.node == leader.node && (*had_detour || !has_detour))
+            {
                 if leader.is_ready() {
                     return Ok(Some(self.check_slow_leader(&leader, now)));
                 }
             } else if now < self.resend_time {
                 return Ok(Some(self.resend_time));
             } else if let Some(response) = self.send_copy(&leader) {
-                self.outstanding.push((leader, response));
+                self.outstanding.push((leader, response, has_detour));
                 self.copy_count += 1;
                 self.action_time = now;
                 self.check_time = now + SLOW_RESPONSE_DELAY;
@@ -277,6 +284,14 @@ pub(crate) async fn send_to_node(
         {
             // If the handshake takes longer, it continues, and `choose_connection` returns the node once it is ready.
             let _ = timeout(HANDSHAKE_WAIT, connection.connect()).await;
+            if target.is_some()
+                && !connection.is_ready()
+                && !connection.has_key_proof()
+                && let Some(relay) = router.choose_other_connection(&[connection.node])
+            {
+                let _ = timeout(RESEND_DELAY, relay.connect()).await;
+                connection.start_detour(relay);
+            }
             if let Some(response) = connection.send_request(request) {
                 was_sent = true;
                 match wait_for_response(&connection, response, target.is_none() && !is_large).await {

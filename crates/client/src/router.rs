@@ -500,6 +500,10 @@ impl Router {
             // A hint that names a known replica is ignored, since that replica answers for itself.
             Ok(ResponseBody::NotLeader { leader: Some(hint) }) => {
                 let leader = self.get_connection(hint);
+                if self.update_route(timeline, |route| route.outage.is_some()) == Some(true) {
+                    // The replica may reach a leader that this client does not.
+                    leader.iter().for_each(|leader| leader.start_detour(candidate.clone()));
+                }
                 self.update_route(timeline, |route| {
                     if !route.replicas.contains(&hint) && leader.is_some() {
                         route.leader = leader;

@@ -42,8 +42,11 @@ pub struct Hello {
     pub operator_credential: Option<String>,
 }
 
-/// The id of the node, or the reason why it closes the connection.
+/// The id of the node, or the reason why it closes the connection. A byte of feature flags can follow it in its frame.
 pub type Welcome = Result<NodeId, Failure>;
+
+/// The flag of a node that accepts [`RequestBody::Forward`].
+pub const FORWARDING_FEATURE: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
@@ -75,6 +78,8 @@ pub enum RequestBody {
     Admin(String),
     /// A call that the node does not execute once `timeout_ms` have passed since its arrival.
     TimedCall { call: Call, timeout_ms: u32 },
+    /// Passes `request`, an encoded body of another type, to `node`, and returns its response. Needs [`FORWARDING_FEATURE`].
+    Forward { node: NodeId, request: Bytes },
 }
 
 impl RequestBody {

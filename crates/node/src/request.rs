@@ -54,6 +54,10 @@ pub(crate) fn authorize_request(
             return Ok(AuthorizedRequest::Topology { first_timeline, timeline_count });
         }
         RequestBody::Ping => return Ok(AuthorizedRequest::Ping),
+        RequestBody::Forward { node, .. } => {
+            let message = format!("cannot forward to node={node}: only a server forwards a request, and only once");
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
         RequestBody::Admin(json) => {
             check_operator(is_operator)?;
             let create_failure =

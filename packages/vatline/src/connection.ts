@@ -7,7 +7,16 @@ import { connect, type SecureContext, type TLSSocket } from "node:tls";
 
 import { ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
-import { MAX_FRAME_BYTES, PING, decodeResponse, decodeWelcome, type Response, type Topology } from "./protocol.js";
+import {
+  MAX_FRAME_BYTES,
+  PING,
+  decodeResponse,
+  decodeWelcome,
+  encodeForwardRequest,
+  type Response,
+  type Topology,
+} from "./protocol.js";
+import { sleep, waitAtMost } from "./timing.js";
 
 const CONNECT_TIMEOUT_MS = 5000;
 /** The minimum time between a failure and the next attempt to connect. */
@@ -23,6 +32,8 @@ const MIN_LOSS_PROBE_DELAY_MS = 10;
 const KEEPALIVE_INTERVAL_MS = 10_000;
 /** Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request. */
 const WRITE_CHUNK_BYTES = 256 << 10;
+const DETOUR_PING_TIMEOUT_MS = 500;
+const DETOUR_IDLE_TIMEOUT_MS = 10_000;
 
 /** Receives `undefined` if the connection is lost first. */
 export type ResponseHandler = (response: Response | undefined) => void;
@@ -79,6 +90,9 @@ export class Connection {
   #lossProbeTimer: NodeJS.Timeout | undefined;
   #isLossProbePending = false;
   #roundTripMs = 0;
+  #canForward = false;
+  /** A path through another node. It is open while this node answers pings on it. */
+  #detour: { relay: Connection; isOpen: boolean; lastRequestTime: number } | undefined;
 
   constructor(node: number, address: string, settings: HandshakeSettings, observer: ConnectionObserver) {
     this.node = node;
@@ -87,8 +101,14 @@ export class Connection {
     this.#observer = observer;
   }
 
+  /** Whether the node answers, directly or on a detour. */
   get isReady(): boolean {
-    return this.#status === "ready";
+    return this.#status === "ready" || this.hasDetour;
+  }
+
+  /** Whether requests now take a detour. */
+  get hasDetour(): boolean {
+    return this.#status !== "ready" && this.#detour?.isOpen === true;
   }
 
   get outstandingCount(): number {
@@ -98,13 +118,26 @@ export class Connection {
   /** Connects unless the last attempt has just failed, and returns whether the node is ready. */
   async connect(): Promise<boolean> {
     if (this.#status === "disconnected" && performance.now() >= this.#failureTime + RECONNECT_DELAY_MS) this.#open();
-    await this.#handshake;
+    if (!this.isReady) await this.#handshake;
     return this.isReady;
+  }
+
+  /** Sends requests through `relay` until the direct connection is ready, the node is silent on that path too, or it is idle. */
+  async runDetour(relay: Connection): Promise<void> {
+    if (this.#detour || this.rejection || !relay.#canForward) return;
+    const detour = (this.#detour = { relay, isOpen: false as boolean, lastRequestTime: performance.now() });
+    while (this.#status !== "ready" && relay.#status === "ready") {
+      const pong = await waitAtMost(DETOUR_PING_TIMEOUT_MS, relay.exchange(encodeForwardRequest(this.node, PING)));
+      if (pong?.type !== "done" || performance.now() >= detour.lastRequestTime + DETOUR_IDLE_TIMEOUT_MS) break;
+      detour.isOpen = true;
+      await sleep(MONITOR_INTERVAL_MS, undefined, { ref: false });
+    }
+    this.#detour = undefined;
   }
 
   /** Queues an encoded request body, or returns false if the node is not ready. */
   sendRequest(body: Buffer, handleResponse: ResponseHandler): boolean {
-    if (!this.isReady) return false;
+    if (this.#status !== "ready") return this.#sendOnDetour(body, handleResponse);
     if (this.#output.length === 0) this.#scheduleLossProbe(MIN_LOSS_PROBE_DELAY_MS + 2 * this.#roundTripMs);
     this.#queueRequest(body, handleResponse);
     return true;
@@ -120,6 +153,14 @@ export class Connection {
   close(): void {
     this.#disconnect("the client is closed");
     this.#status = "closed";
+  }
+
+  #sendOnDetour(body: Buffer, handleResponse: ResponseHandler): boolean {
+    if (!this.#detour?.isOpen || this.#detour.relay.#status !== "ready") return false;
+    this.#detour.lastRequestTime = performance.now();
+    // Only requests retry the direct connection, because a pending TCP connect keeps the process alive.
+    void this.connect();
+    return this.#detour.relay.sendRequest(encodeForwardRequest(this.node, body), handleResponse);
   }
 
   #open(): void {
@@ -243,7 +284,7 @@ export class Connection {
 
   #handleFrame(frame: Buffer): void {
     if (this.#status === "connecting") {
-      this.rejection = decodeWelcome(frame);
+      ({ rejection: this.rejection, canForward: this.#canForward } = decodeWelcome(frame));
       if (this.rejection !== undefined) return this.#disconnect(this.rejection.message);
       [this.#status, this.error] = ["ready", undefined];
       this.#checkNode();

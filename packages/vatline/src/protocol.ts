@@ -8,6 +8,7 @@ import type { TransactionId } from "./transaction-id.js";
 import { decodeValue } from "./value.js";
 
 const PROTOCOL_VERSION = 2;
+const FORWARDING_FEATURE = 1;
 export const MAX_FRAME_BYTES = 32 << 20;
 
 /** In the order of the wire format. */
@@ -42,6 +43,7 @@ const enum RequestType {
   Ping,
   Admin,
   TimedCall,
+  Forward,
 }
 
 export interface Invocation {
@@ -110,6 +112,10 @@ export function encodeTopologyRequest(firstTimeline: number, timelineCount: numb
   return writer.writeVarint(firstTimeline).writeVarint(timelineCount).finish();
 }
 
+export function encodeForwardRequest(node: number, body: Buffer): Buffer {
+  return new ByteWriter().writeByte(RequestType.Forward).writeVarint(node).writeSizedBytes(body).finish();
+}
+
 function writeTarget(writer: ByteWriter, { timeline, object, classId, facet, mac }: Token): ByteWriter {
   writer.writeVarint(timeline).writeBytes(object).writeVarint(classId);
   if (facet === undefined) writer.writeByte(0);
@@ -132,10 +138,13 @@ function writeNumbers(writer: ByteWriter, numbers: number[]): ByteWriter {
   return writer;
 }
 
-/** Returns the reason why the node rejects the connection, if it does. */
-export function decodeWelcome(frame: Buffer): Failure | undefined {
+/** `rejection` is the reason why the node closes the connection, if it does. */
+export function decodeWelcome(frame: Buffer): { rejection?: Failure; canForward: boolean } {
   const reader = new ByteReader(frame);
-  return reader.readOption(() => readFailure(reader));
+  const rejection = reader.readOption(() => readFailure(reader));
+  if (rejection) return { rejection, canForward: false };
+  const featuresOffset = 1 + new ByteWriter().writeVarint(reader.readVarint()).length;
+  return { canForward: ((frame[featuresOffset] ?? 0) & FORWARDING_FEATURE) !== 0 };
 }
 
 export function decodeResponse(frame: Buffer): { requestId: number; response: Response } {

@@ -326,6 +326,8 @@ export class Router {
       // A hint that names a known replica is ignored, since that replica answers for itself.
       const hint = this.#connections.get(response.leader);
       if (hint && !route.replicas.includes(hint)) route.leader = hint;
+      // The replica may reach a leader that this client does not.
+      if (route.outage) void hint?.runDetour(candidate);
     }
     return response?.type === "done";
   }

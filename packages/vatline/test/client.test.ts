@@ -15,8 +15,10 @@ import { inspect, promisify } from "node:util";
 import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
 
 import { Connection } from "../dist/connection.js";
-import { PING } from "../dist/protocol.js";
+import { deliverRequest } from "../dist/delivery.js";
+import { PING, encodeOutcomeRequest } from "../dist/protocol.js";
 import { Router } from "../dist/router.js";
+import { parseToken } from "../dist/token.js";
 import type Bank from "./application.js";
 import type { Account } from "./application.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
@@ -159,6 +161,41 @@ test("an idle client makes one attempt to connect at a time, so that its process
 test("an argument keeps its holes and missing prototypes", async () => {
   const sparse = Object.assign(Array(5), { 1: Object.create(null), 4: Object.assign(Array(2), { 1: bank }) });
   assert.deepEqual(await bank.describeShapes(bank, [sparse, sparse[4], sparse[1], {}]), ["1,4", "1", "no prototype", ""]);
+});
+
+test("an object that an argument holds twice stays one object", async () => {
+  const list = [{ bank }, new Date(0), Uint8Array.of(1), new Map()];
+  assert.deepEqual(await bank.findFirstIndexes(bank, [list, list, { bank }, ...list]), [0, 1, 2, 3, 0, 1, 2, 3, 8, 0, 1, 2, 3]);
+});
+
+test("an argument with data that is not enumerable is refused", async () => {
+  for (const value of [{}, [1], new Map(), new Set(), new Date(0), Uint8Array.of(1)]) {
+    const expected = { code: "invalid_value", message: /arguments\[0\]\.unit is a property that is not enumerable/ };
+    await assert.rejects(bank.echo(Object.defineProperty(value, "unit", { value: 1 })), expected);
+  }
+  assert.deepEqual(await bank.echo(Object.defineProperty({ cents: 1 }, "format", { value: String })), { cents: 1 });
+});
+
+test("a request passes around a cut link", async (context) => {
+  const silentServer = createServer((socket) => socket.on("error", () => {}).unref()).listen(0, "127.0.0.1");
+  context.after(() => void silentServer.close());
+  await once(silentServer, "listening");
+  const [account, config] = [await openFundedAccount(0), await loadClientConfig(clusterDirectory)];
+  // Each node is cut off in turn, so one of them is the leader.
+  for (const { id } of config.seeds) {
+    const address = `127.0.0.1:${(silentServer.address() as AddressInfo).port}`;
+    const router = new Router(config, Buffer.alloc(16), undefined);
+    context.after(() => router.close());
+    const connection = Object.assign(router.getConnection(id)!, { seedAddress: address });
+    Object.defineProperty(connection, "address", { get: () => address, set() {} });
+    const target = parseToken(getToken(account));
+    const request = { timeline: target.timeline, body: encodeOutcomeRequest(target, { key: "unsent" }) };
+    let response;
+    for (let attemptCount = 0; response === undefined && attemptCount < 10; attemptCount++) {
+      response = await deliverRequest(router, request, 10_000).catch(() => sleep(500));
+    }
+    assert.deepEqual(response, { type: "outcome", isCommitted: false });
+  }
 });
 
 test("an argument with a property that would be lost is refused", async () => {

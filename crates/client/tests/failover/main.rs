@@ -449,3 +449,13 @@ async fn idle_client_notices_the_end_of_an_outage() {
     let error = send_call(&client.with_timeout(Duration::from_millis(300))).await.unwrap_err();
     assert_eq!(error.code(), ErrorCode::Timeout);
 }
+
+#[tokio::test]
+async fn requests_pass_around_a_cut_link() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.state.lock().seeds[0].address = silent_listener.local_addr().unwrap().to_string();
+    wait_for_commit(&cluster.create_client()).await;
+    let client = cluster.create_client();
+    assert_eq!(client.send_admin_json(Destination::Node(NodeId(1)), "{}".into()).await, Ok("1".into()));
+}

@@ -12,7 +12,9 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use vatline_client::{Client, ClientConfig, ErrorCode, Failure, NodeId, Seed};
-use vatline_model::client::{Call, Hello, Request, RequestBody, Response, ResponseBody, Topology, Welcome};
+use vatline_model::client::{
+    Call, FORWARDING_FEATURE, Hello, Request, RequestBody, Response, ResponseBody, Topology, Welcome,
+};
 
 pub const CREDENTIAL: &str = "credential";
 
@@ -119,7 +121,7 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
         None | Some(CREDENTIAL) => Ok(NodeId(node)),
         Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "wrong credential")),
     };
-    write_frame(&mut stream, &welcome).await?;
+    write_frame(&mut stream, &(welcome, FORWARDING_FEATURE)).await?;
     loop {
         let Request { request_id, body } = read_frame(&mut stream).await?;
         if state.lock().disconnecting_node.take_if(|other| *other == node).is_some() {
@@ -138,6 +140,10 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
 }
 
 fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<ResponseBody> {
+    if let RequestBody::Forward { node, request } = request {
+        // `kill_node` only cuts a node off from clients, so it answers according to its role.
+        return answer_request(node.0, postcard::from_bytes(&request).unwrap(), state);
+    }
     if let RequestBody::TimedCall { call, .. } = &request {
         state.calls.push((node, call.clone()));
     }

@@ -203,6 +203,10 @@ impl Dispatcher {
 
 impl ProtocolThread {
     pub(super) fn record_key_proofs(&mut self, connection: ConnectionId, proofs: &[String]) {
+        if self.transport.get_protocol_version(connection).is_none() {
+            // Several operators can share the virtual connection of forwarded requests.
+            return;
+        }
         let digests = &mut self.dispatcher.access.key_proofs;
         digests.retain(|&other, _| self.transport.is_connection_open(other));
         digests.insert(connection, proofs.iter().map(|proof| CredentialDigest::from_credential(proof)).collect());

@@ -5,8 +5,8 @@ use std::time::Instant;
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
     client::{
-        Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, NOTIFICATION_REQUEST_ID, PROTOCOL_VERSION, Request, Response,
-        ResponseBody, Topology, Welcome,
+        FORWARDING_FEATURE, Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, NOTIFICATION_REQUEST_ID, PROTOCOL_VERSION,
+        Request, RequestBody, Response, ResponseBody, Topology, Welcome,
     },
 };
 use vatline_value::KeyRing;
@@ -35,6 +35,9 @@ pub(super) fn is_backlogged(connection: &Connection) -> bool {
 impl Transport {
     /// Queues `response`, or drops it if the connection is closed.
     pub fn send_response(&mut self, id: ConnectionId, response: &Response) {
+        if let Some((relay, _)) = self.forwarding.find_origin(id) {
+            return self.send_forwarded_response(relay, response.request_id, response.body.clone());
+        }
         let Some(connection) = self.find_connection(id) else { return };
         if let Role::Client { protocol_version: MIN_PROTOCOL_VERSION, .. } = connection.role {
             let mut response = response.clone();
@@ -100,7 +103,8 @@ impl Transport {
             self.unknown_operators.push(id);
             return Ok(());
         }
-        connection.stream.output.push_message::<Welcome>(&result.clone().map(|_| self.node));
+        let welcome: Welcome = result.clone().map(|_| self.node);
+        connection.stream.output.push_message(&(welcome, FORWARDING_FEATURE));
         (connection.role, connection.operator_digest) =
             result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
@@ -158,9 +162,12 @@ impl Transport {
         id: ConnectionId,
         handler: &mut impl Handler,
     ) -> Result<(), StreamError> {
-        let Connection { stream, operator_digest, .. } = &mut self.connections[get_index(id)];
         let deadline = self.now + CLIENT_TIME_BUDGET;
         for _ in 0..REQUEST_QUANTUM {
+            // A response of `forward_request` can close the connection.
+            let Some(Connection { stream, operator_digest, .. }) = self.connections.get_mut(get_index(id)) else {
+                break;
+            };
             let (request_id, code, error) = match stream.peek_frame(MAX_FRAME_BYTES) {
                 Ok(None) => break,
                 Ok(Some(frame)) => match decode_message::<Request>(frame) {
@@ -168,7 +175,12 @@ impl Transport {
                         let is_quick = frame.len() <= MAX_QUICK_CALL_BYTES && request.body.get_call().is_some();
                         stream.consume_frame();
                         self.report.client_requests_total += 1;
-                        handler.handle_request(self.now, id, *operator_digest, request);
+                        match request.body {
+                            RequestBody::Forward { node, request: body } => {
+                                self.forward_request(id, request.request_id, node, body)
+                            }
+                            _ => handler.handle_request(self.now, id, *operator_digest, request),
+                        }
                         if is_quick {
                             continue;
                         }

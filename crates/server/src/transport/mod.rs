@@ -14,6 +14,7 @@
 
 mod clients;
 mod datagrams;
+mod forwarding;
 mod peers;
 mod renewal;
 mod resolver;
@@ -40,6 +41,7 @@ use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client
 
 use self::{
     datagrams::{DATAGRAM_TOKEN, Datagrams},
+    forwarding::Forwarding,
     peers::PeerTable,
     renewal::Renewal,
     resolver::Resolver,
@@ -131,6 +133,7 @@ pub struct Transport {
     /// See [`Self::take_unknown_operator`].
     unknown_operators: Vec<ConnectionId>,
     renewal: Renewal,
+    forwarding: Forwarding,
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
@@ -190,6 +193,7 @@ impl Transport {
             gateway_digests: Vec::new(),
             unknown_operators: Vec::new(),
             renewal: Renewal::default(),
+            forwarding: Forwarding::new(),
             datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
             poll,
             events: Events::with_capacity(1024),
@@ -292,6 +296,7 @@ impl Transport {
         self.fire_link_timers();
         if self.now >= self.last_sweep_at + SWEEP_INTERVAL {
             self.sweep();
+            self.interrupt_forwarded_requests(None);
         }
         self.deliver_peer_events(handler);
     }
@@ -380,7 +385,10 @@ impl Transport {
     }
 
     fn deliver_peer_events(&mut self, handler: &mut impl Handler) {
-        for (peer, event) in self.peer_events.drain(..) {
+        for (peer, event) in mem::take(&mut self.peer_events) {
+            if event != PeerEvent::Connected {
+                self.interrupt_forwarded_requests(Some(peer));
+            }
             handler.handle_peer_event(self.now, peer, event);
         }
     }

@@ -168,6 +168,11 @@ impl Transport {
         }
     }
 
+    /// Returns `None` if there is no connection to `node`.
+    pub(super) fn get_queued_bytes(&self, node: NodeId) -> Option<usize> {
+        Some(self.connections[get_index(self.peers.peers.get(&node)?.active?)].stream.output.len())
+    }
+
     /// Queues `frame`, and dials `node` if necessary. The frame is lost if the connection fails or is too far behind.
     pub fn send_frame(&mut self, node: NodeId, frame: &[u8]) {
         let now = self.now;
@@ -306,16 +311,26 @@ impl Transport {
         let stream = &mut self.connections[get_index(id)].stream;
         // An acknowledgement of the link or a closing alert does not show on which connection the peer sends.
         let (has_frame, mut has_node_bytes) = (stream.has_frame(), false);
+        let mut forwarding_messages = Vec::new();
         while let Some(frame) = stream.peek_frame(MAX_PEER_FRAME_BYTES)? {
             if !frame.is_empty() {
                 has_node_bytes = true;
                 self.report.peer_frames_received_total += 1;
-                handler.handle_peer_frame(self.now, node, frame).map_err(StreamError::Protocol)?;
+                let result = match frame {
+                    [super::forwarding::FRAME_TAG, body @ ..] => {
+                        super::stream::decode_message(body).map(|message| forwarding_messages.push(message))
+                    }
+                    _ => handler.handle_peer_frame(self.now, node, frame),
+                };
+                result.map_err(StreamError::Protocol)?;
             }
             stream.consume_frame();
         }
         has_node_bytes |= stream.has_partial_frame();
 
+        for message in forwarding_messages {
+            self.handle_forwarding_message(node, message, handler);
+        }
         self.peers.record_input(node, self.now);
         let peer = self.peers.get_or_insert(node, self.now);
         peer.is_reply_due |= is_from_tcp && has_node_bytes && self.now - peer.last_sent_at >= SILENCE_THRESHOLD;

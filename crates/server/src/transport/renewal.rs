@@ -48,7 +48,10 @@ impl Transport {
     }
 
     pub fn is_connection_open(&mut self, id: ConnectionId) -> bool {
-        self.find_connection(id).is_some()
+        match self.forwarding.find_origin(id) {
+            Some((_, operator)) => self.is_credential_accepted(operator),
+            None => self.find_connection(id).is_some(),
+        }
     }
 
     fn schedule_checks(&mut self) {

@@ -346,6 +346,23 @@ impl BlockingClient {
     }
 }
 
+/// Connects to node 1.
+fn connect_client(authority: &CertificateAuthority, address: &str) -> BlockingClient {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(authority.0.certificate.as_bytes()).unwrap()).unwrap();
+    let config = Arc::new(
+        ClientConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth(),
+    );
+    let tls = ClientConnection::new(config, get_server_name(NodeId(1))).unwrap();
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    BlockingClient(StreamOwned::new(tls, socket))
+}
+
 /// Runs `script` on a thread, with a function that opens connections, and answers each request with `response`.
 fn run_clients(response: ResponseBody, script: impl FnOnce(&dyn Fn() -> BlockingClient) + Send) -> Endpoint {
     run_clients_with_config(build_on_demand_config(), response, script)
@@ -358,22 +375,8 @@ fn run_clients_with_config(
 ) -> Endpoint {
     let authority = CertificateAuthority::generate().unwrap();
     let mut endpoints = [Endpoint::new(&authority, 1, config)];
-    let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(authority.0.certificate.as_bytes()).unwrap()).unwrap();
-    let config = Arc::new(
-        ClientConfig::builder_with_provider(build_provider())
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(roots)
-            .with_no_client_auth(),
-    );
     let address = endpoints[0].address.clone();
-    let connect = || {
-        let tls = ClientConnection::new(config.clone(), get_server_name(NodeId(1))).unwrap();
-        let socket = TcpStream::connect(&address).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        BlockingClient(StreamOwned::new(tls, socket))
-    };
+    let connect = || connect_client(&authority, &address);
     thread::scope(|scope| {
         let client_thread = scope.spawn(|| script(&connect));
         let mut answered_count = 0;
@@ -493,4 +496,71 @@ fn unfinished_handshakes_count_toward_the_client_buffer_limit() {
     });
     // A handshake timeout is not counted as an error.
     assert_eq!(endpoint.transport.report.connection_errors_total, 1);
+}
+
+#[test]
+fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let config = NetworkConfig {
+        max_client_buffer_bytes: 16 << 20,
+        peer_timeout: Duration::from_secs(60),
+        ..build_on_demand_config()
+    };
+    let mut endpoints = Vec::from([1, 2].map(|node| Endpoint::new(&authority, node, config.clone())));
+    let [relay_address, address] = [0, 1].map(|index| endpoints[index].address.clone());
+    endpoints[0].transport.set_peers([(NodeId(2), address.as_str())]);
+    endpoints[1].transport.set_peers([(NodeId(1), relay_address.as_str())]);
+    endpoints[0].transport.send_frame(NodeId(2), b"connect");
+    run_until(&mut endpoints, |endpoints| endpoints[1].recorder.frames.len() == 1);
+
+    let mut client = connect_client(&authority, &relay_address);
+    // Sends `requests` for `node`, and returns the first response. `serve` runs in each iteration.
+    let mut is_greeted = false;
+    let mut exchange = |endpoints: &mut [Endpoint], node, requests: &[RequestBody], serve: &dyn Fn(&mut [Endpoint])| {
+        thread::scope(|scope| {
+            let client_thread = scope.spawn(|| {
+                if !mem::replace(&mut is_greeted, true) {
+                    client.exchange_hello(PROTOCOL_VERSION, Some(OPERATOR_CREDENTIAL)).unwrap();
+                }
+                for (request_id, body) in (1..).zip(requests) {
+                    let body =
+                        RequestBody::Forward { node: NodeId(node), request: postcard::to_stdvec(body).unwrap().into() };
+                    client.write_message(&Request { request_id, body });
+                }
+                match client.read_message::<Response>() {
+                    Response { request_id, body: ResponseBody::Refused(failure) } => (request_id, Err(failure.code)),
+                    Response { request_id, body } => (request_id, Ok(body)),
+                }
+            });
+            run_until(endpoints, |endpoints| {
+                serve(endpoints);
+                client_thread.is_finished()
+            });
+            client_thread.join().unwrap()
+        })
+    };
+    let (ping, virtual_id) = ([RequestBody::Ping], std::cell::Cell::new(None));
+    let answer_ping = |endpoints: &mut [Endpoint]| {
+        if let Some((id, is_operator, Request { request_id, body })) = endpoints[1].recorder.requests.pop() {
+            assert_eq!((is_operator, body), (true, RequestBody::Ping));
+            virtual_id.set(Some(id));
+            endpoints[1].transport.send_response(id, &Response { request_id, body: ResponseBody::Done });
+        }
+    };
+    assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
+    assert_eq!(exchange(&mut endpoints, 9, &ping, &answer_ping), (1, Ok(ResponseBody::NotLeader { leader: None })));
+
+    let destination = &mut endpoints[1].transport;
+    assert!(destination.is_connection_open(virtual_id.get().unwrap()));
+    let retired_digests = mem::take(&mut destination.operator_digests);
+    assert!(!destination.is_connection_open(virtual_id.get().unwrap()));
+    assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Err(ErrorCode::TimelineUnavailable)));
+
+    endpoints[1].transport.operator_digests = retired_digests;
+    let requests = [RequestBody::Admin(" ".repeat(4 << 20)), RequestBody::Ping];
+    assert_eq!(exchange(&mut endpoints, 2, &requests, &|_| {}), (2, Err(ErrorCode::Overloaded)));
+    run_until(&mut endpoints, |endpoints| !endpoints[1].recorder.requests.is_empty());
+    assert_eq!(exchange(&mut endpoints, 2, &ping, &|_| {}), (1, Err(ErrorCode::Overloaded)));
+    endpoints.pop();
+    assert_eq!(exchange(&mut endpoints, 2, &[], &|_| {}), (1, Ok(ResponseBody::Interrupted { leader: None })));
 }
