@@ -5,7 +5,7 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Progress},
+        directory::{DirectoryRequest, Location, Progress},
     },
 };
 
