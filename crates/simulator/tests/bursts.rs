@@ -16,8 +16,8 @@ const SHARED_FIELD: Field = Field { object: ObjectAddress { timeline: TimelineId
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns a cluster whose clients repeat no refused call, and the timelines of its accounts.
-fn start_cluster(node_count: u32) -> Result<(Simulation, Vec<TimelineId>), Violation> {
-    let mut simulation = Simulation::new(1, ClusterOptions::new(node_count));
+fn start_cluster(seed: u64, node_count: u32) -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let mut simulation = Simulation::new(seed, ClusterOptions::new(node_count));
     simulation.deploy(u32::MAX)?;
     simulation.run_for(SECOND)?;
     let timelines = simulation.generator.list_all_timelines();
@@ -54,14 +54,33 @@ fn count_commits(simulation: &Simulation, tasks: &[TaskId], max_latency: Duratio
     tasks.iter().filter(is_timely).count()
 }
 
-#[test]
-fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Violation> {
-    let (mut simulation, timelines) = start_cluster(24)?;
+fn start_small_machines(seed: u64) -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let (mut simulation, timelines) = start_cluster(seed, 24)?;
     simulation.cluster.are_requests_pipelined = true;
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).processor =
             Some(Processor::new(simulation.rng.random(), simulation.time()));
     }
+    Ok((simulation, timelines))
+}
+
+#[test]
+#[ignore = "fails for a known issue, on seeds that change with the random stream"]
+fn known_issue_calls_before_a_burst_end_within_250_ms() -> Result<(), Violation> {
+    for seed in 1..=10 {
+        let (mut simulation, timelines) = start_small_machines(seed)?;
+        let tasks = submit_payments(&mut simulation, &timelines, 600, SECOND);
+        simulation.run_for(SECOND)?;
+        submit_payments(&mut simulation, &timelines, 9000, 2 * SECOND);
+        simulation.run_for(SECOND / 4)?;
+        assert_eq!(count_commits(&simulation, &tasks, SECOND / 4), 600, "seed={seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Violation> {
+    let (mut simulation, timelines) = start_small_machines(1)?;
     let mut tasks = Vec::new();
     // The second phase keeps the burst from delaying the last calls of the first.
     for (rate, seconds) in [(600, 1), (600, 1), (9000, 2), (600, 2), (600, 1)] {
@@ -74,6 +93,7 @@ fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Viol
     let [before, after] = [0, 4].map(|index| count_commits(&simulation, &tasks[index], SECOND / 4));
     let burst_count = count_commits(&simulation, &tasks[2], 2 * SECOND);
     assert_eq!(count_commits(&simulation, &tasks[1], SECOND), 600);
+    assert!(count_commits(&simulation, &tasks[1], SECOND / 4) >= 585);
     assert_eq!((before, after, recovery_count), (600, 600, 0));
     assert!(burst_count >= 4000, "burst_count={burst_count}");
     simulation.verify()
@@ -81,7 +101,7 @@ fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Viol
 
 #[test]
 fn calls_that_wait_for_a_paused_node_keep_no_others_from_committing() -> Result<(), Violation> {
-    let (mut simulation, timelines) = start_cluster(9)?;
+    let (mut simulation, timelines) = start_cluster(1, 9)?;
     let placement = simulation.clients.placement.clone();
     let get_replicas = |timeline: TimelineId| &placement[timeline.0 as usize];
     let mut leaders = timelines.iter().map(|&timeline| get_replicas(timeline)[0]);
