@@ -53,4 +53,18 @@ A tester found it weaker only in that one client may now wait until the others h
 
 A tester compared these and both models. The burst test and the cost limits are weaker, and the rest is as strict or stricter.
 The old burst test was not wrong. Restored, it passed on seed 1, failed on 4 of seeds 1 to 10 by 1 to 3 calls of under 400 ms, and failed on seed 1 after unrelated commits.
-So the system has become slower there, and that is a known issue.
+Its limit is therefore a known issue, with an ignored test. The present test again requires 250 ms of 585 of the last 600 calls before the burst.
+A quarter of the windows' growth, half their initial size, and both together each missed the old limit too, and broke another of the test's.
+
+## With the [durable mirror](bug-hot-object-blocks-without-directory.md)
+
+A tester compared these. The first table has the changes of the first four.
+
+| Test | Verdict |
+|---|---|
+| `one_failed_mirror_…` | Weaker: the failure of one node, the mirror's leader, may cost 1 s instead of 50 ms. An election cannot meet the old limit |
+| `costs.rs` | Weaker by the added round of replication. The measured 14 trips on 9 nodes did not need their limit raised from 15 to 16 |
+| `participant_that_returns_…` | As strict. Its case of a mirror with a longer copy no longer exists |
+| `failed_relay_is_replaced` | The original limits, with a client that avoids a silent node. It is weaker in that calls to that node no longer time out one by one |
+| The `lose-mirrors` fault | As strict: it stops the majority of the mirror's timeline, where it stopped two of three mirrors |
+| `closure-takes-shortest-copy.patch`, `one-receipt-suffices.patch` | They broke quorums of mirrors, which are gone. `mirror-forgets-copies.patch` breaks their replacement. The tester did not run it |
