@@ -29,13 +29,18 @@ of two minimal frames, which are now 16 KiB instead of 8. No tester has compared
 `the_parameters_of_a_message_keep_their_order` expected a refusal although no message was pending. The refusal now
 [depends on the messages](bug-pending-message-misread.md), and `pending_messages.rs` has its cases with one. `format_2_is_stable` became
 `format_2_decodes`, and format 3 has the test of the encoding. The programs of `accepted_deploys_give_the_values_of_the_model` have further members.
+A tester found them as strict: the exchange of parameters is still refused with a message, and the model keeps its 256 cases.
 
 `an_object_of_an_undone_call_denotes_no_other_object` expected an abort when a listener of an undone call ran. The listener's registration is
 [now undone](bug-state-outlasts-call.md), so the test requires that both accounts keep their totals. A tester found it as strict.
 The abort remains in the code, and no longer has a test.
 
 `a_migration_can_be_removed_once_no_object_needs_it` expects the same refusal with [its new wording](bug-idle-object-skips-step.md). The fixture of the
-unreleased bundle format 3 was generated again, with the added fields.
+unreleased bundle format 3 was generated again, with the added fields. A tester found both as strict.
+
+`a_rollback_that_cannot_read_migrated_objects_must_convert_them_back` and two cases of `an_idle_object_can_take_a_shorter_path` deployed a rollback that is
+[now refused as ambiguous](bug-replaced-step-taken-for-rollback.md). They apply the remedy and expect the same values. The fixture of format 3 has two more fields.
+No tester has compared that change.
 
 `a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
 timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged.

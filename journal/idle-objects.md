@@ -28,9 +28,16 @@ Each statement of it that changes a field must occur, in order, in the new code'
 
 These have the same text as a documented repair, so only their arithmetic tells a mistake from one:
 
-- `if (from === 1) price *= 10` becomes `if (from === 2) price *= 100`. With `/= 10` that is the rollback with a higher version.
 - A statement that only older objects run changes the field, so it counts as a direct conversion.
-- The step of the latest version changes, which counts as its correction.
+- The step of the latest version changes, which counts as its correction. That includes an edit of a method or a constant that it uses.
+
+A step that resembles a rollback [is no longer trusted](bug-replaced-step-taken-for-rollback.md).
 
 A statement without an upper bound on the version runs once for an idle object, and once for each version for a called one. Under a condition that the
 compiler cannot evaluate, a skipped step is found only if its field is new, stale or of another type.
+
+## Computed initializers of 0.1.0
+
+That release did not record which fields came later, and its old code cannot be replayed. A refusal would apply to every computed initializer of such an
+application, also to the original ones, and would block changes of their types. An abort in the engine would be exact. It was not attempted, for lack of time.
+The script is `applications/computed_initializer_of_first_release_is_lost`.

@@ -1,6 +1,11 @@
 """Runs a sequence of deploys and calls on one object of the class Item."""
+import os
+import sys
+
+import harness
 from harness import Cluster, run_script
 
+RELEASE_VARIABLE = "VATLINE_OLD_BINARY" if "--first-release" in sys.argv else "VATLINE_PREVIOUS_BINARY"
 ROOT_SOURCE = "export default class Root extends Persistent { createItem() { return create(Item, []); } }"
 
 
@@ -9,15 +14,26 @@ def build_source(version, members, migration=None):
     return f"export class Item extends Persistent {{ static version = {version}; {members} {method} touchItem() {{}} }}\n{ROOT_SOURCE}"
 
 
-def run_sequence(first_source, steps, expected, allows_refusal=True):
-    """Creates an Item under first_source, performs steps (sources and method names), and compares getValue() of the latest Item with expected."""
+def run_sequence(first_source, steps, expected, allows_refusal=True, release_variable=None):
+    """Creates an Item under first_source, performs steps (sources and method names), and compares getValue() of the latest Item with expected.
+
+    The node runs the binary in the environment variable release_variable, if that is given, until the step "upgradeNode".
+    """
     def check_promise():
+        current_binary = harness.BINARY
+        if release_variable:
+            harness.BINARY = os.path.realpath(os.environ[release_variable])
         with Cluster(1) as cluster:
             cluster.deploy_source(first_source)
             item = cluster.fetch_result(cluster.root, "createItem")
             for step in steps:
                 if step == "createItem":
                     item = cluster.fetch_result(cluster.root, step)
+                elif step == "upgradeNode":
+                    cluster.kill_node(1)
+                    harness.BINARY = current_binary
+                    cluster.start_node(1)
+                    cluster.wait_until_healthy()
                 elif step.isidentifier():
                     if (reply := cluster.call_method(item, step)).code == "invalid_value":
                         return allows_refusal, f"method={step} aborted: {reply}"

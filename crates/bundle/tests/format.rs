@@ -126,6 +126,7 @@ fn add_upgrade_details(schema: &mut Schema) {
         [FieldEffect::SelfAssignment, FieldEffect::Overwrite, FieldEffect::NestedOverwrite, FieldEffect::Deletion];
     let statements = uses.into_iter().zip(effects).map(|(name_use, effect)| MigrationStatement {
         hash: hash_sources(["this.total++;"]),
+        own_hash: [3; 8],
         versions: vec![1..=2],
         uses: [("total".into(), name_use)].into(),
         effect: Some((effect, "total".into())),
@@ -154,7 +155,7 @@ fn format_3_is_stable() {
     let mut bundle = create_bundle();
     bundle.guards.extend([Guard::BigIntLiteral("-1".into()), Guard::new_opaque(&["typeof Price".into()])]);
     let enum_members = describe_tuple_labels(&["price", "fee"]).into_iter().collect();
-    let details = MemberDetails { is_refined: true, is_asserted: false, enum_members };
+    let details = MemberDetails { is_refined: true, is_asserted: false, is_ambient: true, enum_members };
     bundle.schema.members.insert(("Root".into(), "pay".into()), details);
     let signature = EarlierSignature {
         messages: MessageFilter {

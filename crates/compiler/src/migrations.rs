@@ -123,9 +123,10 @@ impl<'a> FlowDescriber<'a, '_> {
             has_unevaluated_condition |= flow.has_unevaluated_condition;
             for &(code, is_unconditional) in &flow.reachable_code {
                 let Names { uses, sources, .. } = self.collect_names(code, &flow.unreachable_spans);
+                let own_hash = hash_sources([sources[0]]);
                 let (hash, effect) = (hash_sources(sources), self.find_effect(code, is_unconditional));
                 let key = (code.span(), hash, uses.clone(), effect.is_some());
-                let statement = MigrationStatement { hash, versions: Vec::new(), uses, effect };
+                let statement = MigrationStatement { hash, own_hash, versions: Vec::new(), uses, effect };
                 let versions = &mut statements.entry(key).or_insert(statement).versions;
                 let adjacent = versions.pop_if(|range| *range.end() == version - 1);
                 versions.push(adjacent.map_or(version, |range| *range.start())..=flow.last_version);

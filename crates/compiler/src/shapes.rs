@@ -38,8 +38,8 @@ pub(crate) fn describe_schema<'a>(graph: &Graph<'a>, table: &ClassTable<'a>, rep
                 name,
                 MemberDetails {
                     is_refined: builder.is_refined,
-                    is_asserted: false,
                     enum_members: builder.enum_members,
+                    ..MemberDetails::default()
                 },
             );
         }
@@ -90,6 +90,20 @@ fn describe_class<'a>(
                 };
                 fields.push(describer.describe_field(name.clone(), syntax));
                 describer.details.entry(name.clone()).or_default().is_refined |= ambient.is_some();
+            }
+        }
+    }
+    let is_method = |name: &str| {
+        let mut methods = class.lineage.iter().flat_map(|(_, owner)| list_methods(owner));
+        name == "constructor" || methods.any(|method| !method.r#static && method.key.is_specific_static_name(name))
+    };
+    for &(module_index, owner) in &class.lineage {
+        let mut describer =
+            FieldDescriber { graph, table, class, module_index, owner, assignments: &[], details, report };
+        for (name, content) in describer.describe_ambient_fields() {
+            if !is_method(&name) && fields.iter().all(|field| field.name != name) {
+                details.insert(name.clone(), MemberDetails { is_ambient: true, ..MemberDetails::default() });
+                fields.push(FieldShape { name, origin: FieldOrigin::None, content });
             }
         }
     }
@@ -179,6 +193,20 @@ impl<'a> FieldDescriber<'a, '_> {
         parameters.chain(properties).map(|(name, syntax)| self.describe_field(name, syntax)).collect()
     }
 
+    /// Describes the fields that have `declare`, and the properties of the interfaces that merge with the class.
+    fn describe_ambient_fields(&mut self) -> Vec<(String, Content)> {
+        let owner = self.owner;
+        let fields = list_fields(owner).filter(|field| field.declare && !field.r#static).filter_map(|field| {
+            let name = get_member_name(get_class_name(owner), &field.key)?;
+            Some((name, self.describe_content(Variable::from_field(field), &[]).0))
+        });
+        let mut fields: Vec<_> = fields.collect();
+        let mut builder = GuardBuilder::new(self.graph, self.table, self.report);
+        builder.enter_class(self.class);
+        fields.extend(builder.describe_merged_properties(owner));
+        fields
+    }
+
     /// Gives the inherited `field` the type with which a `declare` repeats it.
     fn narrow_field(&mut self, field: &mut FieldShape, variable: Variable<'a>) {
         if variable.annotation.is_some() && !matches!(field.content, Content::Counter { .. }) {
@@ -228,15 +256,8 @@ impl<'a> FieldDescriber<'a, '_> {
         let is_evident = annotated_type.is_some() || creation.is_some();
         let runtime_type =
             annotated_type.or_else(|| values.clone().find_map(|value| builder.find_created_class(self.owner, value)));
-        let content = match runtime_type {
-            Some(counter) if counter.class_name == "Counter" => Content::Counter { min, max },
-            Some(map) if map.class_name == "PersistentMap" => Content::Map {
-                key: builder.describe_type_argument(&map, 0),
-                value: builder.describe_type_argument(&map, 1),
-            },
-            Some(list) if list.class_name == "PersistentList" => {
-                Content::List(builder.describe_type_argument(&list, 0))
-            }
+        let content = match runtime_type.and_then(|runtime_type| builder.describe_attachment(&runtime_type, min, max)) {
+            Some(content) => content,
             _ if assigned_values.len() > 1 && variable.annotation.is_none() && variable.value.is_none() => {
                 Content::Value(builder.describe_assigned_values(self.owner, assigned_values, variable.is_optional))
             }

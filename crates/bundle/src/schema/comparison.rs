@@ -78,7 +78,7 @@ impl Reader<'_> {
             reader: self,
             stored,
             path: MigrationPath::new(stored, self.target, self.shape),
-            skipped: SkippedVersion::find(self.history, stored, self.target, self.shape),
+            skips_version: SkippedVersion::find(self.history, stored, self.target, self.shape).is_some(),
             differences: Differences { details, ..Differences::default() },
         };
         comparison.compare_hierarchy();
@@ -90,7 +90,7 @@ impl Reader<'_> {
         comparison.compare_moved_values();
         comparison.compare_restored_fields();
         comparison.update_earlier_initializers();
-        comparison.compare_skipped_version();
+        comparison.compare_skipped_versions();
         comparison.compare_computed_initializers();
         comparison
     }
@@ -101,7 +101,7 @@ pub(super) struct Comparison<'a> {
     pub stored: &'a Generation,
     /// What will run on each object of `stored`.
     pub path: MigrationPath,
-    skipped: Option<SkippedVersion<'a>>,
+    skips_version: bool,
     pub differences: Differences,
 }
 
@@ -260,18 +260,31 @@ impl Comparison<'_> {
         }
     }
 
-    /// Finds the fields in which an object that skips a version would differ from one that was called under it.
-    fn compare_skipped_version(&mut self) {
-        let shape = self.reader.shape;
-        let Some(skipped) = &self.skipped else { return };
-        let (version, skipped_version) = (self.stored.get_header_version(), skipped.generation.get_header_version());
+    fn compare_skipped_versions(&mut self) {
+        self.compare_skipped_version(self.stored);
+        // A generation of format 1 also has the objects that have missed its last version.
+        if let Some(version) = self.stored.format_1_version
+            && self.differences.conflicts.is_empty()
+        {
+            let mut older = self.stored.clone();
+            older.versions.iter_mut().for_each(|(_, other)| *other = (*other).min(version - 1));
+            self.compare_skipped_version(&older);
+        }
+    }
+
+    /// Finds the fields in which an object of `stored` that skips a version would differ from one that was called under it.
+    fn compare_skipped_version(&mut self, stored: &Generation) {
+        let Reader { history, target, shape, .. } = *self.reader;
+        let Some(skipped) = SkippedVersion::find(history, stored, target, shape) else { return };
+        let path = MigrationPath::new(stored, target, shape);
+        let (version, skipped_version) = (stored.get_header_version(), skipped.generation.get_header_version());
         for field in shape.fields.iter().chain(skipped.shape.iter_extra_fields(shape)) {
             let (name, member) = (self.describe_field(field), format_field_name(&field.name));
             let was_reinitialized =
                 self.stored.details.reinitialized_fields.get(&field.name) == Some(&skipped.generation.id);
             let is_reinitialized = self.can_replace_steps(&field.name, &skipped.later);
             let Differences { conflicts, details, .. } = &mut self.differences;
-            match skipped.compare_field(field, &self.path, shape) {
+            match skipped.compare_field(field, &path, shape) {
                 Some(Divergence::MissingConversion) if was_reinitialized => {}
                 Some(Divergence::MissingConversion) if is_reinitialized => {
                     details.reinitialized_fields.insert(field.name.clone(), skipped.generation.id);
@@ -286,7 +299,12 @@ impl Comparison<'_> {
                     "objects of version {version} would run the steps that use {name} in another order than those that \
                      have migrated; put the new step after the earlier ones, in the same `migrate`"
                 )),
-                None if self.path.has_unevaluated_condition
+                Some(Divergence::EditedDependency) => conflicts.push(format!(
+                    "objects of version {version} would run a step that uses {name} with a method, function or constant \
+                     that has changed since version {skipped_version}; give the step a copy of the earlier code, or, if \
+                     its result is right, add `this.{member} = this.{member}` for their version only"
+                )),
+                None if stored.versions == self.stored.versions && self.path.has_unevaluated_condition
                     && self.path.may_change(field)
                     && shape.get_field(&field.name).is_some()
                     && !self.stored.declares_field(&field.name) =>
@@ -463,7 +481,7 @@ impl Comparison<'_> {
                 let problem = "is new and has no initializer, so it is undefined in stored objects";
                 self.require_conversion(field, problem.into(), "assign it");
             } else if !is_migrated
-                && self.skipped.is_none()
+                && !self.skips_version
                 && let Some((owner, _)) =
                     shape.migrations.iter().find(|(_, migration)| migration.uses_name(&field.name, 1))
                 && let Some(version) = self.stored.get_version(owner)

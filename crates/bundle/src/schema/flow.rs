@@ -21,6 +21,8 @@ pub struct Flow {
 pub struct MigrationStatement {
     /// Identifies the source.
     pub hash: [u8; 8],
+    /// The same without the methods, functions and constants that it uses.
+    pub own_hash: [u8; 8],
     /// The values of `fromVersion` that reach it.
     pub versions: Vec<RangeInclusive<u32>>,
     /// The strongest use of each property name and string.
@@ -116,6 +118,7 @@ impl Migration {
                 let is_assigned = self.assigned_names.contains(name);
                 MigrationStatement {
                     hash: self.hash,
+                    own_hash: self.hash,
                     versions: vec![1..=max_version],
                     uses: [(name.clone(), if is_assigned { NameUse::Deletion } else { NameUse::Mutation })].into(),
                     effect: None,

@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use oxc::{allocator::Allocator, ast::ast::TemplateElement, ast_visit::Visit, parser::Parser, span::SourceType};
 
 use super::{
-    Bound, Content, Declaration, FieldOrigin, FieldShape, Initializer, Initializers, Migration, UpgradeMembers,
-    ValueType, find_migration_owner,
+    Bound, Content, Declaration, FieldOrigin, FieldShape, Generation, Migration, UpgradeMembers, ValueType,
+    find_migration_owner,
 };
-use crate::{Bundle, Class, Guard, GuardId, describe_guard};
+use crate::{Bundle, Class, Guard, GuardId};
 
 pub(crate) fn derive_declarations(bundle: &Bundle) -> Vec<Declaration> {
     let codes = flatten_templates(bundle);
@@ -65,25 +65,30 @@ fn list_lineage<'a>(bundle: &'a Bundle, codes: &'a [String], class: &'a Class) -
     lineage.take(bundle.classes.len()).map(find_body).collect()
 }
 
-/// Returns the initializers that are literals, by class name. The code of format 2 has the same form as that of format 1.
-pub(super) fn derive_initializers(bundle: &Bundle) -> BTreeMap<String, Initializers> {
-    let codes = flatten_templates(bundle);
-    let derive_for_class = |class: &Class| {
-        let lineage = list_lineage(bundle, &codes, class);
-        let initializers = class.fields.iter().filter_map(|field| {
-            let Content::Value(value) = derive_content(find_initial_value(&lineage, field.initializer.as_ref()?)?)
-            else {
-                return None;
-            };
-            let source = match value.guards.get(1)? {
-                Guard::StringLiteral(text) => format!("\"{}\"", text.escape_default()),
-                _ => describe_guard(&value.guards, GuardId(1)),
-            };
-            Some((field.name.clone(), Initializer::Constant(source)))
-        });
-        (class.name.clone(), initializers.collect())
-    };
-    bundle.classes.iter().map(derive_for_class).collect()
+/// Returns the JavaScript of each initializer and the index of its module, by the names of the class and the field. The
+/// code of each later format has the same form.
+pub(super) fn list_initializer_sources(bundle: &Bundle) -> BTreeMap<(&str, &str), (usize, String)> {
+    let (codes, mut sources) = (flatten_templates(bundle), BTreeMap::new());
+    for class in &bundle.classes {
+        let owners = std::iter::successors(Some(class), |class| bundle.get_class(class.parent?));
+        let lineage: Vec<_> = list_lineage(bundle, &codes, class).into_iter().zip(owners).collect();
+        sources.extend(class.fields.iter().filter_map(|field| {
+            lineage.iter().find_map(|&(body, owner)| {
+                let source = find_initial_value(&[body], field.initializer.as_ref()?)?;
+                Some(((&*class.name, &*field.name), (owner.module_index as usize, source.to_owned())))
+            })
+        }));
+    }
+    sources
+}
+
+impl Generation {
+    /// Returns whether its first shape can be a result of [`derive_declarations`].
+    pub(super) fn may_have_format_1(&self) -> bool {
+        let fields = self.shapes.iter().take(1).flat_map(|shape| &shape.fields);
+        let mut types = fields.flat_map(|field| field.content.list_types());
+        self.id.0 == 0 && types.all(|value_type| value_type.has_member(ValueType::ROOT, &Guard::Any))
+    }
 }
 
 /// Returns the expression that the generated method `initializer` returns.

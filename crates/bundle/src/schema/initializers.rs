@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use vatline_model::DeployNumber;
 
 use super::{
-    FieldOrigin, FieldShape, GenerationState, MigrationPath, Shape,
+    FieldEffect, FieldOrigin, FieldShape, GenerationState, MigrationPath, MigrationStatement, Shape,
     assignability::{Unchecked, can_read_field},
     comparison::{Comparison, Reader},
+    format_field_name,
 };
 
 /// By the name of the field.
@@ -40,7 +41,6 @@ pub struct EarlierInitializer {
 #[derive(Clone, Copy)]
 pub(super) struct InitializerChange<'a> {
     pub deployed_number: DeployNumber,
-    /// Of a bundle before format 3, only the literals.
     pub deployed: &'a Initializers,
     pub new: &'a Initializers,
 }
@@ -81,9 +81,12 @@ impl Comparison<'_> {
                 && !self.path.overwrites_field(name)
             {
                 self.differences.conflicts.push(format!(
-                    "objects that are older than {} may not have run its earlier initializer, which is no constant; \
-                     keep the field with that initializer, and assign any other value in the constructor or in `migrate`",
-                    self.describe_name(name)
+                    "objects that are older than {0} may not have run its earlier initializer, which is no constant; \
+                     keep the field with that initializer and the code that it uses, and assign any other value in the \
+                     constructor or in `migrate`; to let them run edited functions or constants, raise the version and \
+                     add `this.{1} = this.{1}` to `migrate`",
+                    self.describe_name(name),
+                    format_field_name(name)
                 ));
             }
         }
@@ -101,10 +104,14 @@ impl Comparison<'_> {
     fn keep_initializer(&mut self, field: &FieldShape, deployed: &Shape, new_steps: &MigrationPath) {
         let Reader { shape, initializers, .. } = *self.reader;
         let Some(initializer) = initializers.deployed.get(&field.name) else { return };
+        let is_self_assignment =
+            |statement: &MigrationStatement| statement.has_effect(FieldEffect::SelfAssignment, &field.name);
+        let mut new_uses = new_steps.statements.iter().filter(|statement| statement.uses_name(&field.name));
+        let accepts_edits = self.path.statements.iter().any(is_self_assignment) && new_uses.all(is_self_assignment);
         let is_kept = match (initializer, initializers.new.get(&field.name)) {
-            // A function can be edited, unless a step converts its earlier results.
+            // With a self-assignment its functions and constants can be edited, unless a step converts the earlier results.
             (Initializer::Computed { hash, .. }, Some(Initializer::Computed { hash: new_hash, .. }))
-                if !new_steps.uses_name(&field.name) =>
+                if accepts_edits =>
             {
                 hash == new_hash
             }
@@ -115,7 +122,10 @@ impl Comparison<'_> {
             !new_steps.has_migration && deployed.migrations != shape.migrations && self.path.uses_name(&field.name);
         let lacks_initializer = |stored: &&Shape| stored.iter_initialized_names().all(|name| name != field.name);
         let older_shapes: Vec<_> = self.stored.shapes.iter().filter(lacks_initializer).collect();
-        if is_kept || is_corrected || older_shapes.is_empty() {
+        // Format 1 did not record the fields of earlier deploys. A constant that no object needs does no harm.
+        let may_be_missed = !older_shapes.is_empty()
+            || (matches!(initializer, Initializer::Constant(_)) && self.stored.may_have_format_1());
+        if is_kept || is_corrected || !may_be_missed {
             return;
         }
         // An object is upgraded only if its version or its set of initializers is not the deployed one.

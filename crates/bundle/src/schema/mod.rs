@@ -6,6 +6,7 @@
 
 mod assignability;
 mod comparison;
+mod derived_initializers;
 mod flow;
 pub(crate) mod format_1;
 mod history;
@@ -51,6 +52,8 @@ pub struct MemberDetails {
     pub is_refined: bool,
     /// The field starts without a part of its type, as in `{} as Totals`, so the code must expect that.
     pub is_asserted: bool,
+    /// Only `declare` or a merged interface declares the field, so formats 1 and 2 lack it.
+    pub is_ambient: bool,
     /// The [`ValueType::enum_members`] of a method's parameters.
     pub enum_members: BTreeMap<String, Guard>,
 }

@@ -8,7 +8,7 @@ use super::{
     ClassHistory, Declaration, FieldShape, Generation, GenerationId, GenerationState, Initializers, MessageHistory,
     MigrationPath, Shape, UnreadableMessages,
     comparison::{Differences, Reader},
-    format_1::derive_initializers,
+    derived_initializers::derive_initializers,
     format_field_name,
     initializers::InitializerChange,
     ownership::{VersionOrigin, transfer_versions},
@@ -92,8 +92,9 @@ impl DeployPlan {
         }
         let mut histories =
             deployed.map_or_else(Vec::new, |deployed| read_histories(deployed, deployed_bundle.clone()));
+        let new_bundle = bundle.as_ref();
         let [deployed_initializers, initializers] = [&deployed_bundle, &bundle].map(|bundle| match bundle {
-            Some(bundle) if bundle.schema.has_earlier_format => derive_initializers(bundle),
+            Some(bundle) if bundle.schema.has_earlier_format => derive_initializers(bundle, new_bundle),
             Some(bundle) => bundle.schema.initializers.clone(),
             None => BTreeMap::new(),
         });

@@ -25,7 +25,10 @@ pub(super) fn refine_histories(
     for (class, declaration) in bundle.classes.iter().zip(&bundle.schema.declarations) {
         let Some(history) = histories.iter_mut().find(|history| history.class_name == class.name) else { continue };
         for field in &declaration.fields {
-            if bundle.schema.get_member(&class.name, &field.name).is_some_and(|member| member.is_refined) {
+            let member = bundle.schema.get_member(&class.name, &field.name);
+            if member.is_some_and(|member| member.is_ambient) && !new_words.contains(field.name.as_str()) {
+                add_unrecorded_field(history, field);
+            } else if member.is_some_and(|member| member.is_refined) {
                 erase_imprecise_types(history, field, classes);
             }
             let current = history.generations.iter_mut().find(|generation| Some(generation.id) == history.current);
@@ -57,6 +60,17 @@ pub(super) fn refine_histories(
         }
     }
     Ok(())
+}
+
+/// Adds `field`, with an unchecked type, to each shape that lacks it.
+fn add_unrecorded_field(history: &mut ClassHistory, field: &FieldShape) {
+    let shapes = history.generations.iter_mut().flat_map(|generation| &mut generation.shapes);
+    for shape in shapes.filter(|shape| shape.get_field(&field.name).is_none()) {
+        shape.fields.push(FieldShape { content: Content::Value(ValueType::new_unknown()), ..field.clone() });
+    }
+    for generation in &mut history.generations {
+        generation.undeclared_fields.retain(|undeclared| undeclared.name != field.name);
+    }
 }
 
 /// Makes each stored type unchecked that lacks a part of the refined type of `field`. The engine then checks the values.

@@ -11,8 +11,6 @@ pub(super) struct SkippedVersion<'a> {
     pub generation: &'a Generation,
     pub shape: &'a Shape,
     stored: &'a Generation,
-    /// The shapes of the versions before the skipped one.
-    older_shapes: Vec<&'a Shape>,
     /// How the code of that version migrated the objects.
     pub earlier: MigrationPath,
     /// How the new code migrates them from there.
@@ -24,10 +22,16 @@ pub(super) enum Divergence {
     /// Only steps are missing that convert the value of an initializer, so another initializer can replace them.
     MissingConversion,
     ExchangedSteps,
+    /// A step has the same text, but a method, function or constant that it uses does not.
+    EditedDependency,
 }
 
 /// The statements of a path that use one field, each with the index of the equal statement that the idle object runs.
 type Matches<'a> = Vec<(&'a MigrationStatement, Option<usize>)>;
+
+fn iter_missing<'a>(matches: &Matches<'a>) -> impl Iterator<Item = &'a MigrationStatement> {
+    matches.iter().filter(|(_, index)| index.is_none()).map(|(statement, _)| *statement)
+}
 
 impl<'a> SkippedVersion<'a> {
     /// The new code has `new_shape`, and upgrades objects to `target`.
@@ -41,14 +45,18 @@ impl<'a> SkippedVersion<'a> {
             |first: &Generation, second: &Generation| second.is_ahead_of(first) && !first.is_ahead_of(second);
         let skipped = history.generations.iter().rfind(|other| precedes(stored, other) && precedes(other, target))?;
         let shape = skipped.shapes.last()?;
-        let older_generations =
-            history.generations.iter().filter(|other| precedes(other, skipped) && !stored.is_ahead_of(other));
+        // Formats 1 and 2 have no flow, but an unchanged `migrate` has that of the new code.
+        let mut described_shape = shape.clone();
+        for (owner, migration) in &mut described_shape.migrations {
+            if migration.flow.is_none() && new_shape.has_same_migration(shape, owner) {
+                migration.flow.clone_from(&new_shape.get_migration(owner)?.flow);
+            }
+        }
         Some(Self {
             generation: skipped,
             shape,
             stored,
-            older_shapes: older_generations.flat_map(|generation| &generation.shapes).collect(),
-            earlier: MigrationPath::new(stored, skipped, shape),
+            earlier: MigrationPath::new(stored, skipped, &described_shape),
             later: MigrationPath::new(skipped, target, new_shape),
         })
     }
@@ -71,27 +79,43 @@ impl<'a> SkippedVersion<'a> {
                 .collect()
         });
         let is_declared = new_shape.get_field(name).is_some();
-        let is_replaced = unmatched.iter().any(|(_, statement)| statement.may_change(field) || !is_declared);
+        // Without a flow, a statement that only the idle object runs may be the earlier step and not a replacement.
+        let lacks_flow = actual.is_exact
+            && !self.earlier.is_exact
+            && !self.earlier.has_unevaluated_condition
+            && self.earlier.uses_name(name);
+        let is_replaced = unmatched.iter().any(|(_, statement)| {
+            statement.has_effect(FieldEffect::SelfAssignment, name)
+                || (statement.may_change(field) && !lacks_flow && !self.has_edited_dependency(statement))
+                || !is_declared
+        });
         let is_exact = actual.is_exact && self.earlier.is_exact;
-        if is_replaced || !(is_declared || actual.uses_name(name)) || (!is_exact && actual.may_change(field)) {
+        if is_replaced
+            || !(is_declared || actual.uses_name(name))
+            || (!is_exact && !lacks_flow && actual.may_change(field))
+        {
             return None;
         }
-        let is_missing =
-            |(statement, index): &&(&MigrationStatement, Option<usize>)| index.is_none() && statement.may_change(field);
         let is_overwritten = later.first().is_some_and(|(statement, _)| statement.overwrites_field(name));
-        let missing_earlier = earlier.iter().filter(is_missing).filter(|(statement, _)| {
+        let is_affected = |statement: &MigrationStatement| match statement.may_change(field) {
+            true => !is_overwritten,
+            false => statement.uses_name(name) && self.later.may_change(field),
+        };
+        if unmatched.iter().any(|(_, statement)| self.has_edited_dependency(statement) && is_affected(statement)) {
+            return Some(Divergence::EditedDependency);
+        }
+        let may_be_kept = lacks_flow && unmatched.iter().any(|(_, statement)| statement.uses_name(name));
+        let missing_earlier = iter_missing(&earlier).filter(|statement| {
             // An inexact path also has statements that did not run, or that only read.
             let is_certain = self.earlier.is_exact
                 || !self.stored.declares_field(name)
-                || (statement.uses[name] >= NameUse::Assignment && !new_shape.has_migration_of(name));
-            !is_overwritten && is_certain
+                || (statement.uses[name] >= NameUse::Assignment && (lacks_flow || !new_shape.has_migration_of(name)));
+            let is_needed = (is_certain && statement.may_change(field)) || (lacks_flow && actual.may_change(field));
+            is_needed && !is_overwritten && !may_be_kept
         });
-        let missing_later: Vec<_> =
-            later.iter().filter(is_missing).filter(|(statement, _)| !self.is_repetition(statement, actual)).collect();
-        if !missing_later.is_empty() && self.is_converted_back(field, &earlier) {
-            return None;
-        }
-        let missing: Vec<_> = missing_earlier.chain(missing_later).map(|(statement, _)| *statement).collect();
+        let missing_later = iter_missing(&later)
+            .filter(|statement| statement.may_change(field) && !self.is_repetition(statement, actual));
+        let missing: Vec<_> = missing_earlier.chain(missing_later).collect();
         if !missing.is_empty() {
             let is_conversion = !actual.uses_name(name)
                 && missing.iter().all(|statement| self.converts_initial_value(statement, name, new_shape));
@@ -109,6 +133,13 @@ impl<'a> SkippedVersion<'a> {
         (is_exact && is_exchanged).then_some(Divergence::ExchangedSteps)
     }
 
+    /// Returns whether the new code's `statement` differs from one of the earlier path only in the code that it uses.
+    fn has_edited_dependency(&self, statement: &MigrationStatement) -> bool {
+        let mut originals =
+            self.earlier.statements.iter().filter(|other| other.own_hash == statement.own_hash).peekable();
+        self.earlier.is_exact && originals.peek().is_some() && originals.all(|other| other.hash != statement.hash)
+    }
+
     /// Returns whether both versions run `statement`, and once is enough: it has no condition on the version, or it
     /// recomputes a field.
     fn is_repetition(&self, statement: &MigrationStatement, actual: &MigrationPath) -> bool {
@@ -116,15 +147,6 @@ impl<'a> SkippedVersion<'a> {
             && (statement.versions.iter().any(|range| *range.end() == u32::MAX)
                 || statement.effect.is_some()
                 || self.generation.undeclared_fields.iter().any(|stale| statement.may_change(stale)))
-    }
-
-    /// Returns whether the later step may undo the skipped version, as in a rollback with a higher version. `field` then
-    /// has an older declaration again, or has lost the step that used it.
-    fn is_converted_back(&self, field: &FieldShape, earlier: &Matches) -> bool {
-        let has_field =
-            |shape: &Shape| shape.get_field(&field.name).is_some_and(|other| other.content == field.content);
-        self.older_shapes.iter().any(|shape| has_field(shape))
-            && (!has_field(self.shape) || earlier.iter().any(|(_, index)| index.is_none()))
     }
 
     /// Returns whether `statement` derives the field `name` only from its own initial value, or from that of a field

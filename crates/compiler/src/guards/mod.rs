@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     ast::ast::*,
+    ast_visit::{Visit, walk},
     span::{GetSpan, Span},
     syntax::symbol::SymbolId,
 };
@@ -157,6 +158,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         let get_name = |pattern: &BindingPattern, index: usize| {
             pattern.get_identifier_name().map_or_else(|| format!("arguments[{index}]"), |name| name.to_string())
         };
+        PatternLabeler(&mut self.enum_members).visit_formal_parameters(&function.params);
         let mut parameters = Vec::new();
         for (index, parameter) in function.params.items.iter().enumerate() {
             let mut guard = match get_annotation(&parameter.type_annotation) {
@@ -342,5 +344,19 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             }
         }
         Ok(members)
+    }
+}
+
+/// Adds the names in each array pattern to a method's enum members, as the labels of a tuple.
+struct PatternLabeler<'a>(&'a mut BTreeMap<String, Guard>);
+
+impl<'a> Visit<'a> for PatternLabeler<'_> {
+    fn visit_expression(&mut self, _: &Expression<'a>) {}
+
+    fn visit_array_pattern(&mut self, pattern: &ArrayPattern<'a>) {
+        let names =
+            pattern.elements.iter().map_while(|element| Some(element.as_ref()?.get_identifier_name()?.as_str()));
+        self.0.extend(vatline_bundle::describe_tuple_labels(&names.collect::<Vec<_>>()));
+        walk::walk_array_pattern(self, pattern);
     }
 }

@@ -3,10 +3,13 @@
 //! is an error.
 
 use oxc::ast::ast::*;
-use vatline_bundle::{Guard, GuardId, ValueType};
+use vatline_bundle::{Bound, Content, Guard, GuardId, ValueType};
 
-use super::{GuardBuilder, Literals, Purpose, Scope, Variable};
-use crate::graph::{Definition, MAX_CHAIN_LENGTH, Meaning};
+use super::{GuardBuilder, Literals, Purpose, Scope, Slot, Syntax, Variable};
+use crate::{
+    classes::get_class_name,
+    graph::{Definition, MAX_CHAIN_LENGTH, Meaning},
+};
 
 /// A class of the runtime with its type arguments, and what the names in those denote.
 #[derive(Clone)]
@@ -37,7 +40,55 @@ impl<'a> GuardBuilder<'a, '_> {
         self.finish_stored_type(guard)
     }
 
-    pub fn describe_type_argument(&mut self, runtime_type: &RuntimeType<'a>, index: usize) -> ValueType {
+    /// Describes the properties of the interfaces that have the name of `owner`.
+    pub fn describe_merged_properties(&mut self, owner: &'a Class<'a>) -> Vec<(String, Content)> {
+        let scope = self.get_class_scope(owner);
+        let (module, mut contents) = (&self.graph.modules[scope.module_index], Vec::new());
+        for (_, definition) in module.list_definitions().filter(|(name, _)| *name == get_class_name(owner)) {
+            let Definition::Interface(_, interface) = definition else { continue };
+            let slot = self.defer_syntax(Syntax::Interface(interface), &scope);
+            match self.get_single_member(slot) {
+                Ok(Guard::Object { properties, .. }) => {
+                    contents.extend(properties.into_iter().map(|(name, id)| (name, self.describe_property(id))));
+                }
+                Ok(_) => {}
+                Err(reason) => self.report.add_error(
+                    &module.file,
+                    interface.id.span,
+                    format!("cannot work out the fields of this interface: {reason}"),
+                    "Remove the interface, and list each field in the class with `declare`.",
+                ),
+            }
+        }
+        contents
+    }
+
+    fn describe_property(&mut self, id: GuardId) -> Content {
+        self.reset_evaluations();
+        self.enum_members.clear();
+        // The first member of an optional property's union is its annotation.
+        let annotated_id = match &self.slots[id.0 as usize] {
+            Slot::Evaluated(Guard::Union(members)) => members.first().copied().unwrap_or(id),
+            _ => id,
+        };
+        (self.get_slot_annotation(annotated_id))
+            .and_then(|(annotation, scope)| self.find_runtime_type(annotation, scope))
+            .and_then(|runtime_type| self.describe_attachment(&runtime_type, Bound::Unknown, Bound::Unknown))
+            .unwrap_or_else(|| Content::Value(self.finish_stored_type(id)))
+    }
+
+    /// Returns `None` unless `runtime_type` is a collection, or a `Counter`, which gets the bounds `min` and `max`.
+    pub fn describe_attachment(&mut self, runtime_type: &RuntimeType<'a>, min: Bound, max: Bound) -> Option<Content> {
+        let mut describe_argument = |index| self.describe_type_argument(runtime_type, index);
+        match runtime_type.class_name {
+            "Counter" => Some(Content::Counter { min, max }),
+            "PersistentMap" => Some(Content::Map { key: describe_argument(0), value: describe_argument(1) }),
+            "PersistentList" => Some(Content::List(describe_argument(0))),
+            _ => None,
+        }
+    }
+
+    fn describe_type_argument(&mut self, runtime_type: &RuntimeType<'a>, index: usize) -> ValueType {
         let annotation = runtime_type.arguments.and_then(|arguments| arguments.params.get(index));
         self.describe_stored_type(Variable { annotation, ..Variable::default() }, &runtime_type.scope)
     }

@@ -198,10 +198,12 @@ fn a_rollback_that_cannot_read_migrated_objects_must_convert_them_back() {
     ));
     cluster.expect_fields(item, r#"{"mills": 50}"#);
     cluster.expect_refusal(&format_item("static version = 2; cents = 0;"), "removes Item.mills and adds Item.cents");
-    cluster.deploy(&format_item(
+    let rollback = format_item(
         "static version = 3; cents = 0;
          migrate(from: number) { if (from === 2) { this.cents = this.mills / 10; delete this.mills; } }",
-    ));
+    );
+    cluster.expect_refusal(&rollback, "`this.cents = this.cents` for their version only");
+    cluster.deploy(&rollback.replace("delete this.mills; }", "delete this.mills; } else this.cents = this.cents;"));
     [item, untouched].into_iter().for_each(|item| cluster.expect_fields(item, r#"{"cents": 5}"#));
 }
 

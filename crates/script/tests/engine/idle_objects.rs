@@ -4,7 +4,9 @@ use vatline_model::{ErrorCode, Reference};
 
 use crate::{cluster::*, harness::*};
 
-fn format_version(version: u32, members: &str, steps: &str) -> String {
+const ROLLBACK_STEP: &str = "if (from === 2) this.price /= 10; else this.price = this.price;";
+
+pub fn format_version(version: u32, members: &str, steps: &str) -> String {
     format_item(&format!("static version = {version}; {members} async migrate(from: number) {{ {steps} }}"))
 }
 
@@ -116,16 +118,9 @@ fn a_deploy_that_would_give_an_idle_object_other_values_is_refused_with_a_remedy
 #[test]
 fn an_idle_object_can_take_a_shorter_path() {
     for (versions, expected) in [
+        (&[("", "if (from === 1) this.price *= 10;"), ("", ROLLBACK_STEP)][..], r#"{"price": 5}"#),
         (
-            &[("", "if (from === 1) this.price *= 10;"), ("", "if (from === 2) this.price /= 10;")][..],
-            r#"{"price": 5}"#,
-        ),
-        (
-            &[
-                ("", "this.price *= 10;"),
-                ("", "if (from === 2) this.price /= 10;"),
-                ("", "if (from !== 2) this.price *= 10;"),
-            ],
+            &[("", "this.price *= 10;"), ("", ROLLBACK_STEP), ("", "if (from !== 2) this.price *= 10;")],
             r#"{"price": 50}"#,
         ),
         (
@@ -202,4 +197,71 @@ fn a_migration_reads_a_getter_that_replaced_a_field_without_a_value() {
     let sources = [format_item(members), format_version(2, members, "this.summary.label = this.label;")];
     let (mut cluster, items) = store_twins("summary = { label: '' }; label?: string;", &sources);
     items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"summary": {"label": "new"}}"#));
+}
+
+#[test]
+fn a_step_that_resembles_a_rollback_needs_a_statement_for_the_older_objects() {
+    for (members, intermediate, first_step, second_step, expected) in [
+        ("a = 5;", "a = 5;", "this.a *= 10;", "this.a /= 10;", "5"),
+        ("a = 5;", "a = '';", "this.a = String(this.a);", "this.a = Number(this.a);", "5"),
+        ("a = 5;", "b = 5;", "this.b = this.a; delete this.a;", "this.a = this.b; delete this.b;", "5"),
+        ("a = [5];", "a = [5];", "this.a.push(1);", "this.a.pop();", "[5]"),
+        ("a = new Counter(5);", "a = new Counter(5);", "this.a.add(1);", "this.a.add(-1);", "5"),
+        (
+            "a = new PersistentMap();",
+            "a = new PersistentMap();",
+            "await this.a.set(0, 1);",
+            "await this.a.delete(0);",
+            "0",
+        ),
+    ] {
+        let members = format!(
+            "{members} getValue(a: any = this.a) {{
+               return a instanceof Counter ? a.get() : a instanceof PersistentMap ? a.getSize() : a;
+             }}"
+        );
+        let (mut cluster, items) = store_twins(&members, &[format_version(2, intermediate, first_step)]);
+        let steps = format!("if (from === 2) {{ {second_step} }}");
+        cluster.expect_refusal(&format_version(3, &members, &steps), "`this.a = this.a` for their version only");
+        cluster.deploy(&format_version(3, &members, &format!("{steps} else this.a = this.a;")));
+        items.into_iter().for_each(|item| expect_json(cluster.harness.call_on(item, "getValue", &[]), expected));
+    }
+}
+
+#[test]
+fn an_older_step_keeps_the_methods_that_it_calls() {
+    for step in ["this.total = 2 * this.getDollars();", "if (this.getDollars() > 1) this.total = 10;"] {
+        let (fields, first_step) = ("price = 5; total = 0;", format!("if (from < 2) {{ {step} }}"));
+        let second = format_version(2, &format!("{fields} getDollars() {{ return this.price; }}"), &first_step);
+        let (mut cluster, items) = store_twins("price = 5;", &[second]);
+        let third = format_version(
+            3,
+            &format!("{fields} getDollars() {{ return this.price / 100; }} getOldDollars() {{ return this.price; }}"),
+            &format!("{first_step} if (from < 3) this.price *= 100;"),
+        );
+        cluster.expect_refusal(&third, "a method, function or constant that has changed");
+        cluster.deploy(&third.replace(
+            "if (from < 3)",
+            "if (from < 2) { this.total = this.total; this.price = this.price; } if (from < 3)",
+        ));
+        cluster.deploy(&third.replace("this.getDollars", "this.getOldDollars"));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 500, "total": 10}"#));
+    }
+}
+
+#[test]
+fn a_computed_initializer_keeps_the_constants_that_it_uses() {
+    let format_source = |rate, members: &str| {
+        format!("const RATE = {rate}; {}", format_item(&format!("price = 5; fee = this.price * RATE; {members}")))
+    };
+    for (remedy, idle_fee) in [
+        (format_source(2, "constructor() { super(); this.fee = this.price * 3; }"), 10),
+        (format_source(3, "static version = 2; migrate() { this.fee = this.fee; }"), 15),
+    ] {
+        let (mut cluster, [idle, called]) = store_twins("price = 5;", &[format_source(2, "")]);
+        cluster.expect_refusal(&format_source(3, ""), "its earlier initializer, which is no constant");
+        cluster.deploy(&remedy);
+        cluster.expect_fields(idle, &format!(r#"{{"price": 5, "fee": {idle_fee}}}"#));
+        cluster.expect_fields(called, r#"{"price": 5, "fee": 10}"#);
+    }
 }

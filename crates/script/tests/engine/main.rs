@@ -9,6 +9,7 @@ mod conversions;
 mod deploy_histories;
 mod deploys;
 mod differential;
+mod earlier_histories;
 mod facets;
 mod fetches;
 mod fields;

@@ -65,3 +65,17 @@ fn a_change_that_keeps_the_meaning_of_messages_is_accepted() {
         expect_json(cluster.deliver_message(message), EXPECTED);
     }
 }
+
+#[test]
+fn the_names_in_an_array_pattern_keep_their_order() {
+    for (parameter, arguments) in
+        [("[a, b]: number[]", "[1, 2]"), ("...[a, b]: number[]", "1, 2"), ("{ c: [a, b = 0] }", "{ c: [1] }")]
+    {
+        let source = format_item(&format!("pay({parameter}) {{}} start() {{ send(getRef(this)).pay({arguments}); }}"));
+        let mut cluster = Cluster::new(&source);
+        let item = cluster.create_item();
+        cluster.harness.call_on(item, "start", &[]).unwrap();
+        cluster.expect_refusal(&source.replace("[a, b", "[b, a"), "[a, b].a in the parameters of Item.pay");
+        cluster.deploy(&source.replace("[a, b", "[price, b"));
+    }
+}

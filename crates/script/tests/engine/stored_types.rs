@@ -13,6 +13,7 @@ fn a_rename_is_found_however_the_type_is_written() {
     let fields = [
         "state = { all: [] as Sale[] };",
         "state = SALES;",
+        "declare state: Sale;",
         "state = { all: new Map<string, Sale>() };",
         "state = { ...FLAGS };",
         "state = createFlags();",
@@ -23,6 +24,9 @@ fn a_rename_is_found_however_the_type_is_written() {
     ];
     let classes = [
         "class Item extends Registry<Sale> {}",
+        "interface Item { state?: Sale } class Item extends Persistent {}",
+        "interface Item { state?: Table<Sale> } class Item extends Persistent {}",
+        "interface State { state: Sale } interface Item extends State {} class Item extends Persistent {}",
         "class Item<T = Sale> extends Registry<T> {}",
         "class Item extends Registry<number> { declare last: Sale | undefined; }",
     ];
@@ -152,4 +156,15 @@ fn an_application_of_an_earlier_release_can_be_deployed_again() {
         cluster.deploy(&source.replace("isSold", "isTaken"));
         expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "Item.state");
     }
+}
+
+#[test]
+fn a_merged_interface_needs_evident_properties() {
+    let declarations = "type Element<T> = T extends (infer E)[] ? E : never; type State = Element<{ a: number }[]>;";
+    let source = |class| format!("import {{ Persistent }} from 'vatline'; {declarations} {class} export default Item;");
+    let compile =
+        |class| vatline_compiler::compile_sources(&[("app.ts", &source(class))]).map_err(|error| error.to_string());
+    let error = compile("interface Item extends State {} class Item extends Persistent {}").unwrap_err();
+    assert!(error.contains("cannot work out the fields of this interface"), "{error}");
+    compile("class Item extends Persistent { declare a: State['a']; }").unwrap();
 }

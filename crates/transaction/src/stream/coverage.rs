@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
 
 use super::PreparedBranch;
-use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Write};
+use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Sending, Write};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
 
@@ -54,10 +54,16 @@ impl PreparedBranch {
         };
         executed.rows.iter().all(covers_row)
             && executed.scans.iter().all(|scan| self.covers_range(&scan.range))
-            && executed
-                .iter_destinations()
-                .all(|timeline| self.footprint.iter_destinations().any(|other| other == timeline))
+            && executed.sends.iter().all(|sending| covers_sending(&self.footprint.sends, sending))
     }
+}
+
+/// A prepare holds up the channel of each message, and checks that no deploy has retired a message or a timer.
+fn covers_sending(prepared: &[Sending], executed: &Sending) -> bool {
+    let get_key = |Sending { message, due_ms, .. }: &Sending| {
+        (message.target.class, message.deploy, due_ms.is_none().then_some(message.target.timeline))
+    };
+    prepared.iter().any(|other| get_key(other) == get_key(executed) && other.message.method == executed.message.method)
 }
 
 impl RowFootprint {
@@ -142,8 +148,10 @@ impl Widening {
                 });
                 self.merge_row(&mut footprint.rows[index].1, old);
             }
-            if footprint.sends.is_empty() {
-                footprint.sends.clone_from(&previous.sends);
+            for sending in &previous.sends {
+                if !covers_sending(&footprint.sends, sending) {
+                    footprint.sends.push(sending.clone());
+                }
             }
         }
         if has_new_entry {
@@ -172,7 +180,7 @@ impl Widening {
 
 #[cfg(test)]
 mod tests {
-    use vatline_model::{Bounds, TimelineId};
+    use vatline_model::{Bounds, ClassId, DeployNumber, Message, ObjectId, Reference, TimelineId};
 
     use super::*;
 
@@ -190,6 +198,28 @@ mod tests {
         branch.resolve_additions(&mut executed, &[(address, Row::default())]);
         assert!(branch.covers(&executed));
         assert_eq!(executed.rows[0].1.apply(&Row::default()), Row::default());
+    }
+
+    #[test]
+    fn only_a_branch_that_sends_to_a_method_covers_a_message_to_it() {
+        let build_footprint = |method: &str, due_ms| {
+            let target =
+                Reference { timeline: TimelineId(2), object: ObjectId([0; 12]), class: ClassId(1), facet: None };
+            let message =
+                Message { target, method: method.into(), arguments: Default::default(), deploy: DeployNumber(1) };
+            Footprint { sends: vec![Sending { message, due_ms, is_from_call: true }], ..Footprint::default() }
+        };
+        let prepare_branch =
+            |footprint| PreparedBranch { timeline: TimelineId(1), footprint, snapshot: Default::default() };
+        for due_ms in [None, Some(1)] {
+            let [payment, refund] = ["pay", "refund"].map(|method| build_footprint(method, due_ms));
+            let branch = prepare_branch(payment.clone().into());
+            assert!(branch.covers(&payment) && !branch.covers(&refund));
+            let mut footprints = Footprints::from([(TimelineId(1), refund.clone().into())]);
+            Widening::default().merge_locks(&mut footprints, &[branch], None);
+            let branch = prepare_branch(footprints[&TimelineId(1)].clone());
+            assert!(branch.covers(&payment) && branch.covers(&refund));
+        }
     }
 
     #[test]
