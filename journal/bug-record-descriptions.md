@@ -15,3 +15,8 @@ The first three fixes are in the reader, so they also correct stored turns. A re
 and is now absent. A migration that changes no field still has no change, since it changes nothing that a program sees.
 
 **Tests.** `changes_describe_the_committed_state`, `a_message_has_no_result`, `a_truncated_turn_is_in_the_history_of_every_object_that_it_changed`.
+
+**Turns of 0.2.0.** The `break-record` tester, a model, replayed the record of random swaps of maps, lists and counters across an upgrade.
+0.2.0 had recorded the size of an empty map whose cell went from 0 to absent, which read as `set` to 0 (`clients/old_turn_sets_empty_map_to_zero`).
+The reader now omits an unchanged count (`an_unchanged_count_is_no_change`). A `Counter` that 0.2.0 put in place of a collection of the
+same size stays missing, since those turns do not have its value.

@@ -319,8 +319,10 @@ impl<'a> TurnBuilder<'a> {
 
     fn add_count(&mut self, column: &'a [u8], count: i64, previous: i64) {
         let field = get_counter_field(column).unwrap_or(column);
-        if !self.get_counter_use(field).is_hidden {
-            let previous = if self.get_counter_use(field).is_new { None } else { self.convert_json(&previous) };
+        let CounterUse { is_new, is_hidden, .. } = self.get_counter_use(field);
+        // Release 0.2.0 recorded the size of an empty collection when its cell went from 0 to absent.
+        if !is_hidden && (is_new || count != previous) {
+            let previous = if is_new { None } else { self.convert_json(&previous) };
             let values = [None, self.convert_json(&count), previous];
             self.add_change(ChangeAction::Set, Some(field), values);
         }

@@ -195,3 +195,23 @@ fn adopted_segments_are_read_after_a_restart_and_expire_in_order_of_age() {
     let recipient = RecordWriter::open(directories[1].path().into(), max_bytes).unwrap();
     assert_eq!(read_page(&recipient, 1, TurnFilter::default()), (vec![], Some(7)));
 }
+
+/// Release 0.2.0 recorded the size of an empty collection when its cell went from 0 to absent.
+#[test]
+fn an_unchanged_count_is_no_change() {
+    for (previous_count, expected_change_count) in [(0, 0), (1, 1)] {
+        let (object, previous) = (ObjectId([1; 12]), &vatline_model::encode_counter(previous_count));
+        let details = postcard::to_stdvec(&(
+            TurnOrigin { tag: None, call: None },
+            TurnEffect::Object { object, class: [9, 0, 0, 0] },
+            TurnEffect::Cell { column: b"orders\xff", value: &[], previous },
+        ))
+        .unwrap();
+        let (timestamp, method) = Default::default();
+        let turn = TurnRecord { timestamp, root: TIMELINE, object, method, error: None, details: details[..].into() };
+        let start = ChainPosition { entry_index: 0, turn_count: 0, digest: 0 };
+        let (run, class_names) = (HistoryRun::from_turns(start, timestamp, [turn].into_iter()), ClassNames::default());
+        let turn = describe_history(TIMELINE, &run, 1..=1, &class_names).next().unwrap();
+        assert_eq!(turn.changes.len(), expected_change_count);
+    }
+}
