@@ -18,6 +18,7 @@ mod membership;
 mod memory;
 mod old_client;
 mod record;
+mod record_search;
 mod rotation;
 mod salvage;
 mod undecided;

@@ -44,14 +44,15 @@ pub struct CallMatches {
     pub turns: Vec<RecordedTurn>,
     /// A call is missing if all nodes that committed it are among these.
     pub unreachable_nodes: Vec<NodeId>,
-    /// Set if further calls may have the id, because the search has not reached the end of a timeline.
+    /// Set if further calls may have the id, because the search has not reached the end of a timeline, or has
+    /// found none while a node is unreachable.
     pub outage: Option<Error>,
 }
 
 #[derive(Default)]
 struct IndexSearch {
-    /// Each match, with a node that has its turn.
-    positions: BTreeMap<TurnPosition, NodeId>,
+    /// The matches that the filter selects.
+    turns: Vec<RecordedTurn>,
     answered_nodes: BTreeSet<NodeId>,
     unreachable_nodes: Vec<NodeId>,
     has_archive: bool,
@@ -131,24 +132,31 @@ impl Client {
         vatline_value::parse_transaction_id(id)?;
         let filter = TurnFilter { id: Some(id.into()), ..filter };
         let (search, outage) = match timeline {
-            Some(timeline) => self.search_timeline(id, timeline).await?,
-            None => self.search_all_vats(id).await?,
+            Some(timeline) => self.search_timeline(id, &filter, timeline).await?,
+            None => self.search_all_vats(id, &filter).await?,
         };
-        let mut matches = CallMatches { turns: Vec::new(), unreachable_nodes: search.unreachable_nodes, outage };
-        let reads = stream::iter(search.positions).map(|(position, node)| self.read_match(node, position, &filter));
-        let turns: Vec<_> = reads.buffered(MAX_CONCURRENT_TIMELINES).try_collect().await?;
-        matches.turns.extend(turns.into_iter().flatten());
+        let mut matches = CallMatches { turns: search.turns, unreachable_nodes: search.unreachable_nodes, outage };
         if matches.turns.is_empty() && search.has_archive {
             matches.turns = self.scan_timelines(timeline, &filter).await?;
+        }
+        // A move copies no turns, so any node can have the only copy.
+        if let ([], [node, ..]) = (&matches.turns[..], &matches.unreachable_nodes[..]) {
+            matches.outage.get_or_insert_with(|| build_outage_error(format!("node={node} may have the call")));
         }
         matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock));
         Ok(matches)
     }
 
     /// Also returns [`CallMatches::outage`].
-    async fn search_timeline(&self, id: &str, timeline: TimelineId) -> Result<(IndexSearch, Option<Error>), Error> {
-        let search = self.search_nodes(id, Some(timeline), None).await?;
-        if !search.positions.is_empty() {
+    async fn search_timeline(
+        &self,
+        id: &str,
+        filter: &TurnFilter,
+        timeline: TimelineId,
+    ) -> Result<(IndexSearch, Option<Error>), Error> {
+        let search = self.search_nodes(id, filter, Some(timeline), None).await?;
+        // An id is unique only for its target.
+        if filter.object.is_some_and(|object| search.turns.iter().any(|turn| turn.object == object.to_string())) {
             return Ok((search, None));
         }
         // The call may have been answered before its turn was committed, or be on nodes that a stale map lacks.
@@ -156,18 +164,18 @@ impl Client {
             Ok(end) => end.leader,
             Err(error) => return Ok((search, Some(error))),
         };
-        let search = self.search_nodes(id, Some(timeline), Some(leader)).await?;
-        let is_complete = !search.positions.is_empty() || search.answered_nodes.contains(&leader);
+        let search = self.search_nodes(id, filter, Some(timeline), Some(leader)).await?;
+        let is_complete = search.answered_nodes.contains(&leader);
         Ok((search, (!is_complete).then(|| describe_unknown_end(timeline, "its leader has not answered"))))
     }
 
     /// Also returns [`CallMatches::outage`].
-    async fn search_all_vats(&self, id: &str) -> Result<(IndexSearch, Option<Error>), Error> {
+    async fn search_all_vats(&self, id: &str, filter: &TurnFilter) -> Result<(IndexSearch, Option<Error>), Error> {
         let end = match self.find_record_end(None).await {
             Ok(end) => end,
-            Err(error) => return Ok((self.search_nodes(id, None, None).await?, Some(error))),
+            Err(error) => return Ok((self.search_nodes(id, filter, None, None).await?, Some(error))),
         };
-        let search = self.search_nodes(id, None, Some(end.get_map_node())).await?;
+        let search = self.search_nodes(id, filter, None, Some(end.get_map_node())).await?;
         // For each timeline, the highest count and whether a node with that count was searched.
         let mut highest_counts = BTreeMap::<_, (u64, bool)>::new();
         for (timeline, turn_count, node) in end.iter_counts() {
@@ -182,22 +190,26 @@ impl Client {
     async fn search_nodes(
         &self,
         id: &str,
+        filter: &TurnFilter,
         timeline: Option<TimelineId>,
         map_node: Option<NodeId>,
     ) -> Result<IndexSearch, Error> {
         let nodes = self.list_record_nodes(map_node).await?;
         let replies = stream::iter(nodes).map(|(node, _)| async move { (node, self.search_node(node, id).await) });
-        let mut search = IndexSearch::default();
+        let (mut search, mut positions) = (IndexSearch::default(), BTreeMap::new());
         for (node, reply) in replies.buffered(MAX_CONCURRENT_NODES).collect::<Vec<_>>().await {
             let Ok(CallSearch { mut matches, has_archive, .. }) = reply else {
                 search.unreachable_nodes.push(node);
                 continue;
             };
             matches.retain(|position| timeline.is_none_or(|timeline| timeline == position.timeline));
-            search.positions.extend(matches.into_iter().map(|position| (position, node)));
+            positions.extend(matches.into_iter().map(|position| (position, node)));
             search.answered_nodes.insert(node);
             search.has_archive |= has_archive;
         }
+        let reads = stream::iter(positions).map(|(position, node)| self.read_match(node, position, filter));
+        let turns: Vec<_> = reads.buffered(MAX_CONCURRENT_TIMELINES).try_collect().await?;
+        search.turns.extend(turns.into_iter().flatten());
         Ok(search)
     }
 
