@@ -37,6 +37,25 @@ fn restart_cluster(cluster: &TestCluster) {
     cluster.run(&["cluster", "start"]);
 }
 
+/// Runs a call that needs about a second of CPU time, for which a saturated machine can exceed the default timeout of 10 s.
+fn run_large_call(cluster: &TestCluster, arguments: &[&str]) {
+    cluster.run(&[&["call", "--timeout-ms", "300000"], arguments].concat());
+}
+
+/// Returns the output of the first search that succeeds. A search waits 10 s for a large transaction to be applied, and
+/// must then fail and say that it is incomplete.
+fn search_record(cluster: &TestCluster, token: &str) -> Json {
+    let mut printed = Vec::new();
+    wait_until(|| {
+        let output = cluster.try_run(&["record", token, "--json"]);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || message.contains("may have further turns"), "{message}");
+        printed = output.stdout;
+        output.status.success()
+    });
+    serde_json::from_slice(&printed).unwrap()
+}
+
 /// Returns a reference as the record shows it.
 fn describe_token(token: &str) -> Json {
     Value::Reference(parse_token(token).unwrap().reference).to_json()
@@ -192,9 +211,9 @@ fn a_truncated_turn_is_in_the_history_of_every_object_that_it_changed() {
     let cluster = start_cluster(1, "");
     let periods = [(); 3].map(|()| cluster.run(&["call", "root", "openPeriod"]));
     let references = json!(periods.each_ref().map(|period| json!({"$ref": period})));
-    cluster.run(&["call", "root", "fillPeriods", &references.to_string()]);
+    run_large_call(&cluster, &["root", "fillPeriods", &references.to_string()]);
     for period in periods {
-        let turn = &cluster.run_json(&["record", &period])[1];
+        let turn = &search_record(&cluster, &period)[1];
         assert_eq!(turn["is_truncated"], true);
         // The size of a map is no change of its field.
         assert!(turn["changes"].as_array().unwrap().iter().all(|change| change["key"].is_string()));
@@ -365,8 +384,8 @@ fn a_search_waits_for_an_answered_large_transaction() {
     for _ in 0..3 {
         let receiver = cluster.run(&["call", "root", "openAccount"]);
         cluster.run(&["timeline", "move", &get_timeline(&receiver), "--to", "2,3,1"]);
-        cluster.run(&["call", &sender, "importNotes", &receiver, "60000"]);
-        assert!(cluster.run(&["record", &receiver]).contains("importNotes"));
+        run_large_call(&cluster, &[&sender, "importNotes", &receiver, "60000"]);
+        assert_eq!(search_record(&cluster, &receiver)[1]["method"], "importNotes");
     }
 }
 
@@ -376,7 +395,7 @@ fn the_end_follows_an_answered_large_transaction() {
     let [sender, receiver] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
     cluster.run(&["timeline", "move", &get_timeline(&sender), "--to", "1,2,3"]);
     cluster.run(&["timeline", "move", &get_timeline(&receiver), "--to", "2,3,1"]);
-    cluster.run(&["call", &sender, "importNotes", &receiver, "60000"]);
+    run_large_call(&cluster, &[&sender, "importNotes", &receiver, "60000"]);
     let mut cursor = Json::Null;
     wait_until(|| {
         cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
