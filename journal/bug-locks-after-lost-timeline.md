@@ -58,7 +58,7 @@ the directory with one participant did not block before, if a holder survived.
 
 A restore can commit an attempt only if a participant has accepted `Commit` within the cut. The live cluster aborts such an attempt only by a recovery, so each
 participant counts a recovered abort as a [reversal](bug-backup-with-aborted-attempt.md). The directory's records are part of the cut.
-A salvage without the directory and without a vat's last entries can commit an undecided attempt that this vat never prepared, and has no turn by which to name it.
+A salvage without the directory and without a vat's last entries can commit an undecided attempt that this vat never prepared. It [lists that attempt as uncertain](bug-salvage-lists-completed-transactions.md).
 
 Attempts of 0.2.0 use the ballots of `legacy.rs`, after the poll that this release needed when its holders were gone (`legacy/polling.rs`).
 

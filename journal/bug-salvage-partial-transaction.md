@@ -16,6 +16,12 @@
 `backup/accepted_salvage_has_partial_payment`, which salvages within seconds, and would help no operator. Replaying an archive onto the last backup up to that
 clock would be consistent. It needs an archive, discards the healthy timelines' later commits, and was not built.
 
+**Tried, and not kept: completing what a salvaged replica has prepared.** The salvage added an accepted commit to the acceptor of a prepared attempt
+whose tag a committed turn had. All attempts of a call share that tag, so it had to cover a hash of the writes, which cost every transaction of several
+timelines a pass over them on the commit path. Calls of streams, attempts of 0.2.0 and parts that send messages could not be completed. In eight runs of
+`salvage_load.py` it completed only 3 of 46 listed transactions, and `peak::hot_leader_and_its_successor_survive_the_packets_of_600_nodes` failed with it,
+for a cause that nobody traced. Those runs showed that [the list was wrong](bug-salvage-lists-completed-transactions.md).
+
 **What changed.** After a salvage, the command searches the survivors' record for turns whose root or participant is a salvaged timeline
 without its own turn, and prints them with their changes. It names the timelines that it could not search and the start of the period,
 and says that it cannot tell for messages. `restore` refuses a salvage without `--accept-salvage`.

@@ -73,3 +73,10 @@ A tester compared these. The first table has the changes of the first four.
 | `failed_relay_is_replaced` | The original limits, with a client that avoids a silent node. It is weaker in that calls to that node no longer time out one by one |
 | The `lose-mirrors` fault | As strict: it stops the majority of the mirror's timeline, where it stopped two of three mirrors |
 | `closure-takes-shortest-copy.patch`, `one-receipt-suffices.patch` | They broke quorums of mirrors, which are gone. `mirror-forgets-copies.patch` breaks their replacement. The tester did not run it |
+
+## With the [timeouts of large calls](bug-record-tests-time-out.md)
+
+| Test | Change |
+|---|---|
+| `a_search_waits_for_an_answered_large_transaction`, `a_truncated_turn_is_in_the_history_of_every_object_that_it_changed` | The large call has a timeout of 300 s instead of 10 s. A search that fails with "may have further turns" is repeated. Any other failure, or a successful search without the turn, fails the test |
+| `the_end_follows_an_answered_large_transaction` | The same timeout for the same call |

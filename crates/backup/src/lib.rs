@@ -9,6 +9,7 @@ mod cut;
 mod format;
 mod latest_map;
 mod location;
+mod partial;
 mod pins;
 mod restore;
 mod s3;
@@ -19,8 +20,9 @@ mod take;
 pub use cut::BackupMode;
 pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
+pub use partial::PartialTransaction;
 pub use restore::{Backup, RestoredNode};
-pub use salvage::{PartialTransaction, SalvageReport, find_partial_transactions};
+pub use salvage::{SalvageReport, find_partial_transactions};
 pub use take::{BackupOptions, BackupProgress, TakenBackup, take_backup};
 
 /// The file in which a backup in a directory keeps the cluster key.

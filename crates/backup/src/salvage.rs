@@ -19,7 +19,11 @@ use vatline_model::{
 };
 use vatline_replication::HistoryRun;
 
-use crate::{TakenBackup, latest_map::find_latest_map};
+use crate::{
+    TakenBackup,
+    latest_map::find_latest_map,
+    partial::{Classifier, PartialTransaction},
+};
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
@@ -33,24 +37,14 @@ type DescribeRun = fn(TimelineId, &HistoryRun, RangeInclusive<u64>) -> Vec<Recor
 
 #[derive(Debug, Serialize)]
 pub struct SalvageReport {
-    /// Oldest first.
+    /// Those that are partial after a restore, whatever its recovery decides. Oldest first.
     pub partial_transactions: Vec<PartialTransaction>,
-    /// Those whose missing turns can all be among the turns that could not be read, so they may be whole.
+    /// Those that may be whole, absent or partial, because their turns are undecided or could not be read.
     pub uncertain_transactions: Vec<PartialTransaction>,
     /// Transactions from before this time were not searched.
     pub searched_since: Timestamp,
     /// The timelines of which some turns could not be read. They can have further partial transactions.
     pub unsearched_timelines: Vec<TimelineId>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct PartialTransaction {
-    /// The participants whose turn the salvage lacks. One that has it prepared may still commit it after the restore.
-    pub missing_timelines: BTreeSet<TimelineId>,
-    /// The participants whose turn may be among those that could not be read.
-    pub unknown_timelines: BTreeSet<TimelineId>,
-    /// Turns that the salvage has. It is not empty.
-    pub turns: Vec<RecordedTurn>,
 }
 
 /// The cluster of `client` must be the one that `backup` was salvaged from.
@@ -71,13 +65,10 @@ pub async fn find_partial_transactions(
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
     let searched_since = starts.collect::<Vec<_>>().await.into_iter().min().unwrap_or_default();
 
+    let classifier = &Classifier::new(&manifest.salvaged_timelines, &backup.prepared_turns);
     let search_timeline = |timeline| async move {
         let mut turns = Vec::new();
-        let visit = |turn: RecordedTurn| {
-            let is_relevant =
-                iter_partners(&turn).any(|other| salvaged.contains(&other) || salvaged.contains(&timeline));
-            turns.extend(is_relevant.then_some(turn));
-        };
+        let visit = |turn: RecordedTurn| turns.extend(classifier.needs_turn(&turn).then_some(turn));
         let unread_index = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
         let Some(unread_index) = unread_index else { return (timeline, None, turns) };
         let next_timestamp = if unread_index < count_turns(timeline) {
@@ -98,24 +89,10 @@ pub async fn find_partial_transactions(
             transactions.entry((turn.timestamp, turn.transaction.clone())).or_default().push(turn);
         }
     }
-    let find_missing = |turns: Vec<RecordedTurn>| {
-        let is_missing =
-            |other: &TimelineId| salvaged.contains(other) && turns.iter().all(|turn| turn.timeline != *other);
-        let is_searched = |other: &TimelineId| unread_bounds.get(other).is_none_or(|bound| *bound < turns[0].timestamp);
-        let (missing_timelines, unknown_timelines): (BTreeSet<_>, BTreeSet<_>) =
-            turns.iter().flat_map(iter_partners).filter(is_missing).partition(is_searched);
-        let is_whole = missing_timelines.is_empty() && unknown_timelines.is_empty();
-        (!is_whole).then_some(PartialTransaction { missing_timelines, unknown_timelines, turns })
-    };
-    let (uncertain_transactions, partial_transactions) =
-        transactions.into_values().filter_map(find_missing).partition(|found| found.missing_timelines.is_empty());
+    let [partial_transactions, uncertain_transactions] =
+        classifier.classify_transactions(transactions.into_values(), &unread_bounds);
     let unsearched_timelines = unread_bounds.into_keys().collect();
     SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }
-}
-
-/// Iterates over the other timelines that `turn` shows to have a turn of its transaction.
-fn iter_partners(turn: &RecordedTurn) -> impl Iterator<Item = TimelineId> {
-    turn.participants.iter().copied().chain([turn.root]).filter(|other| *other != turn.timeline && turn.error.is_none())
 }
 
 /// Reads turns from whichever node has them. Unlike a scan, it needs no leader, and does not wait for lost nodes again.

@@ -14,8 +14,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::Client;
-use vatline_model::{Key, Row, TimelineId};
+use vatline_model::{Key, KeySpace, Row, TimelineId};
 use vatline_replication::HistoryRun;
+use vatline_transaction::{PreparedTurn, decode_prepared_turns};
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
@@ -45,6 +46,8 @@ pub struct TakenBackup {
     pub manifest: Manifest,
     /// The last log entries of each salvaged replica, consecutive and not empty.
     pub(crate) salvaged_runs: BTreeMap<TimelineId, Vec<HistoryRun>>,
+    /// Indexed by timeline. Each is empty unless a timeline was salvaged.
+    pub(crate) prepared_turns: Vec<Vec<PreparedTurn>>,
 }
 
 pub enum BackupProgress<'a> {
@@ -70,7 +73,7 @@ pub async fn take_backup(
         prepare_directory(path).with_context(|| format!("cannot write to {location}"))?;
     }
     let mut attempt_count = 0;
-    let TakenBackup { manifest, salvaged_runs } = loop {
+    let TakenBackup { manifest, salvaged_runs, prepared_turns } = loop {
         attempt_count += 1;
         let mut pins = Pins::new(client.clone());
         let result = attempt_backup(&mut pins, store, options, report_progress).await;
@@ -90,7 +93,7 @@ pub async fn take_backup(
     let is_created = (location.create_object(store, manifest_path, file.encode().into()).await)
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     ensure!(is_created, "another backup has finished in {location}");
-    Ok(TakenBackup { manifest: file.manifest, salvaged_runs })
+    Ok(TakenBackup { manifest: file.manifest, salvaged_runs, prepared_turns })
 }
 
 /// Accepts an empty location, or what an interrupted backup has left.
@@ -161,7 +164,7 @@ async fn attempt_backup(
     if result.is_err() {
         writer.delete_chunks().await;
     }
-    let ((timelines, salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
+    let (((timelines, prepared_turns), salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
     let manifest = Manifest {
         start_time_ms,
         cut: cut.timestamp,
@@ -170,7 +173,7 @@ async fn attempt_backup(
         chunks: writer.chunks,
         code: cut.code,
     };
-    Ok(TakenBackup { manifest, salvaged_runs })
+    Ok(TakenBackup { manifest, salvaged_runs, prepared_turns })
 }
 
 async fn read_timelines(
@@ -178,30 +181,35 @@ async fn read_timelines(
     cut: &Cut,
     sender: mpsc::Sender<Page>,
     report_progress: &dyn Fn(BackupProgress),
-) -> Result<Vec<TimelineRecord>> {
-    let reader = &RowReader { pins, sender };
+) -> Result<(Vec<TimelineRecord>, Vec<Vec<PreparedTurn>>)> {
+    let reader = &RowReader { pins, sender, is_salvage: !cut.list_salvaged_timelines().is_empty() };
     let mut reads = stream::iter((0..).map(TimelineId).zip(&cut.timelines))
         .map(|(id, timeline)| async move { anyhow::Ok((id, reader.read_timeline(id, timeline).await?)) })
         .buffer_unordered(MAX_CONCURRENT_TIMELINES);
-    let (mut records, mut timeline_count) = (vec![TimelineRecord::default(); cut.timelines.len()], 0);
+    let (mut records, mut timeline_count) = (vec![(TimelineRecord::default(), Vec::new()); cut.timelines.len()], 0);
     while let Some((id, record)) = reads.try_next().await? {
         records[id.0 as usize] = record;
         timeline_count += 1;
         report_progress(BackupProgress::Copied { timeline_count, total_count: records.len() });
     }
-    Ok(records)
+    let (records, commit_rows): (_, Vec<_>) = records.into_iter().unzip();
+    let directory_rows = &commit_rows[TimelineId::DIRECTORY.0 as usize];
+    Ok((records, commit_rows.iter().map(|rows| decode_prepared_turns(rows, directory_rows)).collect()))
 }
 
 struct RowReader<'a> {
     pins: &'a Pins,
     sender: mpsc::Sender<Page>,
+    is_salvage: bool,
 }
 
 impl RowReader<'_> {
-    async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<TimelineRecord> {
+    /// For a salvage, it also returns the rows of the commit protocol.
+    async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<(TimelineRecord, Vec<(Key, Row)>)> {
         let requested_replica_count = timeline.entry.requested_replica_count;
         let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
         let mut next_start = timeline.source.has_rows().then(Key::default);
+        let mut commit_rows = Vec::new();
         while let Some(start) = next_start {
             let page = self.pins.read_page(id, timeline, &start).await?;
             ensure!(
@@ -214,9 +222,12 @@ impl RowReader<'_> {
             record.position = page.position;
             record.row_count += rows.len() as u64;
             next_start = rows.last().filter(|_| !page.is_last).map(|(key, _)| key.get_successor());
+            commit_rows.extend(rows.into_iter().filter(|(key, _)| {
+                self.is_salvage && (key.is_in(KeySpace::Prepared) || key.is_in(KeySpace::Acceptor))
+            }));
             self.sender.send((id, page.rows)).await?;
         }
-        Ok(record)
+        Ok((record, commit_rows))
     }
 }
 

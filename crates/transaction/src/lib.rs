@@ -26,6 +26,7 @@ mod expiry;
 mod leader;
 mod outcomes;
 mod prefetch;
+mod prepared_turns;
 mod read_order;
 mod record;
 mod relay;
@@ -44,6 +45,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
+pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
 
 use vatline_commit::Process;
 use vatline_model::{

@@ -91,9 +91,15 @@ fn warn_of_partial_transactions(
     }
     if !unsearched_timelines.is_empty() {
         eprintln!(
-            "warning: some turns of these timelines could not be searched, so {} transaction(s) may be whole or partial: {}",
-            uncertain_transactions.len(),
+            "warning: some turns of these timelines could not be searched: {}",
             format_list(unsearched_timelines, 20)
+        );
+    }
+    if !uncertain_transactions.is_empty() {
+        eprintln!(
+            "warning: {} further transaction(s) may be whole, absent or partial after a restore. --json lists them as \
+             uncertain_transactions; check each in the restored cluster before you repair it.",
+            uncertain_transactions.len()
         );
     }
     eprintln!(

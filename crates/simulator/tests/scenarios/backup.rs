@@ -28,6 +28,7 @@ use vatline_simulator::{
     workload::Step,
 };
 use vatline_storage::{Checkpoint, LogSequence};
+use vatline_transaction::{PreparedTurn, decode_prepared_turns};
 
 use crate::{
     stream_faults::{get_replicas, start_separated_cluster, wait_for_batch},
@@ -292,18 +293,24 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     assert!(reverted_count.get() > 0 && silent_count.get() > 0, "counts={:?}", [reverted_count, silent_count]);
 }
 
+/// Cuts the replicas of `HOT` off from the other nodes while a purchase is in a pending batch.
+fn take_backup_with_pending_batch(simulation: &mut Simulation) -> Result<Backup, Violation> {
+    let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(simulation)?);
+    let hot_nodes = get_replicas(simulation, HOT);
+    submit_purchase(simulation, 0, Duration::ZERO, Vec::new());
+    wait_for_batch(simulation)?;
+    for &other in nodes.iter().filter(|node| !hot_nodes.contains(node)) {
+        hot_nodes.iter().for_each(|&replica| simulation.cluster.network.block_link(replica, other));
+    }
+    take_disturbed_backup(simulation, &nodes, catalog, |_| {})
+}
+
 /// The cut has a pending batch and no closure, so a restore would commit the batch.
 #[test]
 fn no_leader_vouches_for_a_cut_with_a_batch_that_is_discarded_later() -> TestResult {
     let mut simulation = start_separated_cluster()?;
-    let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
     let hot_nodes = get_replicas(&simulation, HOT);
-    submit_purchase(&mut simulation, 0, Duration::ZERO, Vec::new());
-    wait_for_batch(&mut simulation)?;
-    for &other in nodes.iter().filter(|node| !hot_nodes.contains(node)) {
-        hot_nodes.iter().for_each(|&replica| simulation.cluster.network.block_link(replica, other));
-    }
-    let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |_| {})?;
+    let backup = take_backup_with_pending_batch(&mut simulation)?;
     simulation.run_for(Duration::from_secs(3))?;
     assert_eq!(sum_reports(&simulation, None, |report| report.refused_batches_total), 1);
     assert_eq!(read_statuses(&mut simulation, &backup)?[&HOT], Some(CutStatus::Reverted));
@@ -382,5 +389,57 @@ fn the_backup_command_of_an_earlier_release_is_refused() -> TestResult {
         matches!(&body, ResponseBody::Refused(failure) if failure.message.contains("same binary")),
         "body={body:?}"
     );
+    Ok(())
+}
+
+/// Returns the prepared turns of each timeline that has some.
+fn list_prepared_turns(backup: &Backup) -> BTreeMap<TimelineId, Vec<PreparedTurn>> {
+    let directory_rows = decode_rows(&backup.pages[&TimelineId::DIRECTORY]);
+    let turns = backup
+        .pages
+        .iter()
+        .map(|(timeline, page)| (*timeline, decode_prepared_turns(&decode_rows(page), &directory_rows)));
+    turns.filter(|(_, turns)| !turns.is_empty()).collect()
+}
+
+/// Checks that the first transaction of `timeline` is prepared in exactly the timelines that its root names.
+fn check_prepared_transaction(prepared: &BTreeMap<TimelineId, Vec<PreparedTurn>>, timeline: TimelineId) {
+    let tag = prepared[&timeline][0].tag;
+    let (timelines, turns): (Vec<_>, Vec<_>) =
+        prepared.iter().filter_map(|(id, turns)| Some((*id, turns.iter().find(|turn| turn.tag == tag)?))).unzip();
+    assert!(timelines.len() > 1 && turns.iter().any(|turn| turn.known_participants == timelines), "{prepared:?}");
+}
+
+#[test]
+fn the_rows_of_a_cut_name_its_prepared_attempt() -> TestResult {
+    let mut has_accepted = Vec::new();
+    for call_step in 0..16 {
+        let mut simulation = start_cluster()?;
+        let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
+        let mut steps = 0..;
+        let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |simulation| {
+            if steps.next() == Some(call_step) {
+                simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+            }
+        })?;
+        let has_prepared_row =
+            |timeline| decode_rows(&backup.pages[&timeline]).iter().any(|(key, _)| key.is_in(KeySpace::Prepared));
+        let prepared = list_prepared_turns(&backup);
+        assert_eq!([A, B].map(|timeline| prepared.contains_key(&timeline)), [A, B].map(has_prepared_row));
+        if prepared.len() == 2 {
+            check_prepared_transaction(&prepared, A);
+        }
+        has_accepted.extend(prepared.values().flatten().map(|turn| turn.accepted_commit.is_some()));
+    }
+    assert!(has_accepted.contains(&true) && has_accepted.contains(&false), "has_accepted={has_accepted:?}");
+    Ok(())
+}
+
+#[test]
+fn the_rows_of_a_cut_name_its_pending_batch_and_branches() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let prepared = list_prepared_turns(&take_backup_with_pending_batch(&mut simulation)?);
+    assert!(prepared.contains_key(&HOT), "{prepared:?}");
+    check_prepared_transaction(&prepared, HOT);
     Ok(())
 }

@@ -35,7 +35,7 @@ const EXCLUSION_TAG: u8 = 2;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BranchRecord {
     pub vote: BranchVote,
-    footprint: Arc<Footprint>,
+    pub footprint: Arc<Footprint>,
     ranges: Vec<KeyRange>,
 }
 

@@ -29,6 +29,12 @@ struct PreparedRecord<Vote> {
     footprint: Arc<Footprint>,
 }
 
+/// Iterates over the attempts that release 0.2.0 prepared.
+pub(super) fn decode_polled_footprints(rows: &[(Key, Row)]) -> impl Iterator<Item = (AttemptId, Arc<Footprint>)> {
+    decode_tagged_rows(rows, KeySpace::Prepared, Some(POLLED_TAG))
+        .map(|PreparedRecord::<polling::PreparedVote> { vote, footprint }| (vote.id, footprint))
+}
+
 impl Leader {
     /// `rows` are sorted.
     pub(super) fn restore_legacy_attempts(&mut self, services: &mut Services, host: &Host, rows: &[(Key, Row)]) {

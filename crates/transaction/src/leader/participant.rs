@@ -10,13 +10,15 @@ use vatline_model::{Key, KeySpace, Now, Row, TimelineId, Timestamp, Urgency, adm
 
 use super::{
     Freshness, Gated, Leader,
+    branches::{BRANCH_TAG, BranchRecord},
     large_footprints::restore_parts,
+    legacy::decode_polled_footprints,
     locks::{LockGrant, Owner},
 };
 use crate::{
     Host,
     cells::Footprint,
-    codec::{decode_row, encode_row, get_attempt_key},
+    codec::{decode_row, decode_tagged_rows, encode_row, get_attempt_key},
     router::Health,
     services::Services,
     timers::LeaderTimer,
@@ -55,6 +57,29 @@ pub(super) struct PreparedRecord {
 }
 
 impl Leader {
+    /// Returns the footprints of the attempts and branches that are prepared in `rows`, each with its
+    /// [`crate::PreparedTurn::accepted_commit`]. Both slices are sorted.
+    pub fn decode_prepared_footprints(
+        rows: &[(Key, Row)],
+        directory_rows: &[(Key, Row)],
+    ) -> Vec<(Arc<Footprint>, Option<Timestamp>)> {
+        let find_accepted_commit = |vote: &PreparedVote| {
+            let Some((_, decision @ Decision::Commit(timestamp))) = restore_vote(vote, rows).1.accepted else {
+                return None;
+            };
+            let record_key = get_record_key(vote.descriptor.id);
+            let index = directory_rows.binary_search_by(|(key, _)| key.cmp(&record_key)).ok();
+            let record: Option<vatline_commit::Record> = index.and_then(|index| decode_row(&directory_rows[index].1));
+            record.is_none_or(|record| record.decision == decision).then_some(timestamp)
+        };
+        let attempts = decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG))
+            .map(|PreparedRecord { vote, footprint }| (vote.descriptor.id, footprint, find_accepted_commit(&vote)))
+            .chain(decode_polled_footprints(rows).map(|(attempt, footprint)| (attempt, footprint, None)))
+            .map(|(attempt, footprint, commit)| (restore_parts(attempt, footprint, rows).0, commit));
+        let branches = decode_tagged_rows::<BranchRecord>(rows, KeySpace::Prepared, Some(BRANCH_TAG));
+        attempts.chain(branches.map(|record| (record.footprint, None))).collect()
+    }
+
     /// Locks the footprint of a stored vote, with its parts in the sorted `rows`.
     pub(super) fn restore_locks(
         &mut self,

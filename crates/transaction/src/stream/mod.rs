@@ -24,7 +24,7 @@ pub(crate) use amendment::Amendment;
 pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
-pub(crate) use sequencing::Sequencers;
+pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers};
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
     AttemptId,

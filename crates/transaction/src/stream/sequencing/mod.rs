@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vatline_model::{KeyRange, KeySpace, Scan, TimelineId};
 
+pub(crate) use self::timeline::PENDING_BATCH_TAG;
 use self::timeline::SequencingTimeline;
 use crate::{
     Host,

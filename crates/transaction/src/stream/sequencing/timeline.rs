@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Follows the id in the key of a pending batch's footprint, in [`KeySpace::Prepared`].
-const PENDING_BATCH_TAG: u8 = 2;
+pub(crate) const PENDING_BATCH_TAG: u8 = 2;
 /// A batch executes for at most this long, so that the node's other work is not delayed.
 const MAX_BATCH_TIME: Duration = Duration::from_micros(500);
 const MAX_BATCH_BYTES: usize = 1 << 20;
