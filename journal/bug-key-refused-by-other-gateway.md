@@ -20,3 +20,5 @@ effect..." in `routing.test.ts`.
 
 **Not changed:** a 429 of a leader, a 429 of a gateway that has not read the body, and a 403 still describe only their own request. Making them
 unresolved would leave no keyed call with any refusal, also for a mistyped token.
+
+An attempt to show such a 429 failed: with one running slot, the repeat of a call of 2 s through another gateway got the first answer in three of three runs.

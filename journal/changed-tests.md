@@ -80,3 +80,6 @@ A tester compared these. The first table has the changes of the first four.
 |---|---|
 | `a_search_waits_for_an_answered_large_transaction`, `a_truncated_turn_is_in_the_history_of_every_object_that_it_changed` | The large call has a timeout of 300 s instead of 10 s. A search that fails with "may have further turns" is repeated. Any other failure, or a successful search without the turn, fails the test |
 | `the_end_follows_an_answered_large_transaction` | The same timeout for the same call |
+
+The harness of the process fault tests counts a 504 whose code is not `timeout` as the refusal of that request, since [a keyed call now gets that](bug-key-refused-by-other-gateway.md) in place of 503.
+No tester has compared that change.
