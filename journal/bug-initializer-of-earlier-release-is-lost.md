@@ -24,4 +24,4 @@ first shape may come from 0.1.0.
 ## Costs and limits
 
 The first deploy does not see an edit of a function that an initializer calls, so the changelog asks for a deploy of the unchanged source. A computed
-initializer of 0.1.0 remains [open](idle-objects.md#computed-initializers-of-010).
+initializer of 0.1.0 remains [a case of its own](bug-computed-initializer-of-first-release-is-lost.md).

@@ -35,9 +35,3 @@ A step that resembles a rollback [is no longer trusted](bug-replaced-step-taken-
 
 A statement without an upper bound on the version runs once for an idle object, and once for each version for a called one. Under a condition that the
 compiler cannot evaluate, a skipped step is found only if its field is new, stale or of another type.
-
-## Computed initializers of 0.1.0
-
-That release did not record which fields came later, and its old code cannot be replayed. A refusal would apply to every computed initializer of such an
-application, also to the original ones, and would block changes of their types. An abort in the engine would be exact. It was not attempted, for lack of time.
-The script is `applications/computed_initializer_of_first_release_is_lost`.

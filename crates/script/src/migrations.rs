@@ -209,6 +209,14 @@ impl Upgrade<'_> {
             .is_some_and(|shape| MigrationPath::new(self.stored_generation, self.target, shape).may_delete(name))
     }
 
+    /// Returns whether the initial value of the field `name` can affect the upgraded object.
+    pub fn uses_initial_value(&self, name: &str) -> bool {
+        self.deployed_shape.is_some_and(|shape| {
+            let path = MigrationPath::new(self.stored_generation, self.target, shape);
+            path.uses_initial_value(name, shape)
+        })
+    }
+
     /// Returns whether the deploy was accepted on the condition that a migration converts `field`.
     pub fn converts_field(&self, field: &FieldShape) -> bool {
         self.stored_generation.converted_fields.contains(&field.name)

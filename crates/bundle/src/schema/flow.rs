@@ -179,6 +179,11 @@ impl MigrationPath {
         first_use.is_some_and(|statement| statement.overwrites_field(name))
     }
 
+    /// Returns whether the value of the field `name` before the path can affect an object of `shape`.
+    pub fn uses_initial_value(&self, name: &str, shape: &Shape) -> bool {
+        (shape.get_field(name).is_some() || self.uses_name(name)) && !self.overwrites_field(name)
+    }
+
     pub fn deletes_field(&self, name: &str) -> bool {
         self.statements.iter().any(|statement| statement.has_effect(FieldEffect::Deletion, name))
     }

@@ -42,6 +42,8 @@ pub struct EarlierInitializer {
 pub(super) struct InitializerChange<'a> {
     pub deployed_number: DeployNumber,
     pub deployed: &'a Initializers,
+    /// Whether `deployed` comes from the JavaScript of an earlier format. No source restores such a computed initializer.
+    pub is_derived: bool,
     pub new: &'a Initializers,
 }
 
@@ -76,9 +78,12 @@ impl Comparison<'_> {
         let shape = self.reader.shape;
         for earlier in self.differences.details.earlier_initializers.clone() {
             let name = &earlier.field_name;
+            // Only the engine can tell whether an object of format 1 lacks a field of the first shape.
+            let is_left_to_engine = self.stored.may_have_format_1()
+                && self.stored.shapes.iter().take(1).flat_map(Shape::iter_initialized_names).any(|other| other == name);
             if matches!(earlier.initializer, Initializer::Computed { .. })
-                && (shape.get_field(name).is_some() || self.path.uses_name(name))
-                && !self.path.overwrites_field(name)
+                && !is_left_to_engine
+                && self.path.uses_initial_value(name, shape)
             {
                 self.differences.conflicts.push(format!(
                     "objects that are older than {0} may not have run its earlier initializer, which is no constant; \
@@ -122,9 +127,11 @@ impl Comparison<'_> {
             !new_steps.has_migration && deployed.migrations != shape.migrations && self.path.uses_name(&field.name);
         let lacks_initializer = |stored: &&Shape| stored.iter_initialized_names().all(|name| name != field.name);
         let older_shapes: Vec<_> = self.stored.shapes.iter().filter(lacks_initializer).collect();
-        // Format 1 did not record the fields of earlier deploys. A constant that no object needs does no harm.
+        // Format 1 did not record the fields of earlier deploys, so any of its objects may need the first initializer.
         let may_be_missed = !older_shapes.is_empty()
-            || (matches!(initializer, Initializer::Constant(_)) && self.stored.may_have_format_1());
+            || (self.stored.may_have_format_1()
+                && (matches!(initializer, Initializer::Constant(_)) || !initializers.is_derived)
+                && self.stored.details.earlier_initializers.iter().all(|earlier| earlier.field_name != field.name));
         if is_kept || is_corrected || !may_be_missed {
             return;
         }

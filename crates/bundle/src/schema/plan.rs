@@ -113,7 +113,10 @@ impl DeployPlan {
             deployed,
             number,
             keeps_base_calls,
-            [&deployed_initializers, &initializers],
+            (
+                [&deployed_initializers, &initializers],
+                deployed_bundle.is_some_and(|deployed| deployed.schema.has_earlier_format),
+            ),
         )?;
         let rollbacks = histories.iter().filter_map(|history| {
             let version = history.get_current_generation()?.get_version(&history.class_name)?;
@@ -277,7 +280,7 @@ fn extend_histories(
     deployed: Option<&Application>,
     number: DeployNumber,
     keeps_base_calls: bool,
-    initializers: [&BTreeMap<String, Initializers>; 2],
+    (initializers, is_derived): ([&BTreeMap<String, Initializers>; 2], bool),
 ) -> Result<Vec<UnreadableGeneration>, PlanError> {
     let mut unreadable_generations = Vec::new();
     for history in histories.iter_mut().filter(|history| classes.iter().all(|class| class.name != history.class_name)) {
@@ -309,7 +312,7 @@ fn extend_histories(
         let origins: Vec<_> = class.lineage.iter().map(|&index| classes[index].find_version_origin(deployed)).collect();
         let ambiguous_moves = transfer_versions(history, &target, &shape, &origins);
         let [deployed, new] = &initializers.map(|classes| classes.get(class.name).cloned().unwrap_or_default());
-        let initializers = InitializerChange { deployed_number: DeployNumber(number.0 - 1), deployed, new };
+        let initializers = InitializerChange { deployed_number: DeployNumber(number.0 - 1), deployed, is_derived, new };
         let reader = Reader {
             history,
             target: &target,

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use vatline_bundle::Initializer;
-use vatline_model::CellValue;
+use vatline_bundle::{Initializer, format_field_name};
+use vatline_model::{CellValue, ErrorCode};
 
 use super::{Runner, objects::Instance, upgrades::UpgradeState};
 use crate::{
@@ -67,13 +67,24 @@ impl<'a> Runner<'a> {
                 Some(ClassMember::Inherited) => upgrade.deletes_field(name),
                 None => !layout::is_private_column(name.as_bytes()),
             };
-            if let Initializer::Constant(source) = &earlier.initializer
-                && is_accessible
+            if is_accessible
+                && !initializers.contains_key(name)
                 && class.generations.needs_initializer(stored, name)
                 && self.read_object_cell(instance, name.as_bytes()).is_none()
                 && !self.has_tombstone(instance, name)
             {
-                initializers.entry(name).or_insert(&class.earlier_initializers[source]);
+                if let Initializer::Constant(source) = &earlier.initializer {
+                    initializers.insert(name, &class.earlier_initializers[source]);
+                } else if upgrade.uses_initial_value(name) {
+                    let message = format!(
+                        "this object has missed the initializer that {}.{} had in deploy={}, which is no constant; \
+                         restore that initializer, and assign any other value in the constructor",
+                        class.name,
+                        format_field_name(name),
+                        earlier.last_deploy
+                    );
+                    return Err(self.fail(ErrorCode::InvalidValue, message));
+                }
             }
         }
         Ok(initializers)

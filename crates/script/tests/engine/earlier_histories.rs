@@ -1,9 +1,9 @@
 //! Deploys over the code of releases 0.1.0 and 0.2.0, which described neither statements nor initializers.
 
 use vatline_bundle::Bundle;
-use vatline_model::Reference;
+use vatline_model::{ErrorCode, Reference};
 
-use crate::{cluster::*, idle_objects::format_version};
+use crate::{cluster::*, harness::expect_failure, idle_objects::format_version};
 
 /// Deploys `sources` without the parts of format 3, and with a history only if `has_history`, as 0.2.0 did. Returns an
 /// object of the first source, and one that has also been called under the second.
@@ -64,4 +64,16 @@ fn an_idle_object_misses_no_initializer() {
     cluster.expect_refusal(&format_source(2500, field), "its earlier initializer, which is no constant");
     cluster.deploy(&format_source(25, field));
     items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"note": 0, "fee": 25}"#));
+}
+
+#[test]
+fn an_object_of_format_1_that_has_missed_a_computed_initializer_aborts() {
+    let [first, second] = ["price: any = 5;", "price: any = 5; fee: any = this.price * 2;"].map(format_item);
+    let (mut cluster, items @ [idle, called]) = store_earlier_items([&first, &second], false);
+    cluster.deploy(&second);
+    cluster.deploy(&second.replace("* 2", "* 3"));
+    expect_failure(cluster.harness.call_on(idle, "read", &[]), ErrorCode::InvalidValue, "restore that initializer");
+    cluster.expect_fields(called, r#"{"price": 5, "fee": 10}"#);
+    cluster.deploy(&second);
+    items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
 }
