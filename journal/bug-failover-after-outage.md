@@ -10,3 +10,7 @@ immediate, and it sees the recovery. Only shortening the expiry would have delay
 **Tests:** `idle_client_notices_the_end_of_an_outage`, and its namesake in `routing.test.ts`.
 
 **Cost:** four rounds of probes a second for each unavailable timeline that a client has used.
+
+**A regression of this fix.** The TypeScript client's searches during an outage opened connections, which kept an idle process alive for 60 s: `clients/idle_client_keeps_process_alive`
+failed again. Its monitor now asks only the replicas that are connected, and ends unless they report no leader. Without such a replica, a call that follows a pause of over 1.5 s
+waits 1.5 s for its refusal. Test: `an idle client opens no connection to monitor an outage`.

@@ -83,3 +83,5 @@ A tester compared these. The first table has the changes of the first four.
 
 The harness of the process fault tests counts a 504 whose code is not `timeout` as the refusal of that request, since [a keyed call now gets that](bug-key-refused-by-other-gateway.md) in place of 503.
 No tester has compared that change.
+
+The script `clients/command_line_changes_arguments` expects the same object in its tagged form `$object`, as `parses_each_form` does.

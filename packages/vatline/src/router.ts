@@ -12,7 +12,7 @@ import { createSecureContext } from "node:tls";
 import type { ClientConfig } from "./config.js";
 import { Connection, type HandshakeSettings } from "./connection.js";
 import type { Failure } from "./errors.js";
-import { encodeAcknowledgement, encodeHello, encodeTopologyRequest, type Topology } from "./protocol.js";
+import { encodeAcknowledgement, encodeHello, encodeTopologyRequest, type Response, type Topology } from "./protocol.js";
 import { sleep, waitAtMost } from "./timing.js";
 
 const TOPOLOGY_PAGE_SIZE = 1024;
@@ -73,6 +73,11 @@ export class Route {
   confirmLeader(leader: Connection): void {
     this.leader = leader;
     this.outage = undefined;
+  }
+
+  /** Has no effect if a request has found a leader meanwhile. */
+  extendOutage(startTime: number): void {
+    if (this.outage) this.recordFailedSearch(startTime);
   }
 
   recordFailedSearch(startTime: number): void {
@@ -199,8 +204,19 @@ export class Router {
     route.monitorDeadline = performance.now() + OUTAGE_MONITOR_DURATION_MS;
     if (isRunning) return;
     while (route.outage && performance.now() < route.monitorDeadline && !this.isClosed) {
-      await this.joinSearch(route);
+      const [startTime, responses] = [performance.now(), [] as (Response | undefined)[]];
+      // A pending TCP connect would keep the process alive.
+      for (const replica of route.replicas.filter(({ isReady, hasDetour }) => isReady && !hasDetour)) {
+        const probe = replica.exchange(encodeAcknowledgement(route.timeline, this.#session, []));
+        void probe.then((response) => {
+          responses.push(response);
+          if (response?.type === "done") route.confirmLeader(replica);
+        });
+      }
       await sleep(OUTAGE_MONITOR_INTERVAL_MS, undefined, { ref: false });
+      const isLeaderless = responses.every((response) => response?.type === "not_leader" && response.leader === undefined);
+      if (responses.length === 0 || !isLeaderless) break;
+      route.extendOutage(startTime);
     }
     route.monitorDeadline = undefined;
   }

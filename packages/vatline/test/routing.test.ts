@@ -134,6 +134,16 @@ test("an idle client notices the end of an outage", { timeout: 30_000 }, async (
   assert.equal(await account.deposit(1), 7);
 });
 
+test("an idle client opens no connection to monitor an outage, so that its process can exit", async (context) => {
+  const { account } = createClient(context, { answerRequest: () => NO_LEADER });
+  await assert.rejects(account.deposit(1), { code: "timeline_unavailable" });
+  // The call's last search ends meanwhile.
+  await sleep(500);
+  const { mock } = context.mock.method(Connection.prototype, "connect");
+  await sleep(1000);
+  assert.equal(mock.callCount(), 0);
+});
+
 test("only an answered key is forgotten", () => {
   const [keys, token] = [new SentKeys(), parseToken(TOKEN)];
   const getProgress = (key: string) => keys.getProgress(token, key);
