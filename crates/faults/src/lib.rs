@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-pub use checks::{Verdict, check_history};
+pub use checks::{Verdict, check_history, check_strict_availability};
 pub use history::{Fault, History, Role};
 pub use load::{HttpClient, LoadOptions, list_nodes_with_role};
 pub use nemesis::FaultKind;

@@ -5,12 +5,21 @@ use std::{fs, path::PathBuf, process::ExitCode, time::Duration};
 use anyhow::Context;
 use clap::{Parser, ValueEnum};
 use vatline_faults::{
-    Fault, FaultKind, History, HttpClient, LoadOptions, LocalOptions, Role, check_history, format_report,
-    list_nodes_with_role, run_external_test, run_local_test,
+    Fault, FaultKind, History, HttpClient, LoadOptions, LocalOptions, Role, check_history, check_strict_availability,
+    format_report, list_nodes_with_role, run_external_test, run_local_test,
 };
 
 /// Tests a Vatline cluster under faults. The exit status is 1 if a promise was broken.
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Also check availability without its allowances for saturated CPUs.
+    #[arg(long = "strict", global = true)]
+    is_strict: bool,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Start a cluster on this machine, inject faults under load, and check the history.
     Local {
@@ -78,7 +87,8 @@ impl RunOptions {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> anyhow::Result<ExitCode> {
-    let history = match Command::parse() {
+    let Arguments { command, is_strict } = Arguments::parse();
+    let history = match command {
         Command::Local { run, local, faults, round_count } => {
             let mut all_faults = FaultKind::value_variants().to_vec();
             all_faults.retain(|kind| kind.is_possible(local.node_count, run.load.hot_rate));
@@ -109,7 +119,8 @@ async fn main() -> anyhow::Result<ExitCode> {
             return Ok(ExitCode::SUCCESS);
         }
     };
-    let verdicts = check_history(&history);
+    let mut verdicts = check_history(&history);
+    verdicts.extend(is_strict.then(|| check_strict_availability(&history)));
     println!("{}", format_report(&history, &verdicts));
     Ok(if verdicts.iter().all(|verdict| verdict.violations.is_empty()) { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

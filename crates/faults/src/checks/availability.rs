@@ -25,8 +25,12 @@ const ASSUMED_REPAIR_MICROSECONDS: u64 = 10_000_000;
 
 /// A timeline without a majority refuses work and names itself. Everything else keeps committing.
 pub fn check_availability(evidence: &Evidence) -> Vec<String> {
-    let faults = evidence.history.faults.iter().filter(|fault| fault.is_outage || !fault.lost_timelines.is_empty());
-    let outages = faults.map(|fault| Outage::new(evidence.history, fault));
+    check_outages(evidence.history, false)
+}
+
+pub(super) fn check_outages(history: &History, is_strict: bool) -> Vec<String> {
+    let faults = history.faults.iter().filter(|fault| fault.is_outage || !fault.lost_timelines.is_empty());
+    let outages = faults.map(|fault| Outage::new(history, fault, is_strict));
     let checks = [Outage::check_lost_timelines, Outage::check_other_timelines, Outage::check_service_level];
     outages.flat_map(|outage| checks.map(|check| check(&outage)).concat()).collect()
 }
@@ -42,6 +46,9 @@ enum Access {
 /// The operations that began while some timelines had no majority.
 struct Outage<'a> {
     lost: &'a [u32],
+    stopped_nodes: &'a [u32],
+    /// Shedding excuses no blocked account, and only an HTTP request to one of `stopped_nodes` does.
+    is_strict: bool,
     /// The start, and the ends of the four quarters.
     times: [Time; 5],
     has_lost_account: bool,
@@ -53,7 +60,7 @@ struct Outage<'a> {
 }
 
 impl<'a> Outage<'a> {
-    fn new(history: &'a History, fault: &'a Fault) -> Self {
+    fn new(history: &'a History, fault: &'a Fault, is_strict: bool) -> Self {
         let (lost, window) = (&fault.lost_timelines, fault.start + OUTAGE_MARGIN_MICROSECONDS..fault.end);
         let list_operations =
             |window: Range<Time>| history.operations.iter().filter(move |o| window.contains(&o.get_start()));
@@ -63,6 +70,8 @@ impl<'a> Outage<'a> {
         let (affected, unaffected) = list_operations(window).partition(is_affected);
         Self {
             lost,
+            stopped_nodes: &fault.nodes,
+            is_strict,
             times: [0, 1, 2, 3, 4].map(|quarter| fault.start + (fault.end - fault.start) * quarter / 4),
             has_lost_account: history.accounts.iter().any(|account| lost.contains(&account.timeline)),
             affected,
@@ -121,8 +130,9 @@ impl<'a> Outage<'a> {
         for operation in self.earlier.iter().chain(&self.unaffected) {
             // Until a node has noticed the loss, it may shed calls for that timeline's full queue. It may do so again
             // after the outage, when a paused node forwards its HTTP requests.
-            let is_shedding_allowed =
-                |e: &Exchange| !(first_quarter..end).contains(&e.start) || self.may_target_stopped_node(e);
+            let is_shedding_allowed = |e: &Exchange| {
+                !(first_quarter..end).contains(&e.start) || (!self.is_strict && self.may_target_stopped_node(e))
+            };
             let exchanges = operation
                 .exchanges
                 .iter()
@@ -156,14 +166,16 @@ impl<'a> Outage<'a> {
         for operation in self.unaffected.iter().filter(|operation| operation.get_start() < last_quarter) {
             // The backlog of the first seconds is a documented limit. A call that was given up then has not waited.
             let mut answers = operation.exchanges.iter().filter(|exchange| exchange.start < end);
-            let is_given_up_early = answers.all(|e| {
-                e.end < first_quarter.min(start + MAX_BACKLOG_MICROSECONDS) && e.answer.has_code(ErrorCode::Overloaded)
-            });
+            let is_given_up_early = !self.is_strict
+                && answers.all(|e| {
+                    e.end < first_quarter.min(start + MAX_BACKLOG_MICROSECONDS)
+                        && e.answer.has_code(ErrorCode::Overloaded)
+                });
             if self.is_served(operation) || is_given_up_early || self.has_missed_its_node(operation) {
                 continue;
             }
             // A cluster that lacks CPU can skip an account for seconds, but must still write it once in the outage.
-            let is_excused = is_saturated || is_shed(operation);
+            let is_excused = !self.is_strict && (is_saturated || is_shed(operation));
             let window = if is_excused {
                 start..end
             } else {
@@ -209,6 +221,7 @@ impl<'a> Outage<'a> {
     /// only after the outage, if at all.
     fn may_target_stopped_node(&self, exchange: &Exchange) -> bool {
         exchange.is_http
+            && (!self.is_strict || exchange.node.is_some_and(|node| self.stopped_nodes.contains(&node)))
             && (exchange.answer == Answer::Unknown || (exchange.start..exchange.end).contains(&self.times[4]))
     }
 

@@ -13,12 +13,12 @@ use crate::history::{Account, Action, INITIAL_CREDIT, Operation, Time};
 pub fn check_counters(evidence: &Evidence) -> Vec<String> {
     let counters: Vec<_> = evidence.history.accounts.iter().map(|account| Counter::new(evidence, account)).collect();
     let describe = |operation: &Operation| {
-        Some(format!("operation={}: {}", operation.number, find_impossible_answer(&counters, operation)?))
+        Some(format!("operation={}: {}", operation.number, find_impossible_answer(evidence, &counters, operation)?))
     };
     evidence.history.operations.iter().filter_map(describe).collect()
 }
 
-fn find_impossible_answer(counters: &[Counter], operation: &Operation) -> Option<String> {
+fn find_impossible_answer(evidence: &Evidence, counters: &[Counter], operation: &Operation) -> Option<String> {
     let start = operation.get_start();
     if let Action::MoveCredit { sender, amount, .. } = operation.action {
         let rejection = operation.exchanges.iter().find(|e| e.answer.has_code(ErrorCode::CounterOutOfBounds));
@@ -28,6 +28,7 @@ fn find_impossible_answer(counters: &[Counter], operation: &Operation) -> Option
         return (!is_possible).then(|| format!("{verb} amount={amount} from account={sender} with credit={bounds:?}"));
     }
     let (exchange, observations) = operation.find_observations()?;
+    let start = if operation.is_query() { evidence.find_latest_start(operation, &observations) } else { start };
     observations.into_iter().find_map(|seen| {
         let (credit, bounds) = (seen.credit?, counters.get(seen.account)?.get_bounds(start, exchange.end));
         (!bounds.contains(&credit)).then(|| format!("saw {seen:?}, expected credit={bounds:?}"))

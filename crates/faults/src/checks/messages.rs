@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::Evidence;
-use crate::history::{Operation, Time, Transaction};
+use crate::history::{Operation, Time, Transaction, Turn};
 
 /// Covers the difference between the clocks of the nodes and that of the load.
 const CLOCK_MARGIN_MICROSECONDS: u64 = 200_000;
@@ -58,6 +58,34 @@ pub fn check_messages(evidence: &Evidence) -> Vec<String> {
             }
             *by_version = (version, number).max(*by_version);
             *by_start = (operation.get_start(), number).max(*by_start);
+        }
+    }
+    violations.extend(evidence.history.record.iter().flat_map(|record| check_send_order(evidence, &record.turns)));
+    violations
+}
+
+/// A timeline handles the messages of another in the order of the sending turns, also if concurrent calls on different
+/// objects have sent them to different objects. The `turns` of each timeline are in the order of their indexes.
+fn check_send_order(evidence: &Evidence, turns: &[Turn]) -> Vec<String> {
+    let iter_commits = |methods: &'static [&str]| {
+        let commits = turns.iter().filter(|turn| turn.error.is_none() && methods.contains(&&*turn.method));
+        commits.filter_map(|turn| {
+            let number = turn.first_argument?.abs();
+            evidence.operations.get(&number)?.action.get_message()?.delay_ms.is_none().then_some((number, turn))
+        })
+    };
+    let sending_turns: BTreeMap<_, _> = iter_commits(&["transfer", "purchase"]).collect();
+    let (mut violations, mut latest_sends) = (Vec::new(), BTreeMap::<_, (u64, Transaction)>::new());
+    for (number, delivery) in iter_commits(&["receive"]) {
+        let Some(&&Turn { timeline, index, .. }) = sending_turns.get(&number) else { continue };
+        let (latest_index, latest_number) = latest_sends.entry((timeline, delivery.timeline)).or_default();
+        if index < *latest_index {
+            violations.push(format!(
+                "the message of operation={latest_number} overtook that of operation={number}, although they have \
+                 indexes {latest_index} and {index} in timeline={timeline}"
+            ));
+        } else {
+            (*latest_index, *latest_number) = (index, number);
         }
     }
     violations

@@ -16,7 +16,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use crate::history::{AccountIndex, Action, History, Operation, Transaction};
+use crate::history::{AccountIndex, Action, History, Observation, Operation, Time, Transaction};
 
 type Check = fn(&Evidence) -> Vec<String>;
 
@@ -62,6 +62,16 @@ pub fn check_history(history: &History) -> Vec<Verdict> {
     CHECKS.iter().map(|&(promise, check)| Verdict { promise, violations: check(&evidence) }).collect()
 }
 
+/// Judges `availability` without its allowances for saturated CPUs.
+pub fn check_strict_availability(history: &History) -> Verdict {
+    let violations = if history.accounts.is_empty() {
+        vec!["the history has no final state".into()]
+    } else {
+        availability::check_outages(history, true)
+    };
+    Verdict { promise: "strict availability", violations }
+}
+
 /// What one transaction has written to one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Write {
@@ -77,6 +87,8 @@ struct Evidence<'a> {
     writes: BTreeMap<Transaction, Vec<Write>>,
     /// The version that a transaction produced at an account.
     versions: BTreeMap<(Transaction, AccountIndex), usize>,
+    /// For each account and version, the latest start of the operations that caused that version or an earlier one.
+    latest_starts: Vec<Vec<Time>>,
 }
 
 impl<'a> Evidence<'a> {
@@ -94,8 +106,22 @@ impl<'a> Evidence<'a> {
             }
         }
         writes.values_mut().for_each(|writes| writes.sort());
-        let operations = history.operations.iter().map(|operation| (operation.number, operation)).collect();
-        Self { history, operations, writes, versions }
+        let operations: BTreeMap<_, _> =
+            history.operations.iter().map(|operation| (operation.number, operation)).collect();
+        let mut latest_starts = vec![vec![0]; history.accounts.len()];
+        for (account, starts) in history.accounts.iter().zip(&mut latest_starts) {
+            for (index, entry) in account.log.iter().enumerate() {
+                let start = operations.get(&entry.transaction.abs()).map_or(0, |operation| operation.get_start());
+                starts.push(start.max(starts[index]));
+            }
+        }
+        Self { history, operations, writes, versions, latest_starts }
+    }
+
+    /// Returns the latest start of `query` and of the operations whose effects its `observations` include.
+    fn find_latest_start(&self, query: &Operation, observations: &[Observation]) -> Time {
+        let starts = observations.iter().filter_map(|seen| self.latest_starts.get(seen.account)?.get(seen.version));
+        starts.copied().fold(query.get_start(), Time::max)
     }
 
     fn get_writes(&self, transaction: Transaction) -> &[Write] {

@@ -11,7 +11,34 @@ use crate::history::{Account, AccountIndex, Action, Entry, Operation, Transactio
 pub fn check_revocation(evidence: &Evidence) -> Vec<String> {
     let describe =
         |operation: &Operation| Some(format!("operation={}: {}", operation.number, find_misuse(evidence, operation)?));
-    evidence.history.operations.iter().filter_map(describe).collect()
+    evidence.history.operations.iter().filter_map(describe).chain(check_revoked_calls(evidence)).collect()
+}
+
+/// A call that has failed as revoked has read a committed revocation, so every later operation sees that revocation.
+fn check_revoked_calls(evidence: &Evidence) -> Vec<String> {
+    let (mut violations, mut failures) = (Vec::new(), BTreeMap::new());
+    for operation in &evidence.history.operations {
+        if let Action::Download { account, license } | Action::CallOutsideFacet { account, license } = operation.action
+            && let Some(failure) = operation.exchanges.iter().find(|e| e.answer.has_code(ErrorCode::ReferenceRevoked))
+            && let Some((version, _)) = find_revocation(evidence, account, license)
+        {
+            failures.insert((account, version, operation.number), failure.end);
+        }
+    }
+    for operation in &evidence.history.operations {
+        let Some((_, observations)) = operation.find_observations() else { continue };
+        let start = operation.get_start();
+        for seen in observations {
+            let mut unseen = failures.range((seen.account, seen.version + 1, 0)..(seen.account + 1, 0, 0));
+            if let Some(((_, version, number), _)) = unseen.find(|&(_, &end)| end < start) {
+                violations.push(format!(
+                    "operation={number} failed as revoked at version={version}, but the later operation={} saw {seen:?}",
+                    operation.number
+                ));
+            }
+        }
+    }
+    violations
 }
 
 fn find_misuse(evidence: &Evidence, operation: &Operation) -> Option<String> {

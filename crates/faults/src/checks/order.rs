@@ -69,12 +69,9 @@ pub fn check_query_snapshots(evidence: &Evidence) -> Vec<String> {
         minima
     };
     let first_known: Vec<_> = evidence.history.accounts.iter().map(list_first_known).collect();
-    let starts: BTreeMap<_, _> =
-        evidence.history.operations.iter().map(|operation| (operation.number, operation.get_start())).collect();
     for query in evidence.history.operations.iter().filter(|operation| operation.is_query()) {
-        let Some((exchange, observations)) = query.find_observations() else { continue };
-        let writers = observations.iter().filter_map(|seen| evidence.find_writer(seen.account, seen.version));
-        let last_start = writers.filter_map(|writer| starts.get(&writer).copied()).fold(exchange.start, Time::max);
+        let Some((_, observations)) = query.find_observations() else { continue };
+        let last_start = evidence.find_latest_start(query, &observations);
         for Observation { account, version, .. } in observations {
             if let Some(&(time, missed)) = first_known.get(account).and_then(|minima| minima.get(version))
                 && time < last_start

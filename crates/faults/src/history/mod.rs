@@ -156,6 +156,9 @@ pub struct Message {
 pub struct Exchange {
     pub request: Request,
     pub is_http: bool,
+    /// The node to which an HTTP request was sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<u32>,
     pub start: Time,
     pub end: Time,
     pub answer: Answer,
@@ -210,7 +213,7 @@ pub struct Fault {
     pub is_clock_step: bool,
     /// The time within which commits should resume. It is reported and never asserted.
     pub target_ms: Option<u64>,
-    /// The nodes that were hit. Those that stopped serving their metrics need not be listed.
+    /// The nodes that were hit. Only `strict availability` needs those that stopped serving their metrics.
     pub nodes: Vec<u32>,
     /// What one of the nodes that were hit is expected to have been doing.
     pub role: Option<Role>,

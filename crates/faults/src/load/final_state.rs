@@ -157,7 +157,7 @@ pub(super) async fn request_final_outcome(
         let start = get_time();
         let answer = request_outcome(client, target, &id).await.answer;
         ensure!(answer.is_final(), "the outcome of operation={} has answer={answer:?}", call.number);
-        Ok(Exchange { request: Request::Outcome, is_http: false, start, end: get_time(), answer })
+        Ok(Exchange { request: Request::Outcome, is_http: false, node: None, start, end: get_time(), answer })
     })
     .await
 }

@@ -40,7 +40,7 @@ impl<'a> OperationDriver<'a> {
         } else {
             let (client, Invocation { target, method, arguments }) = (self.choose_client(), &self.invocation);
             let query = async { Reply::from_native_result(client.query(*target, method, arguments).await.map(Some)) };
-            self.record_exchange(Request::Query, false, query).await;
+            self.record_exchange(Request::Query, None, query).await;
         }
         self.finish(None)
     }
@@ -66,7 +66,7 @@ impl<'a> OperationDriver<'a> {
 
         let mut send_native_call = async || {
             let send = async { Reply::from_native_result(call.send().await) };
-            self.record_exchange(Request::Call, false, send).await;
+            self.record_exchange(Request::Call, None, send).await;
         };
         let send_first_copy = async {
             if is_keyed && self.flip_coin(0.4) {
@@ -118,7 +118,7 @@ impl<'a> OperationDriver<'a> {
         invocation.arguments[0] = 0.into();
         let (node_choice, id) = (self.rng.lock().random(), format_transaction_id(id));
         let reply = self.load.http.send_request(node_choice, Request::Call, &invocation, Some(&id), REQUEST_TIMEOUT);
-        self.record_exchange(Request::KeyReuse, true, reply).await;
+        self.record_exchange(Request::KeyReuse, Some(node_choice), reply).await;
     }
 
     async fn ask_outcome(&self, id: &TransactionId) {
@@ -126,7 +126,7 @@ impl<'a> OperationDriver<'a> {
             self.send_http_request(Request::Outcome, Some(id), REQUEST_TIMEOUT).await;
         } else {
             let client = self.choose_client();
-            self.record_exchange(Request::Outcome, false, request_outcome(&client, self.invocation.target, id)).await;
+            self.record_exchange(Request::Outcome, None, request_outcome(&client, self.invocation.target, id)).await;
         }
     }
 
@@ -139,18 +139,20 @@ impl<'a> OperationDriver<'a> {
     ) -> Option<String> {
         let (node_choice, id) = (self.rng.lock().random(), id.map(format_transaction_id));
         let reply = self.load.http.send_request(node_choice, request, &self.invocation, id.as_deref(), timeout);
-        self.record_exchange(request, true, reply).await
+        self.record_exchange(request, Some(node_choice), reply).await
     }
 
+    /// Only an HTTP request has a `node_choice`.
     async fn record_exchange(
         &self,
         request: Request,
-        is_http: bool,
+        node_choice: Option<u32>,
         reply: impl Future<Output = Reply>,
     ) -> Option<String> {
         let start = get_time();
         let Reply { answer, license, id } = reply.await;
-        self.exchanges.lock().push(Exchange { request, is_http, start, end: get_time(), answer });
+        let node = node_choice.map(|node_choice| self.load.http.select_node(node_choice));
+        self.exchanges.lock().push(Exchange { request, is_http: node.is_some(), node, start, end: get_time(), answer });
         if let Some(license) = license {
             self.load.licenses.lock()[self.action.list_accounts()[0]].insert(self.number, license);
         }

@@ -123,7 +123,12 @@ impl HttpClient {
         request.send().await?.error_for_status()?.text().await
     }
 
-    /// `node_choice` selects the node, modulo their count.
+    /// Returns the node at the index `node_choice`, modulo the node count.
+    pub(super) fn select_node(&self, node_choice: u32) -> u32 {
+        self.list_nodes().nth(node_choice as usize % self.base_urls.len()).expect("the index is below the count")
+    }
+
+    /// `node_choice` is that of [`Self::select_node`].
     pub(super) async fn send_request(
         &self,
         node_choice: u32,
@@ -145,8 +150,7 @@ impl HttpClient {
             Request::Query => "query",
             Request::Outcome => "outcome",
         };
-        let base_url = self.base_urls.values().nth(node_choice as usize % self.base_urls.len());
-        let url = format!("{}/v1/{path}", base_url.expect("the index is below the count"));
+        let url = format!("{}/v1/{path}", self.base_urls[&self.select_node(node_choice)]);
         let exchange = async {
             let response = self.client.post(url).json(&body).timeout(timeout + HTTP_TIMEOUT_MARGIN).send().await?;
             reqwest::Result::Ok((response.status().as_u16(), response.bytes().await?))

@@ -158,6 +158,7 @@ impl Nemesis<'_> {
         self.fault.target_ms = Some(if signal == Signal::KILL { 1000 } else { 1500 });
         self.fault.detail = format!("timelines={lost_timelines:?}, {signal:?} to nodes={nodes:?}");
         (self.fault.lost_timelines, self.fault.is_outage) = (lost_timelines, true);
+        self.fault.nodes = nodes.to_vec();
         sleep(OUTAGE_DURATION).await;
         Ok(())
     }

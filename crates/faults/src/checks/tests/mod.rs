@@ -1,7 +1,10 @@
 //! Each check accepts a correct history, and rejects a corrupted one.
 
+mod failures;
+mod order;
 mod record;
 mod scenarios;
+mod strict_availability;
 
 use vatline_client::ErrorCode;
 
@@ -49,7 +52,7 @@ impl Builder {
     fn add_operation(&mut self, action: Action, request: Request, answer: Answer) -> &mut Operation {
         let number = self.0.operations.len() as Transaction + 1;
         let start = number as Time * SECOND;
-        let exchanges = vec![Exchange { request, is_http: false, start, end: start + SECOND / 2, answer }];
+        let exchanges = vec![Exchange { request, is_http: false, node: None, start, end: start + SECOND / 2, answer }];
         let id = (request != Request::Query).then(|| number.to_string());
         self.0.operations.push_mut(Operation { number, action, id, exchanges })
     }
