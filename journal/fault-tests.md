@@ -377,3 +377,43 @@ account=419 was blocked for access=Balance from operation=16691; lost=[5]
 No answer was wrong. `promises_hold_under_process_faults` had blocked cells at 8b60785, for which 5e0f1be and 9fd4497 removed two causes.
 
 The simulator passed the 100,000 fresh seeds from 3,000,000 at 7eaadf7.
+
+## Faults that the checkers had passed
+
+| Fault | Already caught | Added |
+|---|---|---|
+| Send order | One sending object or sequential calls, with one receiving object | Any two handled messages between two timelines, by the record's turns |
+| A failure that no committed state explains | A balance that is stale or never committed, a counter's bounds, an error that the method cannot cause | A revoked call, after which another operation sees the state before the revocation |
+| Real time within a query | The last writer of each account that it shows | Earlier writers, the senders of handled messages, and additions to counters |
+| Real time within a backup | Every call in it | Nothing |
+
+Six of the new unit tests fail with the earlier checkers. The send order of a 30-node history had 650 consecutive pairs and no violation, and one
+after two indexes were swapped. The accounts still have no method that fails only on a fractured read of two of them.
+
+## Strict forms
+
+`--strict` judges availability without the rule for 10% of shed calls, the excuse for the first 2 s, and both excuses for late HTTP calls. The
+history now has each HTTP request's node, so only a request to a stopped node is excused. `history/strict_fault_tests` ran each form
+with seeds 0 to 2, on a release build of 771a566 at a load average of 47 to 97 on 32 cores.
+
+| Form | Passed | Failure |
+|---|---|---|
+| The default load | 3 of 3 | |
+| Calls that read 216 accounts | 3 of 3 | |
+| 400 mixed operations and 400 sales a second | 2 of 3 | Only `strict availability`: a read was shed 1.7 s after the loss, and then abandoned |
+
+Three runs do not show that a test is stable, so they are an intermittent known issue and no Rust tests.
+
+## The plan on 30 local nodes
+
+`history/k1_thirty_node_plan` repeats the plan of 59b2fb5 in network namespaces. Its first two complete runs were on a saturated machine. Both
+failed `availability` and passed the other 23 checks.
+
+| Commit | Outages | Load average | Shed first answers | `availability` | Its strict form |
+|---|---|---|---|---|---|
+| 771a566 | Kill, pause | 90 to 127 | 59% | 18. The five printed are calls that did not use the lost timeline, and were shed for the window of its stream | 217 |
+| f6f9d62 | Power loss, partition | 42 to 47 | 30% | 3 accounts `blocked for access=Balance`, as at 07a9d7e | 111 |
+
+Those three accounts show shedding, and no direct evidence of a lock. They got 1, 5 and 6 writes without the lost timeline in the whole outage. One was
+aborted by an outcome request. The others were shed and abandoned, all but one within 4 s of the loss. With 640 accounts, often no later
+write follows. That could explain the failure at 07a9d7e, which was not traced.

@@ -25,7 +25,7 @@ build_release() {
 
 scripts/install-tools.sh
 npm run build
-cargo build --workspace --locked --bin vatline
+cargo build --workspace --locked --bin vatline --bin vatline-faults
 build_release c142fa1 &
 build_release 08092b6
 wait $!
