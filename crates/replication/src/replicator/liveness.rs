@@ -137,7 +137,17 @@ impl Replicator {
         }
         self.reset_returned_disk();
         self.log_boot();
+        // No other disk has the new incarnation, so its replicas need no survey. A snapshot can begin before the next tick.
+        self.review_copied_disk();
         self.broadcast_heartbeat();
+    }
+
+    /// Clears `is_disk_copied` unless a replica is still surveying.
+    fn review_copied_disk(&mut self) {
+        if self.context.is_disk_copied && !self.replicas.values().any(|replica| replica.is_surveying()) {
+            self.context.is_disk_copied = false;
+            self.context.outbox.append_record(&Record::DiskCopied(false));
+        }
     }
 
     pub(super) fn log_boot(&mut self) {
@@ -251,10 +261,7 @@ impl Replicator {
             }
             self.update_peer_health(node, false);
         }
-        if self.context.is_disk_copied && !self.replicas.values().any(|replica| replica.is_surveying()) {
-            self.context.is_disk_copied = false;
-            self.context.outbox.append_record(&Record::DiskCopied(false));
-        }
+        self.review_copied_disk();
         self.log_peers();
         let mut timelines = mem::take(&mut self.context.queues.active_leaders);
         self.visit_replicas(&mut timelines, Access::Status, Replica::handle_tick);

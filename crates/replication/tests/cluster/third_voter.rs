@@ -69,21 +69,32 @@ fn sole_voter_that_restarts_without_the_commit_of_its_growth_does_not_lead_alone
     }
 }
 
-#[test]
-fn leader_can_fail_while_it_replaces_an_empty_disk() {
+/// Node 3 returns with an old copy of its disk if `is_disk_copied`, and otherwise with an empty disk.
+fn check_leader_failure_during_repair(is_disk_copied: bool) {
     let mut cluster = start_cluster(3, 1, |config| {
         use_small_limits(config);
         config.snapshot_bytes_per_second = 1_000;
     });
+    let disk = if is_disk_copied { cluster.get_machine(NODE_3).disk.duplicate() } else { Disk::new(9) };
     cluster.run_for(ms(5_000));
     cluster.kill_node(NODE_3);
-    cluster.get_machine(NODE_3).disk = Disk::new(9);
+    (cluster.get_machine(NODE_3).disk, cluster.get_machine(NODE_3).is_disk_copied) = (disk, is_disk_copied);
     cluster.start_node(NODE_3);
     cluster.run_for(ms(500));
     assert_eq!(cluster.get_replicator(NODE_3).get_report().snapshots_installed_total, 0);
     assert!(!cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).unwrap().is_settled);
     cluster.kill_node(NODE_1);
     cluster.run_until(ms(30_000), |cluster| cluster.get_replicator(NODE_3).get_report().snapshots_installed_total == 1);
-    assert_eq!(cluster.sum_counter(|report| report.elections_total), 0, "the empty disk voted without a snapshot");
+    assert_eq!(cluster.sum_counter(|report| report.elections_total), 0, "node 3 voted without a snapshot");
     assert_available(cluster);
+}
+
+#[test]
+fn leader_can_fail_while_it_replaces_an_empty_disk() {
+    check_leader_failure_during_repair(false);
+}
+
+#[test]
+fn leader_can_fail_while_it_replaces_an_old_copy() {
+    check_leader_failure_during_repair(true);
 }
