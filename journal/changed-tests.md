@@ -24,7 +24,9 @@ A tester found both weaker. The first is kept, since local variables were never 
 The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
 damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
 The test of bit damage no longer excuses the last frame. `limit_on_uncheckpointed_bytes_includes_the_running_checkpoint` still allows an excess
-of two minimal frames, which are now 16 KiB instead of 8. No tester has compared these changes.
+of two minimal frames, which are now 16 KiB instead of 8. The `break-storage` tester compared these, and the replication tests of 3046821, d1f6027
+and f051a6b: they are as strict. The idle phase writes more bytes against the same limit, damage to one block has a stricter test of its own, and the larger excess is the
+cost of the parity. The scripts that f051a6b deleted were unchanged copies.
 
 `the_parameters_of_a_message_keep_their_order` expected a refusal although no message was pending. The refusal now
 [depends on the messages](bug-pending-message-misread.md), and `pending_messages.rs` has its cases with one. `format_2_is_stable` became
