@@ -10,11 +10,12 @@ Testers, which are models and had written none of the changes, compared each cha
 | `mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch` | A closure now has everything that the mirror has, so only a participant is absent | Renamed, with the same assertions and one more |
 | The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the root's leader was killed |
 | `costs.rs` | A query may take 10 trips instead of 6, and a hot one 13 instead of 9 | Kept: it is the cost of ordering queries without clocks |
-| The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept, and not yet replaced by an equally strict rule |
+| The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept in CI. [`strict availability`](fault-tests.md#strict-forms) lacks that excuse |
 | `rolled_back_code_cannot_leave_a_derived_field_stale` | It lost the refusal of writes with that mechanism, which admitted three stale values | Those are [fixed](bug-stale-field-after-rollback.md), with tests |
 
 The console's test `lost nodes and timelines are reported` expected turns from the last running node of three. Such a node now
-[serves no record](bug-node-with-outdated-secrets.md) for a credential alone, so the test expects that reason and no turn. No tester has compared that change.
+[serves no record](bug-node-with-outdated-secrets.md) for a credential alone, so the test expects that reason and no turn. A tester found it as strict for the new
+behavior. It no longer shows turns from a replica whose timeline lacks a majority, which a test of the CLI does.
 
 The script `applications/k7_race_detector_misses` required a sequential result or an abort for a race on a local variable, and for the order of two concurrent
 `push` calls. Both are [documented as the program's own](bug-race-detector-misses.md), so it now requires exactly the result of Node.js, and no abort.
