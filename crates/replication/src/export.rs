@@ -116,3 +116,37 @@ impl ExportJob {
         Overlay { rows, position: last_run.compute_position(index) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{Row, client::MAX_FRAME_BYTES};
+
+    use super::*;
+
+    #[test]
+    fn each_part_of_an_oversized_row_fits_in_a_frame() {
+        let (key, row) = (Key::new(KeySpace::Object), Row::from_value(&vec![7; MAX_FRAME_BYTES / 4 * 3 + 1]));
+        let rows = BTreeMap::from([(key.clone(), RowUpdate::Put(row.clone()))]);
+        let overlay = Arc::new(Mutex::new(Some(Overlay { rows, position: ChainPosition::default() })));
+        let mut joined = Vec::new();
+        loop {
+            let job = ExportJob {
+                timeline: TimelineId(1),
+                cut: Timestamp::default(),
+                view: None,
+                runs: Vec::new(),
+                overlay: overlay.clone(),
+                content: ExportContent::Rows { start: Key::default() },
+                offset: joined.len(),
+            };
+            let part = job.execute();
+            let base64_bytes = part.rows.len().div_ceil(3) * 4;
+            assert!(base64_bytes < MAX_FRAME_BYTES, "base64_bytes={base64_bytes}");
+            joined.extend_from_slice(&part.rows);
+            if part.remaining_bytes == 0 {
+                break;
+            }
+        }
+        assert!(postcard::from_bytes::<Vec<(Key, Row)>>(&joined).unwrap() == [(key, row)]);
+    }
+}
