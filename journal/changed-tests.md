@@ -48,6 +48,14 @@ No tester has compared that change.
 `a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
 timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged.
 A tester found it weaker only in that one client may now wait until the others have finished, and kept it.
+A second tester agrees. Only the test runner's 600 s now bound the whole load.
+
+`syntax::tests::parses_each_form` expects the [tagged form](bug-record-reserved-key.md) of an object with a reserved key. A tester found it as strict:
+the input is the same, and the comparison is exact, so it still fails if the key's string is parsed as JSON.
+
+In 4b1870a, the mock of `record-follower.test.ts` gained a leader, and reports a vat without a majority when fewer than two nodes answer.
+`a_replica_without_a_majority_does_not_end_a_search` gained assertions on `timeline turns`. A tester found both as strict, since no assertion changed.
+The mock's dead seed is not its leader, so that test does not cover a dead leader.
 
 ## With the [durable ballot 0](bug-locks-after-lost-timeline.md)
 
