@@ -43,7 +43,7 @@ unreleased bundle format 3 was generated again, with the added fields. A tester 
 
 `a_rollback_that_cannot_read_migrated_objects_must_convert_them_back` and two cases of `an_idle_object_can_take_a_shorter_path` deployed a rollback that is
 [now refused as ambiguous](bug-replaced-step-taken-for-rollback.md). They apply the remedy and expect the same values. The fixture of format 3 has two more fields.
-No tester has compared that change.
+A reviewer found that a search that does not wait at all would have passed, so the failure is now accepted only after a wait.
 
 `a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
 timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged.
@@ -93,6 +93,6 @@ A tester compared these. The first table has the changes of the first four.
 | `the_end_follows_an_answered_large_transaction` | The same timeout for the same call |
 
 The harness of the process fault tests counts a 504 whose code is not `timeout` as the refusal of that request, since [a keyed call now gets that](bug-key-refused-by-other-gateway.md) in place of 503.
-No tester has compared that change.
+A reviewer found it as strict for calls, to which it is now limited. The two rollback tests that follow the changelog's new remedy are as strict too.
 
 The script `clients/command_line_changes_arguments` expects the same object in its tagged form `$object`, as `parses_each_form` does.

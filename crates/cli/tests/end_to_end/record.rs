@@ -6,7 +6,7 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::future::join_all;
@@ -47,9 +47,9 @@ fn run_large_call(cluster: &TestCluster, arguments: &[&str]) {
 fn search_record(cluster: &TestCluster, token: &str) -> Json {
     let mut printed = Vec::new();
     wait_until(|| {
-        let output = cluster.try_run(&["record", token, "--json"]);
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() || message.contains("may have further turns"), "{message}");
+        let (started_at, output) = (Instant::now(), cluster.try_run(&["record", token, "--json"]));
+        let (message, has_waited) = (String::from_utf8_lossy(&output.stderr), started_at.elapsed().as_secs() >= 5);
+        assert!(output.status.success() || (has_waited && message.contains("may have further turns")), "{message}");
         printed = output.stdout;
         output.status.success()
     });

@@ -70,10 +70,14 @@ impl Reply {
             (Request::Call | Request::Query, 409, _, failure @ Some(_)) => Answer::Aborted(failure).into(),
             (_, 400 | 403 | 413 | 429 | 503, None, Some(failure)) => Answer::Refused(failure).into(),
             // This request of a keyed call has started nothing.
-            (_, 504, None, Some(failure)) if failure.code != vatline_client::ErrorCode::Timeout => {
+            (Request::Call | Request::KeyReuse, 504, None, Some(failure))
+                if failure.code != vatline_client::ErrorCode::Timeout =>
+            {
                 Answer::Refused(failure).into()
             }
-            (_, 504, None, Some(_)) => Answer::Unknown.into(),
+            (_, 504, None, Some(failure)) if failure.code == vatline_client::ErrorCode::Timeout => {
+                Answer::Unknown.into()
+            }
             _ => Answer::Invalid(format!("status={status} with error={}", body["error"])).into(),
         };
         Self { id: body["id"].as_str().map(String::from), ..reply }

@@ -47,6 +47,17 @@ fn hot_purchases_return_to_their_latency_after_the_hot_leader_is_killed() -> Tes
 
 #[test]
 fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> TestResult {
+    check_spreading_partition(0)
+}
+
+#[test]
+#[ignore = "the random stream decides which seeds fail"]
+#[should_panic(expected = "before=")]
+fn known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed() {
+    (1..=12).for_each(|seed| check_spreading_partition(seed).unwrap());
+}
+
+fn check_spreading_partition(seed: u64) -> TestResult {
     let options = PeakOptions {
         node_count: 200,
         hot_rate: 1200,
@@ -58,7 +69,7 @@ fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> Tes
         spread_seconds: 4,
         ..PeakOptions::default()
     };
-    let mut run = run_peak_scenario(0, &options)?;
+    let mut run = run_peak_scenario(seed, &options)?;
     println!("{run}");
     let get_median = |offsets: Range<Duration>| {
         run.get_latency(50, |sample| sample.kind == RequestKind::HotPurchase && offsets.contains(&sample.offset))
