@@ -417,3 +417,10 @@ failed `availability` and passed the other 23 checks.
 Those three accounts show shedding, and no direct evidence of a lock. They got 1, 5 and 6 writes without the lost timeline in the whole outage. One was
 aborted by an outcome request. The others were shed and abandoned, all but one within 4 s of the loss. With 640 accounts, often no later
 write follows. That could explain the failure at 07a9d7e, which was not traced.
+
+Five runs at 82d46c2, with no other work on the machine and up to three at a time, had no violation in any check.
+
+| Seed | 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|
+| Operations | 75,005 | 75,003 | 75,394 | 75,003 | 75,002 |
+| Committed at the first answer | 53,121 | 51,595 | 55,811 | 54,070 | 53,328 |
