@@ -55,3 +55,4 @@ In `crates/script/tests/engine/races.rs`: `every_builtin_function_reports_what_i
 - Interleaved updates that do not commute now abort, as do those that depend on the order of `Math.random()` and those of functions that wait for each other.
 - Locations of two executions are matched by their numbers, since new objects have other ids. A difference that changes no [updated number](bug-reordered-updates.md) and no count of writes passes.
 - A race on a local variable, and the order in which concurrent functions `push`, give the result of Node.js. Both are documented, and worker pools and logs rely on them.
+  [A later fix](bug-reordered-writes.md) gives `push` the sequential order, and replaces the comparison.

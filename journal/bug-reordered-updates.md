@@ -2,7 +2,7 @@
 
 - **Finder:** a tester of [the race detector's fix](bug-race-detector-misses.md), a model.
 - **Scripts:** `applications/crossed_updates_commit`, `applications/reordered_test_changes_payment`, `applications/push_and_splice_abort`.
-  Each passed three times running after the fix. `applications/reordered_updates_keep_execution_order` is open.
+  Each passed three times running after the fix.
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -21,8 +21,8 @@ In `crates/script/tests/engine/races.rs`: `crossed_updates_of_two_locations_abor
 More calls with reordered updates are compared, and a compared execution also records its reads. A number that depends on the interleaving on purpose, such as
 the peak number of running functions or a sum per worker, now aborts the transaction.
 
-## What remains
+## What remained
 
 A value that is no updated number follows the order of execution, as in Node.js: pushed elements, the last of two assignments, a new record, a message's arguments and a result.
 `{ id: this.next++ }` and `{ cents: this.next++ < 2 ? 100 : 0 }` make the same accesses and both differ from the serial execution. So a comparison that aborts the
-second also aborts each log and each generated id under `Promise.all`, although 0.2.0 documents that updates take effect in the order in which they run. It was not built.
+second also aborts each log and each generated id under `Promise.all`, although 0.2.0 documents that updates take effect in the order in which they run. It was not built. [A later fix](bug-reordered-writes.md) commits the serial execution instead.

@@ -20,7 +20,11 @@ behavior. It no longer shows turns from a replica whose timeline lacks a majorit
 The script `applications/k7_race_detector_misses` required a sequential result or an abort for a race on a local variable, and for the order of two concurrent
 `push` calls. Both are [documented as the program's own](bug-race-detector-misses.md), so it now requires exactly the result of Node.js, and no abort.
 A tester found both weaker. The first is kept, since local variables were never promised a check. The second concerns persistent state, so its original assertion is back in
-`applications/reordered_updates_keep_execution_order`, which is a [known issue](bug-reordered-updates.md#what-remains).
+`applications/reordered_updates_keep_execution_order`, and since [its fix](bug-reordered-writes.md) also in the script itself.
+
+That fix commits the sequential result where six cases of `crates/script/tests/engine/races.rs` expected something else. Three buyers that empty an array or a `Map` had no
+other effect, so each now also adds to a `Counter`, and must still abort. `left > 9 ? 0 : 90` had to abort under `Promise.all`, and must now give the sequential result in
+every schedule. Two cases asserted the bug, 21 and 120: with a call before their update they must give 12 and 210, and without one `reordered_writes.rs` requires an abort.
 
 The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
 damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.

@@ -8,7 +8,7 @@ use super::{
     Runner, Step,
     host::NativeResult,
     objects::{Instance, Placement},
-    races::{Access, Location},
+    races::Effect,
     scheduler::{Arguments, Operation},
     tables::{Delivery, Handle},
 };
@@ -150,7 +150,13 @@ impl<'a> Runner<'a> {
             self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
         }
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
-        self.count_access(&Location::Outbox, Access::Update(0), None);
+        self.record_send();
+        self.record_effect(|| Effect::Message {
+            target,
+            method: method.clone(),
+            arguments: encoded_arguments.clone(),
+            delay_ms,
+        });
         if !self.is_query() {
             let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
             self.turn().send_message(sender.timeline, message, delay_ms);

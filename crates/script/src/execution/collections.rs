@@ -10,7 +10,7 @@ use vatline_model::{CellValue, ErrorCode, Key, KeyRange, NotFetched, RowAddress,
 use super::{
     Runner, Step,
     counters::Attachment,
-    races::{Access, Location},
+    races::{Access, Effect, Location},
     scheduler::Operation,
 };
 use crate::{
@@ -62,6 +62,11 @@ impl Attachment {
         RowAddress { timeline: self.owner.row.timeline, key: key.clone() }
     }
 
+    fn create_entry_effect(&self, key: &Key, cell: Option<CellValue>) -> Effect {
+        let prefix_length = self.get_entry_prefix().key.len();
+        Effect::Entry { owner: self.owner.reference, key: key.clone(), prefix_length, cell }
+    }
+
     fn get_index_key(&self, index: i64) -> Key {
         EntryKey::Number(index as f64).append_to(self.get_entry_prefix().key)
     }
@@ -95,7 +100,7 @@ impl Runner<'_> {
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
         self.record_write(value, || Location::Entry(collection.index, key.clone()));
-        self.record_access(Access::Update(0), || Location::Attachment(collection.index));
+        self.record_access(Access::Addition, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
             self.track_entry_copy(&collection, &key, value, cell)?;
         }
@@ -145,10 +150,11 @@ impl Runner<'_> {
         let index = self.get_count(&list);
         let key = list.get_index_key(index);
         self.track_entry_copy(&list, &key, value, &cell)?;
+        self.record_effect(|| list.create_entry_effect(&key, Some(cell.clone())));
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
         self.end_queued_slices(&list, &key)?;
-        self.record_access(Access::Update(0), || Location::Attachment(list.index));
+        self.record_access(Access::Update, || Location::Attachment(list.index));
         Ok(self.context.new_undefined())
     }
 
@@ -156,8 +162,10 @@ impl Runner<'_> {
     fn end_queued_slices(&self, list: &Attachment, key: &Key) -> JsResult<()> {
         let frame = self.get_current_frame()?;
         let mut queue = frame.queue.borrow_mut();
-        let task_count = if queue.has_scan() { queue.tasks.len() } else { 0 };
-        for task in queue.tasks.range_mut(..task_count) {
+        if !queue.may_have_scan() {
+            return Ok(());
+        }
+        for task in queue.iter_all_mut() {
             if let Operation::Collection { collection, operation: CollectionOperation::Scan(slice) } =
                 &mut task.operation
                 && collection.index == list.index
@@ -273,6 +281,7 @@ impl Runner<'_> {
         if stored.is_some() != cell.is_some() {
             self.add_to_count(map, if cell.is_some() { 1 } else { -1 })?;
         }
+        self.record_effect(|| map.create_entry_effect(key, cell.clone()));
         if stored != *cell {
             self.turn().write_cell(&map.get_entry_row(key), VALUE_COLUMN, cell.clone());
         }

@@ -11,7 +11,7 @@ use vatline_model::{AddError, Bounds, CellValue, ErrorCode, Key, decode_counter,
 use super::{
     Runner,
     objects::Instance,
-    races::{Access, Location},
+    races::{Access, Effect, Location},
     tables::Handle,
 };
 use crate::{
@@ -153,6 +153,7 @@ impl Runner<'_> {
             attachment.unbound_count.set(count);
             return Ok(());
         };
+        self.record_count(attachment, name, count, false);
         self.write_cell(
             &attachment.owner.row,
             &name.counter_column,
@@ -168,12 +169,23 @@ impl Runner<'_> {
             self.check_bounds(attachment, count)?;
             return self.set_count(attachment, count);
         };
+        self.record_count(attachment, &name, delta, true);
         let result = self.turn().add_to_cell(&attachment.owner.row, &name.counter_column, delta, bounds);
         match result {
             Ok(()) => Ok(()),
             Err(AddError::OutOfBounds { value }) => Err(self.fail_on_bounds(attachment, value.saturating_add(delta))),
             Err(AddError::NotFetched) => unreachable!("the row of a loaded object is fetched"),
         }
+    }
+
+    #[inline]
+    fn record_count(&self, attachment: &Attachment, name: &FieldName, amount: i64, is_addition: bool) {
+        self.record_effect(|| Effect::Count {
+            owner: attachment.owner.reference,
+            column: name.column.clone(),
+            amount,
+            is_addition,
+        });
     }
 
     fn check_bounds(&self, attachment: &Attachment, value: i64) -> JsResult<()> {
@@ -230,8 +242,10 @@ impl Runner<'_> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
         let delta = self.require_integer(delta, "Counter.add: delta")?;
-        self.record_access(Access::Update(delta), || Location::Attachment(counter.index));
-        self.add_to_count(&counter, delta)
+        let get_location = || Location::Attachment(counter.index);
+        self.record_access(Access::Addition, get_location);
+        // A `tryCall` learns of a violated bound, which depends on the order of the additions.
+        self.add_to_count(&counter, delta).inspect_err(|_| self.record_access(Access::Read, get_location))
     }
 
     pub(super) fn set_counter(&self, receiver: &Value, value: &Value) -> JsResult<Value> {

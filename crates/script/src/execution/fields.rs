@@ -10,7 +10,7 @@ use super::{
     Runner, Tables,
     identity::{Annotation, ObjectGraph, SharedObjects},
     objects::Instance,
-    races::{Access, Location},
+    races::{Access, Effect, Location},
     speculation::FieldSource,
 };
 use crate::{
@@ -319,7 +319,7 @@ impl Runner<'_> {
         }
         self.record_write(value.as_ref(), || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
         if !name.is_declared() {
-            self.record_access(Access::Update(0), || Location::FieldNames(instance.reference.object));
+            self.record_access(Access::Addition, || Location::FieldNames(instance.reference.object));
         }
         value.iter().for_each(|value| self.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
@@ -435,6 +435,11 @@ impl Runner<'_> {
         let (old_bytes, new_bytes) = (stored.as_ref().map_or(0, |cell| cell.len()), cell.map_or(0, <[u8]>::len));
         *stored = cell.map(CellValue::copy_from_slice);
         self.write_cell(&instance.row, &name.column, stored.clone())?;
+        self.record_effect(|| Effect::Field {
+            owner: instance.reference,
+            column: name.column.clone(),
+            cell: stored.clone(),
+        });
         Ok(new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !name.is_declared()))
     }
 

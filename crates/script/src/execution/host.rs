@@ -9,6 +9,7 @@ use super::{
     Runner,
     collections::{CollectionOperation, LIST},
     objects::Instance,
+    races::Schedule,
     scheduler::{Arguments, Operation},
     tables::{Delivery, Handle},
     unawaited::Origin,
@@ -145,6 +146,14 @@ impl Host for Runner<'_> {
 
     fn start_strand(&self, parent: u32, function: &Value) -> u32 {
         self.fork_strand(parent, function)
+    }
+
+    fn defers_strands(&self) -> bool {
+        self.races.replay.schedule == Schedule::Deferred
+    }
+
+    fn defer_strand(&self, start: &Value) {
+        self.queue_strand_start(start);
     }
 
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {

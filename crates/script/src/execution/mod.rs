@@ -178,7 +178,7 @@ impl<'a> Runner<'a> {
     }
 
     pub fn run(mut self, start: Instant, replay: Replay) -> (Execution, Replay) {
-        self.context.set_access_reports(replay.is_counting());
+        self.context.set_access_reports(false);
         self.races = Races::new(replay);
         let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
@@ -193,7 +193,7 @@ impl<'a> Runner<'a> {
         }
         self.run_operation(&mut self.create_first_operation()?).map_err(|_| Thrown)?;
         self.check_rejections()?;
-        self.check_replay()?;
+        self.describe_reordered_writes()?;
         self.check_entry_copies()?;
         self.flush_objects()?;
         self.check_stateful_constants()?;

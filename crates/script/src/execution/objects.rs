@@ -11,7 +11,7 @@ use vatline_model::{ClassId, ErrorCode, Execution, Key, KeySpace, ObjectId, Refe
 use super::{
     Runner, Step,
     fields::Field,
-    races::Access,
+    races::{Access, Effect},
     scheduler::{Operation, Purpose},
     tables::Handle,
 };
@@ -198,6 +198,7 @@ impl Runner<'_> {
         let instance = self.add_instance(class_index, object, row, None)?;
         self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).header.encode()))?;
         self.add_to_class_count(&instance, 1);
+        self.record_effect(|| Effect::Creation(instance.reference));
         Ok(Some(instance))
     }
 
@@ -275,6 +276,7 @@ impl Runner<'_> {
         }
         self.purge_rows(&layout::get_owned_rows(&instance.reference, KeySpace::Facet));
         self.turn().delete_row(&instance.row);
+        self.record_effect(|| Effect::Removal(instance.reference));
         self.add_to_class_count(instance, -1);
         if instance.reference.class == self.application.bundle.root_class {
             self.add_to_count_column(instance, ROOT_DESTRUCTION_COLUMN, 1);

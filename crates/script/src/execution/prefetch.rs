@@ -71,6 +71,7 @@ impl Runner<'_> {
             Operation::Revoke { .. }
             | Operation::Create { .. }
             | Operation::Inspect { .. }
+            | Operation::StartStrand
             | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => Ok(()),
         }

@@ -19,6 +19,16 @@ pub struct Task {
     awaited_since: Option<usize>,
 }
 
+impl Task {
+    pub fn new(operation: Operation, resolver: Resolver, position: Position) -> Self {
+        Self { operation, resolver, position, has_run: Cell::new(false), awaited_since: None }
+    }
+
+    fn is_scan(&self) -> bool {
+        matches!(self.operation, Operation::Collection { operation: CollectionOperation::Scan(_), .. })
+    }
+}
+
 /// Where the result of an operation goes.
 pub enum Resolver {
     /// The operation has no result, and nothing waits for it.
@@ -27,6 +37,8 @@ pub enum Resolver {
         promise: Value,
         resolve: Value,
     },
+    /// The function is called without a job.
+    Function(Value),
     /// The blocking variant waits for it, as one of several results.
     Variant {
         position: usize,
@@ -39,6 +51,9 @@ pub enum Resolver {
 #[derive(Default)]
 pub struct TaskQueue {
     pub tasks: VecDeque<Task>,
+    /// In serial order. The first moves to `tasks` when that is empty. Only a replay has any; see `races/replay.rs`.
+    deferred_tasks: VecDeque<Task>,
+    has_deferred_scan: bool,
     popped_count: usize,
     /// The task after the last one that runs application code.
     calls_end: usize,
@@ -59,25 +74,48 @@ pub struct TaskQueue {
 }
 
 impl TaskQueue {
-    pub fn push(&mut self, operation: Operation, resolver: Resolver, position: Position) {
+    #[inline]
+    pub fn push(&mut self, task: Task) {
+        let Task { operation, position, .. } = &task;
         let number = self.get_number(self.tasks.len());
-        if let Operation::Collection { operation: CollectionOperation::Write(key, _), .. } = &operation
+        if let Operation::Collection { operation: CollectionOperation::Write(key, _), .. } = operation
             && (self.popped_count < self.first_new || position.strand != 0)
         {
             self.last_writes.insert(key.clone(), number);
             self.writes_end = number + 1;
         }
-        if matches!(operation, Operation::Collection { operation: CollectionOperation::Scan(_), .. }) {
+        if task.is_scan() {
             self.scans_end = number + 1;
         }
         if operation.is_call() {
             self.calls_end = number + 1;
         }
-        self.tasks.push_back(Task { operation, resolver, position, has_run: Cell::new(false), awaited_since: None });
+        self.tasks.push_back(task);
     }
 
-    pub fn has_call(&self) -> bool {
-        self.popped_count < self.calls_end
+    /// `precedes` compares two positions in serial order.
+    #[cold]
+    pub fn defer(&mut self, task: Task, precedes: impl Fn(Position, Position) -> bool) {
+        self.has_deferred_scan |= task.is_scan();
+        let index = self.deferred_tasks.partition_point(|other| !precedes(task.position, other.position));
+        self.deferred_tasks.insert(index, task);
+    }
+
+    pub fn iter_all_mut(&mut self) -> impl Iterator<Item = &mut Task> {
+        self.tasks.iter_mut().chain(&mut self.deferred_tasks)
+    }
+
+    /// Returns the number of tasks that something may wait for.
+    pub fn count_outstanding(&self) -> usize {
+        self.tasks.iter().chain(&self.deferred_tasks).filter(|task| !matches!(task.resolver, Resolver::None)).count()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tasks.is_empty() && self.deferred_tasks.is_empty()
+    }
+
+    pub fn may_have_call(&self) -> bool {
+        self.popped_count < self.calls_end || !self.deferred_tasks.is_empty()
     }
 
     /// Returns false if no write of concurrent code to the entry `key`, or else to any entry, is queued.
@@ -86,8 +124,8 @@ impl TaskQueue {
         end > Some(self.popped_count)
     }
 
-    pub fn has_scan(&self) -> bool {
-        self.popped_count < self.scans_end
+    pub fn may_have_scan(&self) -> bool {
+        self.popped_count < self.scans_end || self.has_deferred_scan
     }
 
     pub fn get_number(&self, index: usize) -> usize {
@@ -100,6 +138,10 @@ impl TaskQueue {
 
     /// Requires that no promise job is pending.
     pub fn pop(&mut self) -> Option<Task> {
+        if self.tasks.is_empty() {
+            let task = self.deferred_tasks.pop_front()?;
+            self.push(task);
+        }
         let task = self.tasks.pop_front()?;
         self.popped_count += 1;
         self.running_position = task.position;

@@ -22,7 +22,7 @@ use super::{
     counters::Attachment,
     objects::{Instance, Placement},
     queue::{Resolver, Task, TaskQueue},
-    races::Access,
+    races::{Access, Schedule},
     unawaited::Origin,
     upgrades::UpgradeState,
 };
@@ -43,6 +43,7 @@ pub enum Operation {
     Inspect { target: Reference },
     Upgrade { target: Reference },
     ReplaceReference { target: Reference, revokes_facets: bool },
+    StartStrand,
 }
 
 impl Operation {
@@ -91,7 +92,15 @@ impl Runner<'_> {
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
         let (promise, resolve) = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation));
-        self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve }).map(|()| promise)
+        let starts_at_once = self.races.replay.schedule == Schedule::Immediate
+            && operation.is_call()
+            && !self.context.is_result_awaited();
+        self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve })?;
+        if starts_at_once {
+            self.run_pending_work();
+            self.context.check_interrupt()?;
+        }
+        Ok(promise)
     }
 
     /// Queues an operation without a result.
@@ -105,7 +114,12 @@ impl Runner<'_> {
         if operation.is_call() && !matches!(resolver, Resolver::Variant { .. }) && !self.context.is_result_awaited() {
             self.record_held_values(&frame);
         }
-        frame.queue.borrow_mut().push(operation, resolver, self.reserve_position());
+        let task = Task::new(operation, resolver, self.reserve_position());
+        if self.races.replay.schedule == Schedule::Prioritized || matches!(task.operation, Operation::StartStrand) {
+            frame.queue.borrow_mut().defer(task, |first, second| self.precedes(first, second));
+        } else {
+            frame.queue.borrow_mut().push(task);
+        }
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
             Some(count) => self.reusable_task_count.set(count),
@@ -131,7 +145,9 @@ impl Runner<'_> {
         self.leave_operation(frame);
         match (result, resolver) {
             (Err(Stop::Thrown), _) => return Err(Thrown),
-            (Ok(result), Resolver::Promise { resolve, .. }) => drop(resolve.apply(&[result])?),
+            (Ok(result), Resolver::Promise { resolve, .. } | Resolver::Function(resolve)) => {
+                drop(resolve.apply(&[result])?)
+            }
             (Ok(result), Resolver::Variant { position }) => frame.blocking.store_result(*position, result, false),
             (Ok(_), Resolver::Ticket) => self.require_await(&self.context.new_promise()?.0, self.get_origin(operation)),
             // A speculative execution continues with the tasks that do not depend on this one.
@@ -178,6 +194,7 @@ impl Runner<'_> {
             Operation::ReplaceReference { target, revokes_facets } => {
                 self.replace_target_reference(target, *revokes_facets)
             }
+            Operation::StartStrand => Ok(self.context.new_undefined()),
             Operation::Inspect { target } => {
                 self.result.set(Some(self.inspect_object(target)?));
                 Ok(self.context.new_undefined())
@@ -189,8 +206,8 @@ impl Runner<'_> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
         self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
             // A variant could not be abandoned at a missing row, and its tickets could not run early.
-            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !self.races.replay.is_serial())
-            {
+            let is_concurrent = self.races.replay.schedule == Schedule::Concurrent;
+            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && is_concurrent) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
                 None => {
                     self.races.starting_method.set(method.function.get_identity());
@@ -260,7 +277,7 @@ impl Runner<'_> {
     fn finish_frame(&self, frame: &Frame, completion: &Value, value: &Value) -> JsResult<Value> {
         self.check_awaited(frame, completion)?;
         self.check_races(frame)?;
-        while !frame.queue.borrow().tasks.is_empty() {
+        while !frame.queue.borrow().is_empty() {
             self.run_next_task(frame)?;
         }
         if frame.is_within_upgrade && self.is_query() {

@@ -5,7 +5,6 @@ use vatline_model::ErrorCode;
 use super::{
     Runner,
     collections::CollectionOperation,
-    queue::Resolver,
     scheduler::{Frame, Operation},
 };
 use crate::{
@@ -39,6 +38,7 @@ impl Runner<'_> {
             },
             Operation::Revoke { .. }
             | Operation::Inspect { .. }
+            | Operation::StartStrand
             | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => return None,
         }))
@@ -62,8 +62,7 @@ impl Runner<'_> {
     pub(super) fn check_awaited(&self, frame: &Frame, completion: &Value) -> JsResult<()> {
         let fail =
             |cause: String| self.fail(ErrorCode::UnawaitedCall, format!("{} {cause}", self.describe_frame(frame)));
-        let outstanding_count =
-            frame.queue.borrow().tasks.iter().filter(|task| !matches!(task.resolver, Resolver::None)).count();
+        let outstanding_count = frame.queue.borrow().count_outstanding();
         if outstanding_count > 0 {
             return Err(fail(format!("returned with outstanding_count={outstanding_count}: await every call")));
         }

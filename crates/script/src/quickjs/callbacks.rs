@@ -63,6 +63,14 @@ pub trait Host {
         0
     }
 
+    /// Returns whether an async function that has a strand is passed to [`Self::defer_strand`] instead of starting.
+    fn defers_strands(&self) -> bool {
+        false
+    }
+
+    /// The first call of `start` starts the async function of the running strand. It must not be called again.
+    fn defer_strand(&self, _start: &Value) {}
+
     /// Returns the strand in which the following code runs.
     fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {
         0

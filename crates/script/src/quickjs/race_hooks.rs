@@ -4,15 +4,14 @@ use std::ffi::c_int;
 
 use rquickjs_sys as qjs;
 
-use super::{Atom, Context, Kind, Value};
+use super::{Atom, Context, Value};
 
 const ACCESS_READ: c_int = 0;
 const ACCESS_NUMBER_WRITE: c_int = 2;
 const ACCESS_MOVE_FLAG: c_int = 4;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
-type AccessHook =
-    unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, qjs::JSValue, c_int);
+type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
 
 unsafe extern "C" {
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
@@ -38,9 +37,7 @@ pub enum StrandEvent {
 pub enum ObjectAccess {
     Read,
     Write {
-        /// The written [number](Value::to_comparable_number).
-        number: Option<f64>,
-        /// Whether that number is [computed](Context::is_operand_computed).
+        /// Whether the value is a [computed](Context::is_operand_computed) number.
         is_computed: bool,
         /// Whether a method of an array writes an element.
         is_move: bool,
@@ -74,20 +71,6 @@ impl Value {
         // SAFETY: the value is live.
         unsafe { JS_WatchValue(self.as_raw()) }
     }
-
-    /// Returns a number, or the low 52 bits of a `bigint`.
-    pub fn to_comparable_number(&self, context: &Context) -> Option<f64> {
-        match self.get_kind() {
-            Kind::Number(number) => Some(number),
-            Kind::BigInt => {
-                let mut low_bits = 0;
-                // SAFETY: the value is a live `bigint`, whose conversion cannot fail.
-                unsafe { qjs::JS_ToBigInt64(context.as_raw(), &mut low_bits, self.as_raw()) };
-                Some((low_bits & ((1 << 52) - 1)) as f64)
-            }
-            _ => None,
-        }
-    }
 }
 
 unsafe extern "C" fn track_strand(
@@ -109,7 +92,12 @@ unsafe extern "C" fn track_strand(
             2 => host.track_strand(StrandEvent::Return, strand),
             3 => host.track_strand(StrandEvent::Job, strand),
             4 => host.track_strand(StrandEvent::End, strand),
-            _ => host.track_strand(StrandEvent::Registered, strand),
+            5 => host.track_strand(StrandEvent::Registered, strand),
+            6 => host.defers_strands().into(),
+            _ => {
+                host.defer_strand(&function);
+                0
+            }
         })
     });
     result.unwrap_or(0)
@@ -120,17 +108,15 @@ unsafe extern "C" fn track_access(
     object: qjs::JSValue,
     atom: qjs::JSAtom,
     key: qjs::JSValue,
-    value: qjs::JSValue,
     access: c_int,
 ) {
-    // SAFETY: a live context registered the hook, and `object`, `atom`, `key` and `value` are valid during the call.
+    // SAFETY: a live context registered the hook, and `object`, `atom` and `key` are valid during the call.
     unsafe {
         let context = Context::borrow_raw(raw_context);
         let atom = (atom != qjs::JS_ATOM_NULL).then(|| Atom::from_raw(atom));
         let access = match access {
             ACCESS_READ => ObjectAccess::Read,
             _ => ObjectAccess::Write {
-                number: context.borrow(value).to_comparable_number(&context),
                 is_computed: access & ACCESS_NUMBER_WRITE != 0,
                 is_move: access & ACCESS_MOVE_FLAG != 0,
             },

@@ -26,6 +26,7 @@ mod modules;
 mod pending_messages;
 mod queued_writes;
 mod races;
+mod reordered_writes;
 mod revisions;
 mod sandbox;
 mod step_histories;

@@ -117,9 +117,15 @@ fn race_aborts_and_names_its_location() {
         ("if (this.set.has(this.peer)) return; WAIT; this.set.add(this.peer);", "Root.set"),
         ("const time = this.date.getTime(); WAIT; this.date.setTime(time + n);", "Root.date"),
         ("if (this.bytes[0]) return; WAIT; this.bytes[0] = 1;", "Root.bytes"),
-        ("if (this.numbers[0] === undefined) return; WAIT; this.numbers.length = 0;", "Root.numbers"),
-        ("if (this.numbers[3] === undefined) return; WAIT; this.numbers.splice(3);", "Root.numbers"),
-        ("if (!this.map.has(0)) return; WAIT; this.map.clear();", "Root.map"),
+        (
+            "if (this.numbers[0] === undefined) return; WAIT; this.numbers.length = 0; this.counter.add(n);",
+            "Root.numbers",
+        ),
+        (
+            "if (this.numbers[3] === undefined) return; WAIT; this.numbers.splice(3); this.counter.add(n);",
+            "Root.numbers",
+        ),
+        ("if (!this.map.has(0)) return; WAIT; this.map.clear(); this.counter.add(n);", "Root.map"),
         ("if (Object.keys(this).includes('owner')) return; WAIT; this.owner = n;", "Root"),
         ("const old = await this.counter.get(); WAIT; await this.counter.set(old + n);", "Root.counter"),
         ("if (await this.counter.get()) return; WAIT; this.counter.add(1);", "Root.counter"),
@@ -156,7 +162,6 @@ fn test_within_an_update_gives_the_sequential_result_or_aborts() {
         "if (this.total >= 2) return; this.total++; WAIT; this.total++;",
         "this.total -= 1; if (this.total < -9) return; WAIT; this.total -= 90;",
         "if (this.total >= 4) throw new Error('sold'); this.total++; WAIT; this.total += 9;",
-        "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
         "const isFree = this.total++ < 3; WAIT; this.total += 2; if (isFree) this.counter.add(1);",
         "const price = this.total++ < 2 ? 100 : 1; WAIT; this.total++; this.counter.add(price);",
         "for (const _ of [1, 2]) { this.numbers[n] += this.total++ < 2 ? 10 : 5; WAIT; }",
@@ -199,15 +204,15 @@ fn crossed_updates_of_two_locations_abort_unless_they_commute() {
 #[test]
 fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
     for (body, expected) in [
-        ("await Promise.all([1, 2].map(async (n) => { await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", "21"),
+        ("await Promise.all([1, 2].map(async (n) => { await self.touch(); await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", "12"),
         (
             "const add = (sum, n) => sum + n, addLast = async (n) => { await self.touch(); await self.touch(); this.total = add(this.total, n); };
              await Promise.all([addLast(1), this.addTwice(2), this.addTwice(3)]);",
             "11",
         ),
         (
-            "await Promise.all([1, 2].map(async (n) => { await (n === 1 && self.touch()); this.total += n * (this.rate = (this.rate ?? 1) * 10); }));",
-            "120",
+            "await Promise.all([1, 2].map(async (n) => { await self.touch(); await (n === 1 && self.touch()); this.total += n * (this.rate = (this.rate ?? 1) * 10); }));",
+            "210",
         ),
         (
             "await Promise.all(Array.from({ length: 4000 }, (_, index) => this.addTwice(index < 2000 ? 0.1 : 0.7)));
@@ -271,6 +276,7 @@ fn independent_functions_and_atomic_updates_give_the_sequential_result() {
         "WAIT; this.nested = { ...this.nested, sum: n + (this.nested.sum ?? 0) };",
         "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
         "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
+        "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
         "if (this.isSold) return; this.isSold = true; WAIT; this.total++;",
         "WAIT; this.isSold = true; this.date = new Date();",
         "const item = this.items[n]; if (item.isSold) return; WAIT; item.isSold = true;",

@@ -46,10 +46,14 @@ pub enum Access {
     Write,
     /// A write of a number that the code has computed, and that may therefore accumulate, unlike an enum member.
     NumberWrite,
-    /// A read and a write that accumulate, with the amount for a `Counter`.
-    Update(i64),
+    /// A read and a write that accumulate, such as an append.
+    Update,
+    /// An update that commutes with others of its kind, such as an addition to a `Counter`.
+    Addition,
     /// An update of an array by one of its methods, after which the elements are in the order of execution.
     Move,
+    /// A message. It precedes those of the calls that its strand has queued, as it does without strands.
+    Send,
 }
 
 /// The accesses of one location. Each `latest_` position is the last in serial order.
@@ -75,6 +79,8 @@ struct History {
     /// Whether the code has obtained a value in an update, and may therefore have tested it.
     has_read_in_update: bool,
     has_reordered_write: bool,
+    /// Whether any write is not an [`Access::Addition`].
+    has_noncommuting_write: bool,
     has_several_strands: bool,
     /// The first write of each segment.
     writes: SmallVec<[SegmentWrite; 1]>,
@@ -128,19 +134,25 @@ impl History {
                 self.has_read_in_update |= self.has_accumulated
             }
             Access::Read | Access::QueuedRead => self.unclassified_read = Some(position),
+            Access::Send => {
+                let later_send = strands.advance(&mut self.latest_write, position);
+                self.has_reordered_write |= later_send.is_some_and(|send| send.strand != position.strand);
+                self.has_noncommuting_write = true;
+            }
             Access::Observation => {
                 self.has_race |= self.latest_write.is_some_and(is_later);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Write | Access::NumberWrite | Access::Update(_) | Access::Move => {
+            Access::Write | Access::NumberWrite | Access::Update | Access::Addition | Access::Move => {
                 let follows_read = self.unclassified_read.take().is_some();
-                let accumulates = matches!(access, Access::Update(_) | Access::Move);
+                let accumulates = matches!(access, Access::Update | Access::Addition | Access::Move);
                 let is_update = follows_read || self.is_written_in_segment || accumulates;
                 if !self.is_written_in_segment {
                     self.writes.push(SegmentWrite { segment: self.segment, position });
                 }
                 self.has_read_in_update |= follows_read;
                 self.has_accumulated |= accumulates;
+                self.has_noncommuting_write |= !matches!(access, Access::Addition);
                 self.has_race |= self.latest_observation.is_some_and(is_later);
                 let earlier_count = self.replacements.partition_point(|&other| !is_later(other));
                 if let Some(later_write) = strands.advance(&mut self.latest_write, position) {
@@ -153,7 +165,7 @@ impl History {
                     self.has_race |=
                         source.iter().chain(replacement).any(|&source| strands.compare(source, branch).is_ge());
                     // The caller has overtaken its own call. No JavaScript engine has that order, so only sums may take it.
-                    let is_sum = is_update && matches!(access, Access::NumberWrite | Access::Update(_));
+                    let is_sum = is_update && matches!(access, Access::NumberWrite | Access::Update | Access::Addition);
                     self.has_race |= later_write.strand == position.strand && !is_sum;
                 }
                 if is_update && matches!(access, Access::Write) && !self.is_written_in_segment {
@@ -234,15 +246,18 @@ impl Detector {
         iter_contended().all(|history| history.latest_observation.is_none()) && !has_repeated_writer(strands, &writes)
     }
 
-    /// Returns the locations whose updates may have acted on a value that no serial execution has.
-    pub fn iter_reordered_updates(&self, strands: &Strands) -> impl Iterator<Item = &Location> {
-        let is_reordered = |history: &History| history.has_read_in_update && history.has_reordered_write;
-        let mut histories: Vec<_> = self.histories.iter().filter(|(_, history)| is_reordered(history)).collect();
-        if !histories.is_empty() && self.has_atomic_functions(strands) {
-            histories.clear();
-        }
-        histories.sort_unstable_by_key(|(_, history)| history.rank);
-        histories.into_iter().map(|(location, _)| location)
+    /// Returns whether an update may have acted on a value that it has in no order of whole functions.
+    pub fn has_interleaved_updates(&self, strands: &Strands) -> bool {
+        self.histories.values().any(|history| history.has_read_in_update && history.has_reordered_write)
+            && !self.has_atomic_functions(strands)
+    }
+
+    /// Returns the first location whose writes ran out of serial order, and may not commute.
+    pub fn find_reordered_write(&self) -> Option<&Location> {
+        let histories = self.histories.iter().filter(|(_, history)| {
+            history.has_reordered_write && (history.has_noncommuting_write || history.has_read_in_update)
+        });
+        histories.min_by_key(|(_, history)| history.rank).map(|(location, _)| location)
     }
 
     /// Returns the first location that has a race.

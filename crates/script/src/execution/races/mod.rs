@@ -10,11 +10,12 @@
 //!
 //! # Invariants
 //! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
-//! - Writes depart from that order only if no update is lost. So `this.paid += amount` can run in any order.
-//!   An update may also test what it reads, so if a function makes two, the execution must [match a serial one](replay).
+//! - Writes depart from that order only if no update is lost. Unless they commute, as additions to a `Counter` do, the
+//!   execution is then [replaced with a serial one](replay).
 //! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
+mod effects;
 mod order;
 mod replay;
 
@@ -24,17 +25,22 @@ use vatline_model::{ErrorCode, FacetId, Reference};
 
 pub use self::{
     detector::{Access, Location},
+    effects::Effect,
     order::Position,
-    replay::{Replay, run_checked},
+    replay::{Replay, Schedule, run_checked},
 };
 use self::{
     detector::{Detector, Member},
     order::{Strand, Strands},
 };
-use super::{Runner, scheduler::Frame};
+use super::{
+    Runner,
+    queue::Resolver,
+    scheduler::{Frame, Operation},
+};
 use crate::{
     layout::Descriptor,
-    quickjs::{Atom, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
 };
 
 #[derive(Default)]
@@ -63,8 +69,7 @@ struct State {
 
 impl Races {
     pub fn new(replay: Replay) -> Self {
-        let is_counting = Cell::new(replay.is_counting());
-        Self { is_watching: is_counting.clone(), is_recording: is_counting, replay, ..Self::default() }
+        Self { replay, ..Self::default() }
     }
 }
 
@@ -89,7 +94,7 @@ impl Runner<'_> {
         let mut state = self.races.state.borrow_mut();
         let state = state.get_or_insert_default();
         let result = action(state);
-        let is_recording = self.races.replay.is_counting() || state.detectors.iter().any(Detector::is_recording);
+        let is_recording = state.detectors.iter().any(Detector::is_recording);
         if self.races.is_recording.replace(is_recording) != is_recording {
             self.context.set_access_reports(is_recording);
         }
@@ -112,7 +117,7 @@ impl Runner<'_> {
         if is_method {
             return 0;
         }
-        if self.races.replay.is_serial() {
+        if self.races.replay.schedule.is_eager() || self.races.replay.schedule == Schedule::Lazy {
             self.run_pending_work();
         }
         let strand = self.with_new_detector(|state, frame| {
@@ -123,6 +128,13 @@ impl Runner<'_> {
             state.strands.add(start, frame.depth, function.is_undefined())
         });
         strand.unwrap_or(0)
+    }
+
+    /// Queues the start of the running strand, which `start` performs.
+    pub(super) fn queue_strand_start(&self, start: &Value) {
+        if self.queue_operation(Operation::StartStrand, Resolver::Function(start.clone())).is_err() {
+            self.record_exception();
+        }
     }
 
     /// Must be called for a call whose caller continues. That code can reach the contents of a field through a variable.
@@ -159,7 +171,8 @@ impl Runner<'_> {
 
     /// Returns the strand that runs next. A job that a nested call runs for its caller is part of that nested call.
     pub(super) fn handle_strand_event(&self, event: StrandEvent, strand: u32) -> u32 {
-        if matches!(event, StrandEvent::Return | StrandEvent::Registered) && self.races.replay.is_eager() {
+        self.count_event();
+        if matches!(event, StrandEvent::Return | StrandEvent::Registered) && self.races.replay.schedule.is_eager() {
             self.run_pending_work();
         }
         let next_strand = self.with_detector(|state| {
@@ -208,6 +221,7 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn enter_operation(&self, position: Position) {
         self.races.has_queued_call.set(false);
+        self.count_event();
         self.with_detector(|state| {
             let detector = state.enter_strand(position.strand);
             (detector.position, detector.has_competing_job) = (position, false);
@@ -218,7 +232,7 @@ impl Runner<'_> {
     /// Must be called after each operation of `frame`.
     #[inline]
     pub(super) fn leave_operation(&self, frame: &Frame) {
-        let has_call = frame.queue.borrow().has_call();
+        let has_call = frame.queue.borrow().may_have_call();
         self.races.has_queued_call.set(has_call);
         if !has_call {
             self.with_detector(|state| state.detectors.last_mut()?.overtaking_object.take());
@@ -236,7 +250,7 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_access(&self, access: Access, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
-            self.add_counted_access(&get_location(), access, None);
+            self.add_access(&get_location(), access);
         }
     }
 
@@ -244,13 +258,17 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_write(&self, value: Option<&Value>, get_location: impl FnOnce() -> Location) {
         if self.prepare_recording() {
-            let number = value.and_then(|value| value.to_comparable_number(self.context));
-            let is_computed = number.is_some() && self.context.is_operand_computed();
-            self.add_counted_access(
-                &get_location(),
-                if is_computed { Access::NumberWrite } else { Access::Write },
-                number,
-            );
+            let is_number = value.is_some_and(|value| matches!(value.get_kind(), Kind::Number(_) | Kind::BigInt));
+            let is_computed = is_number && self.context.is_operand_computed();
+            self.add_access(&get_location(), if is_computed { Access::NumberWrite } else { Access::Write });
+        }
+    }
+
+    /// Records the sending of a message. It starts no recording, since it does not race with a queued call.
+    #[inline]
+    pub(super) fn record_send(&self) {
+        if self.races.is_recording.get() {
+            self.add_access(&Location::Outbox, Access::Send);
         }
     }
 
@@ -279,11 +297,6 @@ impl Runner<'_> {
         self.record_access(access, || Location::Status(Reference { facet, ..*target }));
     }
 
-    /// Returns whether `location` is new to a detector or to the replay.
-    fn add_counted_access(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
-        self.add_access(location, access) | self.count_access(location, access, number)
-    }
-
     /// Returns whether `location` is new to a detector.
     fn add_access(&self, location: &Location, access: Access) -> bool {
         let (mut state, frame) = (self.races.state.borrow_mut(), self.current_frame.borrow());
@@ -306,19 +319,11 @@ impl Runner<'_> {
             .or(key.get_identity().map(Member::Object));
         let locate = |member| Location::Nested(identity, member);
         let is_new = match access {
-            ObjectAccess::Read => self.add_counted_access(&locate(member.unwrap_or(Member::All)), Access::Read, None),
-            ObjectAccess::Write { number, is_computed, is_move } => {
+            ObjectAccess::Read => self.add_access(&locate(member.unwrap_or(Member::All)), Access::Read),
+            ObjectAccess::Write { is_computed, is_move } => {
                 let write = if is_computed { Access::NumberWrite } else { Access::Write };
-                // The number of elements that a method moves depends on the order of harmless updates.
-                let add_access = |location: &Location, access| {
-                    if is_move {
-                        self.add_access(location, access)
-                    } else {
-                        self.add_counted_access(location, access, number)
-                    }
-                };
-                member.is_some_and(|member| add_access(&locate(member), write))
-                    | add_access(&locate(Member::All), if is_move { Access::Move } else { Access::Update(0) })
+                member.is_some_and(|member| self.add_access(&locate(member), write))
+                    | self.add_access(&locate(Member::All), if is_move { Access::Move } else { Access::Update })
             }
         };
         if is_new {
@@ -358,7 +363,9 @@ impl Runner<'_> {
         let race = self.with_detector(|state| {
             let mut detector = state.detectors.pop()?;
             detector.finish_histories(&state.strands);
-            self.add_reordered_updates(detector.iter_reordered_updates(&state.strands));
+            if let Some(location) = detector.find_reordered_write() {
+                self.races.replay.add_reordered_location(location, detector.has_interleaved_updates(&state.strands));
+            }
             detector.find_race()
         });
         race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))
@@ -366,17 +373,16 @@ impl Runner<'_> {
 
     #[cold]
     pub(super) fn fail_on_race(&self, frame: &Frame, location: &Location) -> JsResult<()> {
-        self.fail_on_race_in(&self.describe_frame(frame), location)
+        Err(self.fail(ErrorCode::UnawaitedCall, self.describe_race(&self.describe_frame(frame), location)?))
     }
 
     #[cold]
-    fn fail_on_race_in(&self, method: &str, location: &Location) -> JsResult<()> {
-        let message = format!(
+    fn describe_race(&self, method: &str, location: &Location) -> JsResult<String> {
+        Ok(format!(
             "concurrent async functions in {method} race on {}: one changed it, and another used it out of order; await \
              each function or call where it is made, as in a for...of loop, or call the functions through getRef(this)",
             self.describe_location(location)?.unwrap_or_else(|| "a value that was in a field".into())
-        );
-        Err(self.fail(ErrorCode::UnawaitedCall, message))
+        ))
     }
 
     fn describe_location(&self, location: &Location) -> JsResult<Option<String>> {
@@ -400,7 +406,7 @@ impl Runner<'_> {
             }
             Location::FieldNames(object) => (instances.iter().find(|instance| instance.reference.object == *object))
                 .map(|owner| format!("the names of the fields of {}", self.get_class(owner).name)),
-            Location::Outbox => None,
+            Location::Outbox => Some("the order of messages".into()),
             Location::Attachment(index) => Some(self.describe_attachment(&get_attachment(*index))),
             Location::Entry(index, key) => Some(self.describe_entry(&get_attachment(*index), key)?),
             Location::Status(reference) => Some(format!("the status of {}", self.describe_reference(reference))),

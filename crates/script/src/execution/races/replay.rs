@@ -1,125 +1,159 @@
-//! Checks an execution whose updates ran out of serial order against one that runs its strands in sequence.
+//! Replaces an execution whose writes ran out of serial order with one that runs its strands in sequence.
 //!
-//! `this.paid += amount` has the same accesses as `if (this.stage < 2) this.stage++`, and only the second decides
-//! something. So the detector does not judge such updates. The invocation runs again in sequence, and then once more as
-//! at first. That last execution commits if it matches the serial one: it makes as many writes in total, and each location
-//! with reordered updates or an updated number gets as many writes and ends with the same number. A reordered update may have
-//! decided what another adds to a balance. Ids and the order of elements may differ.
+//! `this.paid += amount` has the same accesses as `if (this.stage < 2) this.stage++`, and a log has those of a waiting
+//! list. So the detector does not judge such writes, and the invocation runs again under other [schedules](Schedule).
+//!
+//! A serial schedule is not one of JavaScript, and the detector does not see local variables: a strand may miss an
+//! assignment that its parent makes before its next `await`. So an execution that JavaScript allows must confirm the
+//! [scalars](super::effects) of the serial one.
 //!
 //! # Invariants
-//! - Only an execution in JavaScript's own order commits. The reads of the serial one are validated with it.
+//! - The execution that commits has made its writes in serial order, except where a strand waited for later code.
+//! - It is valid JavaScript, or has the same scalars as an execution that is.
+//! - The reads of all executions are validated with the one that commits.
 
-use std::{
-    cell::{Cell, RefCell},
-    cmp::Ordering,
+use std::cell::{Cell, OnceCell, RefCell};
+
+use vatline_model::{ErrorCode, Execution, Failure, Turn};
+
+use super::{
+    Location,
+    effects::{Effect, Scalars},
 };
-
-use rustc_hash::{FxHashMap, FxHashSet};
-use vatline_model::{ErrorCode, Execution, Turn};
-
-use super::{Access, Location};
 use crate::{execution::Runner, quickjs::JsResult};
 
-#[derive(Default)]
-enum Mode {
+/// A replay ends after this multiple of the events of the first execution. It may be polling for a later strand.
+const MAX_EVENT_RATIO: u64 = 100;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Schedule {
+    /// JavaScript's order, with operations that run in the order of their submission.
     #[default]
-    First,
-    /// Each strand ends before the next starts. If `is_eager`, it also ends before its parent continues, which breaks a
-    /// callback that uses a variable that is assigned after its registration.
-    Serial { is_eager: bool },
-    /// With the tallies of the serial execution in ascending order, or `None` if there is no such execution.
-    Last { expected: Option<Vec<Tally>> },
+    Concurrent,
+    /// Each strand runs as far as it can before its parent continues.
+    Eager,
+    /// Each strand runs as far as it can before the next starts, so a callback can use the variable that holds its promise.
+    Lazy,
+    /// An async function starts only when nothing else can run, so its parent has assigned its variables.
+    Deferred,
+    /// JavaScript's order, with operations that run in serial order. Strands overlap only until their first operation.
+    Prioritized,
+    /// As `Eager`, and a call through a reference also runs before its caller continues.
+    Immediate,
 }
 
-/// The writes of one location that have not been undone.
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    write_count: u64,
-    /// The last value if it was a number, or the sum of the additions to a `Counter`.
-    number: f64,
-    /// A bound of the difference that another order of rounding makes to `number`.
-    tolerance: f64,
-    is_read: bool,
-    /// Whether a number was written after a read, or added to a `Counter`.
-    has_updated_number: bool,
-    /// The number of locations that were accessed before this one.
-    rank: u32,
-}
+impl Schedule {
+    /// In the order of preference.
+    const ALL: [Self; 6] =
+        [Self::Concurrent, Self::Eager, Self::Lazy, Self::Deferred, Self::Prioritized, Self::Immediate];
 
-impl Tally {
-    fn compare(&self, other: &Self) -> Ordering {
-        self.write_count.cmp(&other.write_count).then(self.number.total_cmp(&other.number))
-    }
-
-    fn matches(&self, other: &Self) -> bool {
-        self.compare(other).is_eq()
-            || self.write_count == other.write_count
-                && (self.number - other.number).abs() <= self.tolerance + other.tolerance
+    pub(super) fn is_eager(self) -> bool {
+        matches!(self, Self::Eager | Self::Immediate)
     }
 }
 
 /// The role of one execution in [`run_checked`], and its findings.
 #[derive(Default)]
 pub struct Replay {
-    mode: Mode,
-    tallies: RefCell<FxHashMap<Location, Tally>>,
-    reordered_updates: RefCell<Vec<Location>>,
-    /// Of all locations, also if undone.
-    write_count: Cell<u64>,
+    pub schedule: Schedule,
+    /// Those that have not been undone. `None` in the first execution.
+    pub(super) effects: Option<RefCell<Vec<Effect>>>,
+    /// The first location whose writes ran out of serial order.
+    reordered_location: OnceCell<Location>,
+    /// Whether a function may have used shared state both before and after another did, in a call with such a location.
+    has_interleaved_updates: Cell<bool>,
+    /// Describes `reordered_location`, except in the first execution.
+    race: Cell<Option<Box<Failure>>>,
+    event_count: Cell<u64>,
+    max_event_count: Option<u64>,
 }
 
 impl Replay {
-    pub fn is_counting(&self) -> bool {
-        !matches!(self.mode, Mode::First)
-    }
-
-    pub fn is_serial(&self) -> bool {
-        matches!(self.mode, Mode::Serial { .. })
-    }
-
-    pub(super) fn is_eager(&self) -> bool {
-        matches!(self.mode, Mode::Serial { is_eager: true })
-    }
-
-    fn has_serial_order(&self) -> bool {
-        self.reordered_updates.borrow().is_empty()
+    pub(super) fn add_reordered_location(&self, location: &Location, has_interleaved_updates: bool) {
+        self.reordered_location.get_or_init(|| location.clone());
+        self.has_interleaved_updates.update(|had_updates| had_updates || has_interleaved_updates);
     }
 }
 
-/// Calls `execute` once, or up to four times if updates are reordered. It must start from the same state each time.
+/// An execution that has returned.
+struct Trial {
+    schedule: Schedule,
+    may_commit: bool,
+    scalars: Scalars,
+}
+
+/// Returns the schedule of the first of `trials` that can commit.
+fn select_schedule(trials: &[Trial]) -> Option<Schedule> {
+    let find_trial = |schedule| trials.iter().find(|trial| trial.schedule == schedule);
+    let matches_trial =
+        |trial: &Trial, schedule| find_trial(schedule).is_some_and(|other| trial.scalars.matches(&other.scalars));
+    let find_match = |schedule| trials.iter().find(|trial| trial.may_commit && matches_trial(trial, schedule));
+    // `Prioritized` delays the operations of a parent, so its strands can miss a variable that it assigns after one.
+    let misses_assignment = find_trial(Schedule::Deferred).is_some_and(|trial| {
+        trial.may_commit && !matches_trial(trial, Schedule::Eager) && !matches_trial(trial, Schedule::Prioritized)
+    });
+    let trial =
+        find_match(Schedule::Concurrent).or_else(|| find_match(Schedule::Prioritized).filter(|_| !misses_assignment));
+    trial.map(|trial| trial.schedule)
+}
+
+/// Calls `execute` once, or three to seven times if writes are reordered. It must start from the same state each time.
 pub fn run_checked(
     turn: &mut dyn Turn,
     mut execute: impl FnMut(&mut dyn Turn, Replay) -> (Execution, Replay),
 ) -> Execution {
     let (execution, replay) = execute(turn, Replay::default());
-    if replay.has_serial_order() || !matches!(execution, Execution::Returned(_)) {
+    if replay.reordered_location.get().is_none() || !matches!(execution, Execution::Returned(_)) {
         return execution;
     }
-    let mut execute_again = |mode| {
-        turn.restart();
-        execute(turn, Replay { mode, ..Replay::default() })
+    // Under `Immediate`, a strand is overtaken only if it waits for later code, so the program has chosen that order.
+    let allows_waiting = !replay.has_interleaved_updates.get();
+    let may_commit = |replay: &Replay| {
+        replay.reordered_location.get().is_none() || allows_waiting && replay.schedule == Schedule::Immediate
     };
-    for is_eager in [false, true] {
-        match execute_again(Mode::Serial { is_eager }) {
-            (Execution::Returned(_), replay) if replay.has_serial_order() => {
-                let mut tallies: Vec<_> =
-                    replay.tallies.into_inner().into_values().filter(|tally| tally.write_count > 0).collect();
-                tallies.sort_unstable_by(Tally::compare);
-                return execute_again(Mode::Last { expected: Some(tallies) }).0;
+    let max_event_count = Some(MAX_EVENT_RATIO * (replay.event_count.get() + MAX_EVENT_RATIO));
+    let mut execute_again = |schedule| {
+        turn.restart();
+        execute(turn, Replay { schedule, effects: Some(RefCell::default()), max_event_count, ..Replay::default() })
+    };
+    let (mut trials, mut race, mut exceeded_limit) = (Vec::new(), None, None);
+    for schedule in Schedule::ALL {
+        let (execution, replay) = execute_again(schedule);
+        race = race.or(replay.race.take());
+        let result = match &execution {
+            // The concurrent execution has failed this time, or has found other rows and kept the serial order.
+            _ if race.is_none() => return execution,
+            Execution::Returned(result) => result,
+            // A serial schedule nests its strands, so it can need more stack than the next.
+            Execution::Failed(Failure { code: ErrorCode::LimitExceeded, .. }) => {
+                exceeded_limit = Some(execution);
+                continue;
             }
-            (Execution::Returned(_), _) => {}
-            (Execution::Failed(failure), _)
-                if !matches!(failure.code, ErrorCode::LimitExceeded | ErrorCode::Overloaded) => {}
-            (execution, _) => return execution,
+            Execution::Failed(failure) if failure.code != ErrorCode::Overloaded => continue,
+            _ => return execution,
+        };
+        trials.push(Trial {
+            schedule,
+            may_commit: may_commit(&replay),
+            scalars: Scalars::collect(&replay.effects.unwrap_or_default().into_inner(), result),
+        });
+        match select_schedule(&trials) {
+            Some(selected) if selected == schedule => return execution,
+            Some(selected) => match execute_again(selected) {
+                (Execution::Returned(_), replay) if !may_commit(&replay) => break,
+                (execution, _) => return execution,
+            },
+            None => {}
         }
     }
-    execute_again(Mode::Last { expected: None }).0
+    exceeded_limit
+        .unwrap_or(Execution::Failed(*race.expect("the loop returns if the concurrent execution has no race")))
 }
 
 impl Runner<'_> {
     /// Runs the jobs and tasks of the current frame until none is left. A failure interrupts the running code.
     #[cold]
-    pub(super) fn run_pending_work(&self) {
+    pub(in crate::execution) fn run_pending_work(&self) {
         let run_all = || -> JsResult<()> {
             let frame = self.get_current_frame()?;
             while self.context.run_jobs(|| false).and_then(|()| self.run_next_task(&frame))? {}
@@ -131,81 +165,25 @@ impl Runner<'_> {
         }
     }
 
-    pub(super) fn add_reordered_updates<'a>(&self, locations: impl Iterator<Item = &'a Location>) {
-        self.races.replay.reordered_updates.borrow_mut().extend(locations.cloned());
-    }
-
-    /// Adds `access` to the tally of `location`. Returns whether that tally is new.
-    pub(in crate::execution) fn count_access(&self, location: &Location, access: Access, number: Option<f64>) -> bool {
-        if !self.races.replay.is_counting() {
-            return false;
-        }
-        let mut tallies = self.races.replay.tallies.borrow_mut();
-        let rank = tallies.len() as u32;
-        let tally = tallies.entry(location.clone()).or_insert(Tally { rank, ..Tally::default() });
-        let (previous, is_new) = (*tally, tally.rank == rank);
-        if is_new {
-            self.context.budget().charge_heap(2 * size_of::<(Location, Tally)>());
-        }
-        let (number, is_update) = match access {
-            Access::Write | Access::NumberWrite => (number.unwrap_or(0.0), previous.is_read && number.is_some()),
-            Access::Update(amount) => (previous.number + amount as f64, amount != 0),
-            Access::Read | Access::QueuedRead | Access::Observation | Access::Move => {
-                tally.is_read = true;
-                return is_new;
-            }
-        };
-        let is_exact = !number.is_finite() || number.fract() == 0.0 && number.abs() * f64::EPSILON < 2.0;
-        let rounding = if is_exact { 0.0 } else { 16.0 * f64::EPSILON * number.abs() };
-        // The number may derive from a sum in another location, and then has its rounding errors.
-        let total_count = self.races.replay.write_count.replace(self.races.replay.write_count.get() + 1);
-        let tolerance = (previous.tolerance + rounding).max(rounding * total_count as f64);
-        let has_updated_number = previous.has_updated_number || is_update;
-        *tally = Tally { write_count: previous.write_count + 1, number, tolerance, has_updated_number, ..previous };
-        self.record_undo(|| {
-            let location = location.clone();
-            move |runner: &Runner| {
-                runner.races.replay.tallies.borrow_mut().insert(location, previous);
-                Ok(())
-            }
-        });
-        is_new
-    }
-
-    /// Fails if this is the last execution of [`run_checked`], and does not match the serial one.
+    /// Counts an event of a strand or an operation, and ends a replay that has too many.
     #[inline]
-    pub(in crate::execution) fn check_replay(&self) -> JsResult<()> {
-        let Mode::Last { expected } = &self.races.replay.mode else { return Ok(()) };
-        self.find_mismatch(expected.as_deref()).map_or(Ok(()), |location| {
-            let class = self.application.get_class(self.invocation.target.class).map_or("", |class| &class.name);
-            self.fail_on_race_in(&format!("{class}.{}", self.invocation.method), &location)
-        })
+    pub(super) fn count_event(&self) {
+        let Replay { event_count, max_event_count, .. } = &self.races.replay;
+        event_count.update(|count| count + 1);
+        if max_event_count.is_some_and(|max_count| event_count.get() > max_count) {
+            self.fail(ErrorCode::UnawaitedCall, "the replay exceeds max_event_count");
+        }
     }
 
-    /// A location has no name that is the same in two executions, so the tallies are matched as multisets.
-    #[cold]
-    fn find_mismatch(&self, expected: Option<&[Tally]>) -> Option<Location> {
-        let (tallies, locations) = (self.races.replay.tallies.borrow(), self.races.replay.reordered_updates.borrow());
-        let Some(expected) = expected else { return locations.first().cloned() };
-        let mut seen_locations = FxHashSet::default();
-        let mut updated_numbers: Vec<_> = tallies.iter().filter(|(_, tally)| tally.has_updated_number).collect();
-        updated_numbers.sort_unstable_by_key(|(_, tally)| tally.rank);
-        let compared_locations = locations.iter().chain(updated_numbers.into_iter().map(|(location, _)| location));
-        let mut actual: Vec<_> = (compared_locations.filter(|location| seen_locations.insert(*location)).enumerate())
-            .filter_map(|(rank, location)| {
-                Some((rank, location, tallies.get(location).filter(|tally| tally.write_count > 0)?))
-            })
-            .collect();
-        actual.sort_by(|(_, _, first), (_, _, second)| first.compare(second));
-        let mut candidates = expected.iter().peekable();
-        let mismatches = actual.into_iter().filter(|(_, _, tally)| {
-            while candidates.next_if(|other| other.compare(tally).is_lt() && !other.matches(tally)).is_some() {}
-            candidates.next_if(|other| other.matches(tally)).is_none()
-        });
-        let mismatch = mismatches.min_by_key(|(rank, ..)| *rank).map(|(_, location, _)| location);
-        let get_write_count = |tally: &Tally| tally.write_count;
-        let has_other_total =
-            tallies.values().map(get_write_count).sum::<u64>() != expected.iter().map(get_write_count).sum::<u64>();
-        mismatch.or(locations.first().filter(|_| has_other_total)).cloned()
+    /// Creates the failure that [`run_checked`] returns if it finds no execution to commit.
+    #[inline]
+    pub(in crate::execution) fn describe_reordered_writes(&self) -> JsResult<()> {
+        let replay = &self.races.replay;
+        if let (Some(_), Some(location)) = (&replay.effects, replay.reordered_location.get()) {
+            let class = self.application.get_class(self.invocation.target.class).map_or("", |class| &class.name);
+            let message = self.describe_race(&format!("{class}.{}", self.invocation.method), location)?;
+            replay.race.set(Some(Box::new(self.create_failure(ErrorCode::UnawaitedCall, message))));
+        }
+        Ok(())
     }
 }

@@ -1,0 +1,196 @@
+//! Concurrent async functions whose writes run out of serial order.
+
+use vatline_model::ErrorCode;
+use vatline_script::memory::FetchMode;
+use vatline_value::Value;
+
+use crate::harness::*;
+
+/// `runAll` runs a function for 1, 2 and 3. `finishInReverse` makes a call in each of them, and `delayFirst` only in one.
+fn create_harness(body: &str, is_sequential: bool) -> Harness {
+    let mut harness = Harness::new(&format!(
+        "class Peer extends Persistent {{
+           advance = 4; ledger = []; stock = new Counter(1, {{ min: 0 }}); entries = new PersistentMap<any, any>();
+           touch() {{}} echo(value) {{ return value; }} takeStock() {{ this.stock.add(-1); }}
+           notify(value) {{ send(getRef(this)).echo(value); }}
+           recoup(n) {{ const part = Math.min(n, this.advance); this.advance -= part; this.ledger.push([n, this.advance]); return part; }}
+         }}
+         export default class Root extends Persistent {{
+           peer; total = 0; owner = ''; log = []; byKey = {{}}; set = new Set();
+           entries = new PersistentMap<any, any>(); list = new PersistentList<any>(); counter = new Counter();
+           async link() {{ this.peer = await create(Peer, [], {{ newVat: true }}); }}
+           add(n) {{ this.total += n; }}
+           async run() {{
+             const {{ peer }} = this;
+             const runAll = async (step) => {{
+               if (!{is_sequential}) return await Promise.all([1, 2, 3].map((n) => step(n)));
+               return [await step(1), await step(2), await step(3)];
+             }};
+             const finishInReverse = async (n) => {{ for (let index = n; index < 4; index++) await peer.touch(); }};
+             const delayFirst = async (n) => {{ if (n === 1) await peer.touch(); }};
+             {body}
+           }}
+         }}"
+    ));
+    harness.expect_success("link");
+    harness
+}
+
+/// Returns the result and the arguments of the messages.
+fn run_body(body: &str, is_sequential: bool, fetch_mode: FetchMode) -> (Value, Vec<Value>) {
+    let mut harness = create_harness(body, is_sequential);
+    harness.store.fetch_mode = fetch_mode;
+    let result = harness.call("run", &[]).unwrap_or_else(|failure| panic!("body={body}, failure={failure:?}"));
+    (result, harness.store.messages.iter().map(|(message, _)| Value::decode(&message.arguments).unwrap()).collect())
+}
+
+fn assert_sequential_result(body: &str) {
+    let expected = run_body(body, true, FetchMode::Local);
+    for fetch_mode in [FetchMode::Local, FetchMode::Blocking, FetchMode::Repeating] {
+        assert_eq!(run_body(body, false, fetch_mode), expected, "body={body}");
+    }
+}
+
+#[test]
+fn elements_ids_and_messages_have_the_sequential_order() {
+    for (step, result) in [
+        ("WAIT; this.log.push(n);", "this.log"),
+        ("this.log.push(`start ${n}`); WAIT; this.log.unshift(`end ${n}`);", "this.log"),
+        ("WAIT; this.byKey[`k${n}`] = n; this.set.add(n);", "[Object.keys(this.byKey), [...this.set]]"),
+        ("WAIT; await this.list.append({ n });", "await this.list.slice()"),
+        ("WAIT; this.entries.set(this.total++, n);", "await this.entries.scan()"),
+        ("WAIT; return { n, id: `invoice-${this.total++}` };", "this.total"),
+        ("WAIT; send(peer).echo(n);", "0"),
+        ("WAIT; await peer.notify([n, this.total++]);", "0"),
+        ("const call = peer.notify(n); send(peer).echo(-n); await call; WAIT;", "0"),
+        ("WAIT; return (await tryCall(peer).takeStock()).ok;", "0"),
+        (
+            "const id = crypto.randomUUID(); this.log.push({ n, id }); WAIT;
+             this.log.push({ n, id, event: crypto.randomUUID(), peer: await create(Peer, []) });",
+            "this.log.map(({ n }) => n)",
+        ),
+    ] {
+        for wait in ["await finishInReverse(n)", "await delayFirst(n)"] {
+            let step = step.replace("WAIT", wait);
+            assert_sequential_result(&format!("return [await runAll(async (n) => {{ {step} }}), {result}];"));
+        }
+    }
+}
+
+/// Steps whose values, and not only their locations, depend on the order.
+const ORDER_DEPENDENT_STEPS: [(&str, &str); 7] = [
+    ("this.owner = `owner ${n}`;", "this.owner"),
+    ("this.owner += n;", "this.owner"),
+    ("this.total = this.total * 10 + n;", "this.total"),
+    ("this.total += n * (this.rate = (this.rate ?? 1) * 10);", "this.total"),
+    ("await this.counter.set(n);", "await this.counter.get()"),
+    ("this.log.push({ n, balance: this.total += n });", "this.log"),
+    ("send(peer).echo(this.total++ < 1 ? n : 0);", "0"),
+];
+
+#[test]
+fn values_after_a_call_are_the_sequential_ones() {
+    let queued_steps =
+        [("return await peer.recoup(n);", "0"), ("this.entries.set('k', n);", "await this.entries.get('k')")];
+    for (step, result) in ORDER_DEPENDENT_STEPS.into_iter().chain(queued_steps) {
+        assert_sequential_result(&format!(
+            "return [await runAll(async (n) => {{ await finishInReverse(n); {step} }}), {result}];"
+        ));
+    }
+}
+
+#[test]
+fn sequential_values_that_javascript_cannot_give_abort() {
+    let bodies =
+        ORDER_DEPENDENT_STEPS.map(|(step, _)| format!("await runAll(async (n) => {{ await delayFirst(n); {step} }});"));
+    let invoices = "this.log = await runAll(async () => { const cents = this.total++ < 2 ? 100 : 0; await peer.touch(); this.total++; return { cents }; });";
+    for body in bodies.iter().map(String::as_str).chain([invoices]) {
+        create_harness(body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.");
+        create_harness(body, true).expect_success("run");
+    }
+}
+
+#[test]
+fn serial_execution_sees_variables_that_are_assigned_after_its_functions_start() {
+    for (before, after) in [
+        ("", "const fee = 5;"),
+        ("", "const fee = await peer.echo(5);"),
+        ("let fee = 0;", "fee = 5;"),
+        ("let fee = 0;", "fee = await peer.echo(5);"),
+    ] {
+        let body = format!(
+            "{before}
+             const payments = [1, 2, 3].map(async (n) => {{
+               this.total += n; await peer.touch(); await finishInReverse(n); this.total += fee; this.log.push([n, fee]);
+             }});
+             {after} await Promise.all(payments); return [this.total, this.log];"
+        );
+        create_harness(&body, false).expect_result("run", "[21, [[1, 5], [2, 5], [3, 5]]]");
+    }
+}
+
+#[test]
+fn functions_that_share_variables_keep_the_values_of_javascript() {
+    let share = |first_step: &str| {
+        let body = format!(
+            "let count = 0;
+             await runAll(async (n) => {{ count++; {first_step} await finishInReverse(n); this.log.push([n, 6 / count]); }});
+             return this.log;"
+        );
+        create_harness(&body, false)
+    };
+    share("").expect_result("run", "[[1, 2], [2, 2], [3, 2]]");
+    share("this.log.push(n);").expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn function_that_waits_for_a_later_one_follows_it() {
+    let body = "const gate = Promise.withResolvers();
+        await runAll(async (n) => { await (n === 1 ? gate.promise : finishInReverse(n)); this.log.push(n); if (n === 3) gate.resolve(); });
+        return this.log;";
+    create_harness(body, false).expect_result("run", "[2, 3, 1]");
+}
+
+#[test]
+fn worker_pools_and_locks_have_the_order_of_their_jobs() {
+    for body in [
+        "const jobs = [1, 2, 3]; await Promise.all([0, 1].map(async () => { while (jobs.length) await step(jobs.shift()); }));",
+        "const jobs = [1, 2, 3], next = () => jobs.length && (async (n) => { await step(n); await next(); })(jobs.shift());
+         await Promise.all([next(), next()]);",
+        "const running = new Map();
+         for (const n of [1, 2, 3]) running.set(n, step(n).then(() => running.delete(n)));
+         while (running.size) await Promise.race(running.values());",
+        "const gate = Promise.withResolvers(), all = runAll(async (n) => { await gate.promise; await step(n); });
+         await peer.touch(); gate.resolve(); await all;",
+        "let tail = Promise.resolve(); await runAll(async (n) => { await finishInReverse(n); await (tail = tail.then(() => step(n))); });",
+    ] {
+        let body = format!(
+            "const step = async (n) => {{ await finishInReverse(n); this.log.push(n); }}; {body} return this.log;"
+        );
+        create_harness(&body, false).expect_result("run", "[1, 2, 3]");
+    }
+}
+
+#[test]
+fn worker_pool_with_a_running_balance_commits_whole_workers() {
+    let body = "const jobs = [1, 2, 3];
+        await Promise.all([0, 1].map(async () => {
+          for (let n; n = jobs.shift();) { await finishInReverse(n); this.log.push(this.total += n); }
+        }));
+        return this.log;";
+    create_harness(body, false).expect_result("run", "[1, 4, 6]");
+}
+
+#[test]
+fn order_dependent_values_with_a_late_variable_abort() {
+    let body = "let fee = 0;
+        const all = runAll(async (n) => { await peer.touch(); await finishInReverse(n); this.log.push(this.total += n + fee); });
+        fee = await peer.echo(5); await all;";
+    create_harness(body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn sum_that_overtakes_a_reentrant_call_commits() {
+    let body = "const call = getRef(this).add(1); this.total += 2; await call; return this.total;";
+    create_harness(body, false).expect_result("run", "3");
+}
