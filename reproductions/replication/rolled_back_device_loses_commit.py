@@ -2,6 +2,7 @@
 
 --control leaves the log unchanged.
 """
+import shutil
 import signal
 import time
 from harness import IS_CONTROL, require_value, run_script
@@ -9,7 +10,7 @@ from harness import IS_CONTROL, require_value, run_script
 BLOCK_BYTES = 4096
 
 
-def check_promise(cluster):
+def check_promise(cluster, is_witness_lost=False):
     cluster.create_cluster(3, '[storage]\ncheckpoint_interval = "1h"')
     store = cluster.create_store()
     cluster.move_timeline(cluster.locate_object(store)["timeline"], [1, 2, 3])
@@ -31,6 +32,8 @@ def check_promise(cluster):
             # The frame is one block, after its parity.
             file.seek((offset // BLOCK_BYTES - 1) * BLOCK_BYTES)
             file.write(bytes(2 * BLOCK_BYTES))
+    if is_witness_lost:
+        shutil.rmtree(cluster.get_node_directory(2) / "log-witness", ignore_errors=True)
 
     cluster.start_node(2)
     cluster.start_node(3)
@@ -44,4 +47,5 @@ def check_promise(cluster):
         f"count={body.get('result')} outcome={outcome.get('outcome')} after its return")
 
 
-run_script(check_promise)
+if __name__ == "__main__":
+    run_script(check_promise)

@@ -336,3 +336,37 @@ fn first_start_raises_the_format_version() {
     assert!(identity.starts_with(r#"{"format_version":2,"#), "{identity}");
     check_sample(&open_directory(copy.path()).unwrap()).unwrap();
 }
+
+#[test]
+fn log_that_is_rolled_back_in_place_counts_as_a_copy_if_its_witness_remains() {
+    for witness_contents in [None, Some(&[][..]), Some(&1_u64.to_le_bytes()[..])] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, witness_directory] = ["data", "witness"].map(|name| directory.path().join(name));
+        let options = DataDirectoryOptions {
+            witness_directory: Some(witness_directory.clone()),
+            ..DataDirectoryOptions::new("furlong", NodeId(3))
+        };
+        let append_record = || {
+            let DataDirectory { condition, mut log, .. } = DataDirectory::open(&path, &options).unwrap();
+            let mut batch = LogBatch::new(log.get_handle().get_durable_sequence().next());
+            batch.append_bytes(b"record");
+            log.commit_batches(&[batch]).unwrap();
+            condition
+        };
+        let list_files = |directory: &Path| fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+        assert_eq!(append_record(), DiskCondition::Fresh);
+        let segments: Vec<_> =
+            list_files(&path.join("active/log")).map(|path| (fs::read(&path).unwrap(), path)).collect();
+        assert_eq!(append_record(), DiskCondition::Intact);
+
+        segments.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
+        // A power loss can leave the witness empty or outdated.
+        if let Some(contents) = witness_contents {
+            list_files(&witness_directory).for_each(|path| fs::write(path, contents).unwrap());
+        }
+        let expected = if witness_contents.is_none() { DiskCondition::Copied } else { DiskCondition::Intact };
+        assert_eq!([(); 3].map(|()| append_record()), [expected; 3]);
+        DataDirectory::clear_copy_flag(&path).unwrap();
+        assert_eq!(append_record(), DiskCondition::Intact);
+    }
+}

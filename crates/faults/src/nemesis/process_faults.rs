@@ -225,7 +225,11 @@ impl Nemesis<'_> {
         cluster.stop_nodes(&stopped_nodes, Signal::KILL).await?;
         match kind {
             FaultKind::OldDisk => disk::replace_directory(&backup, &data_directory)?,
-            FaultKind::RolledBackDisk => disk::roll_back_directory(&backup, &data_directory)?,
+            FaultKind::RolledBackDisk => {
+                disk::roll_back_directory(&backup, &data_directory)?;
+                // Otherwise the node would detect the rollback without a peer.
+                fs::remove_dir_all(data_directory.with_file_name("log-witness"))?;
+            }
             FaultKind::DamagedDisk => {
                 self.fault.detail += &format!(", {}", disk::damage_file(&data_directory, &mut self.rng)?);
                 cluster.damaged_nodes.insert(faulty_node);

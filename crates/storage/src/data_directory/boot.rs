@@ -2,7 +2,7 @@
 //!
 //! Each start creates a marker file with a random name, and records its inode and change time. No file-level tool can
 //! reproduce a change time. A backup from an earlier run also lacks the current marker, so restoring it over the live
-//! files creates its own marker anew. A rollback of the block device passes this check; only peers can detect it.
+//! files creates its own marker anew. A rollback of the block device passes this check; see `log/witness.rs`.
 
 use std::{
     fs::{self, File},

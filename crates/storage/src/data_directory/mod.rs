@@ -26,7 +26,7 @@ use vatline_model::NodeId;
 
 use crate::{
     FileDisk, LogOptions, LogSequence, LogWriter, StateReader, StateStore, StorageError, files,
-    log::parse_segment_name,
+    log::{LogWitness, parse_segment_name},
     open_log,
     state::{LsmStore, list_unknown_files},
 };
@@ -45,8 +45,8 @@ pub enum DiskCondition {
     Fresh,
     /// The files are those that the previous run left. Peers may still know that they are old.
     Intact,
-    /// The files are valid, but may be old: they were copied or restored, or the last write of the log was corrupt. It
-    /// is reported at every start until [`DataDirectory::clear_copy_flag`] is called.
+    /// The files are valid, but may be old: they were copied, restored or rolled back, or the last write of the log was
+    /// corrupt. It is reported at every start until [`DataDirectory::clear_copy_flag`] is called.
     Copied,
     /// The log or the store was damaged. Both have been moved aside and are now empty.
     Damaged,
@@ -60,11 +60,19 @@ pub struct DataDirectoryOptions {
     pub cache_bytes: u64,
     /// Whether other nodes have the data too. If not, damaged files are the only copy, and are not moved aside.
     pub is_replicated: bool,
+    /// Where the log's durable sequence is noted, outside the data directory and preferably on another device.
+    pub witness_directory: Option<PathBuf>,
 }
 
 impl DataDirectoryOptions {
     pub fn new(cluster_id: impl Into<String>, node: NodeId) -> Self {
-        Self { cluster_id: cluster_id.into(), node, cache_bytes: 32 << 20, is_replicated: true }
+        Self {
+            cluster_id: cluster_id.into(),
+            node,
+            cache_bytes: 32 << 20,
+            is_replicated: true,
+            witness_directory: None,
+        }
     }
 }
 
@@ -140,16 +148,18 @@ impl DataDirectory {
         move_unknown_files(path)?;
         let lock = lock.try_clone().map_err(StorageError::wrap_io("duplicate the lock of", path))?;
         let store = LsmStore::open(&active_path.join(STATE_NAME), options.cache_bytes, lock)?;
-        let log = open_existing_log(&active_path.join(LOG_NAME), store.get_log_start()?)?;
+        let mut log = open_existing_log(&active_path.join(LOG_NAME), store.get_log_start()?)?;
         identity::bind_parts(&active_path, options, log.log_id())?;
         if log.had_corrupt_tail {
             tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
         }
+        let is_rolled_back =
+            options.witness_directory.as_ref().is_some_and(|directory| detect_rollback(directory, &mut log));
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
             DiskCondition::Fresh
-        } else if is_copy || log.had_corrupt_tail {
+        } else if is_copy || is_rolled_back || log.had_corrupt_tail {
             DiskCondition::Copied
         } else {
             DiskCondition::Intact
@@ -157,6 +167,23 @@ impl DataDirectory {
         boot::record_boot(&active_path, condition == DiskCondition::Copied)?;
         Ok(Self { condition, log, store: Arc::new(store) })
     }
+}
+
+/// Attaches the witness in `directory` to `log`, and returns true if it has seen records that `log` lacks.
+fn detect_rollback(directory: &Path, log: &mut LogWriter) -> bool {
+    let (witness, witnessed_sequence) = match LogWitness::open(directory, log.log_id()) {
+        Ok(opened) => opened,
+        Err(error) => {
+            tracing::error!(%error, ?directory, "cannot open the log's witness, so only peers can detect a rollback");
+            return false;
+        }
+    };
+    log.witness = Some(witness);
+    let durable_sequence = log.get_handle().get_durable_sequence();
+    if durable_sequence < witnessed_sequence {
+        tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+    }
+    durable_sequence < witnessed_sequence
 }
 
 /// Durably creates the directory `path` if necessary, and locks it.

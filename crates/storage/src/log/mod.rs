@@ -23,6 +23,7 @@ mod parity;
 mod pool;
 mod recovery;
 mod segment;
+mod witness;
 mod writer;
 
 pub use batch::{LogBatch, LogSequence, MAX_RECORD_BYTES};
@@ -30,6 +31,7 @@ pub use format::MIN_FRAME_BYTES;
 pub(crate) use format::parse_segment_name;
 pub use handle::LogHandle;
 pub use recovery::open_log;
+pub(crate) use witness::LogWitness;
 pub use writer::LogWriter;
 
 #[derive(Clone, Debug)]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use super::{
-    LogBatch, LogHandle, LogSequence,
+    LogBatch, LogHandle, LogSequence, LogWitness,
     format::{BLOCK_CONTENT_BYTES, FIRST_FRAME_OFFSET, FrameHeader, Header, compute_frame_bytes, encode_sectors},
     parity::add_blocks,
     pool::SegmentPool,
@@ -28,6 +28,7 @@ pub struct LogWriter {
     has_failed: bool,
     /// Recovery discarded a last frame that was corrupt and not merely torn, so it may have been synced.
     pub(crate) had_corrupt_tail: bool,
+    pub(crate) witness: Option<LogWitness>,
 }
 
 impl LogWriter {
@@ -52,6 +53,7 @@ impl LogWriter {
             buffer,
             has_failed: false,
             had_corrupt_tail: false,
+            witness: None,
         };
         drop(writer.pool.wait_for_spares(1)?);
         Ok(writer)
@@ -86,6 +88,7 @@ impl LogWriter {
         }
         if self.pool.get_durable_sequence() < self.written_sequence {
             self.segment.sync_data().inspect_err(|_| self.has_failed = true)?;
+            self.witness.iter_mut().for_each(|witness| witness.write_sequence(self.written_sequence));
             self.pool.set_durable_sequence(self.written_sequence);
         }
         Ok(self.written_sequence)
