@@ -16,4 +16,4 @@ commit index is logged before the removal, because the one in an entry's record 
 **Tests.** `replication/tests/cluster/history.rs`, both of which failed before. The three scripts passed three times, as did `--archive` and `--drain`.
 
 **Not changed.** A replica that was down while turns were committed, and catches up by a snapshot, never has them. A disk that turns
-out to be old counts as lost, with its uncheckpointed turns.
+out to be old lost its uncheckpointed turns until [a later audit](durability-rules.md).

@@ -384,7 +384,7 @@ pub(crate) enum SnapshotReply {
     },
     /// The recipient has the snapshot's state, or a later one.
     Complete,
-    /// The recipient needs a snapshot that includes this committed entry.
+    /// The recipient needs a snapshot from a new checkpoint, which includes this committed entry.
     Outdated(LogPosition),
     Refused,
 }

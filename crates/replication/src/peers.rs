@@ -6,7 +6,10 @@
 //!
 //! A node that is alive can still be degraded; see [`crate::degradation`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -90,6 +93,8 @@ pub(crate) struct Peers {
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
     awaited_count: usize,
+    /// `None` unless this incarnation has ever been found to be a copy. See `replicator/copied_disk.rs`.
+    pub nodes_met_since_copy: Option<BTreeSet<NodeId>>,
     /// See [`crate::Replicator::set_registered_disk`].
     pub registered_disks: FxHashMap<NodeId, Incarnation>,
     pub detector: FailureDetector,
@@ -107,6 +112,7 @@ impl Peers {
             suspicion_tick_count,
             awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
+            nodes_met_since_copy: None,
             registered_disks: FxHashMap::default(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
@@ -212,6 +218,11 @@ impl Peers {
     /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.
     pub fn is_lost(&self, member: &GroupMember) -> bool {
         self.get(member.id.node).and_then(|peer| peer.boot).is_some_and(|boot| boot.incarnation != member.incarnation)
+    }
+
+    /// Returns true if this node's disk is a copy, and `node` has not had the chance to object to it.
+    pub fn can_refute_copy(&self, node: NodeId) -> bool {
+        node != self.own_node && self.nodes_met_since_copy.as_ref().is_some_and(|nodes| !nodes.contains(&node))
     }
 
     pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {

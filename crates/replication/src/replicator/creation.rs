@@ -54,6 +54,12 @@ impl Creation {
         let mut unconfirmed = self.members.iter().filter(|member| self.unconfirmed_nodes.contains(&member.id.node));
         2 * self.unconfirmed_nodes.len() < self.nodes.len()
             && unconfirmed.all(|member| self.founding_disks.is_some() && !context.is_available(member))
+            && !self.awaits_copy_check(context)
+    }
+
+    /// Returns true if this disk is a copy, and a founder may know that its original has had the replica.
+    fn awaits_copy_check(&self, context: &Context) -> bool {
+        self.nodes.iter().any(|&node| context.peers.can_refute_copy(node))
     }
 }
 
@@ -166,6 +172,7 @@ impl Replicator {
     pub fn is_uncreated(&self, timeline: TimelineId) -> bool {
         self.context.is_ready
             && !self.context.is_disk_copied
+            && !self.creations.pending.get(&timeline).is_some_and(|creation| creation.awaits_copy_check(&self.context))
             && !self.has_hosted(timeline)
             && self.creations.coverage.covers_timeline(timeline) == Some(true)
     }
@@ -338,6 +345,7 @@ impl Replicator {
             && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)
             && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id.serial <= member.id.serial)
             && !self.context.peers.is_any_awaited(membership)
+            && !self.may_have_lost_voter(timeline, member, membership)
     }
 
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.
@@ -348,7 +356,6 @@ impl Replicator {
         } else if self.refuted_replicas.remove(&timeline).is_some() || self.has_hosted(timeline) {
             self.checkpoints.replaced_timelines.insert(timeline);
         }
-        self.retain_history(timeline);
         self.detach_replica(timeline);
         self.tombstones.remove(&timeline);
         self.successors.remove(&timeline);

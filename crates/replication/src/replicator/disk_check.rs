@@ -22,6 +22,8 @@ impl Replicator {
     /// Names the members of this node's map, and those that it knows only from outside its data directory. Call it
     /// before the first input, and whenever they change.
     pub fn set_members(&mut self, mapped_nodes: &[NodeId], unmapped_nodes: &[NodeId]) {
+        let mut other_nodes = mapped_nodes.iter().copied().filter(|&node| node != self.context.config.node);
+        self.liveness.clock_peer = other_nodes.next().filter(|_| other_nodes.next().is_none());
         if self.context.is_ready || self.replicas.is_empty() {
             return;
         }

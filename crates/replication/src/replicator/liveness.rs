@@ -26,6 +26,8 @@ pub(super) struct Liveness {
     /// When the deferred messages leave if no tick has come first.
     pub deferral_deadline: Option<Duration>,
     pub clock: ClusterClock,
+    /// The other member of a cluster of two. They share no timeline, and exchange heartbeats to compare their clocks.
+    pub clock_peer: Option<NodeId>,
     pub disk_check: DiskCheck,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
@@ -114,6 +116,9 @@ impl Replicator {
         if is_new_boot || is_new_watcher || is_heard_again {
             self.send_heartbeat(sender, None);
         }
+        if is_new_boot {
+            self.record_met_node(sender);
+        }
         self.update_peer_health(sender, is_new_boot);
     }
 
@@ -139,6 +144,7 @@ impl Replicator {
         self.log_boot();
         // No other disk has the new incarnation, so its replicas need no survey. A snapshot can begin before the next tick.
         self.review_copied_disk();
+        self.reset_met_nodes(false);
         self.broadcast_heartbeat();
     }
 
@@ -245,6 +251,11 @@ impl Replicator {
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
         self.liveness.clock.count_votes(self.context.config.max_clock_error);
         self.update_own_health();
+        if let Some(node) = self.liveness.clock_peer {
+            let context = &mut self.context;
+            context.peers.get_or_insert(node, &mut context.rng).watcher_tick_count =
+                context.config.suspicion_tick_count;
+        }
         let heartbeat_peers = self.get_heartbeat_peers();
         if heartbeat_peers.is_empty() {
             self.liveness.clock.forget_agreement();

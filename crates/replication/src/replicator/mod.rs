@@ -3,6 +3,7 @@
 mod admin;
 mod backup;
 mod checkpoint;
+mod copied_disk;
 mod creation;
 mod disk_check;
 mod history;
@@ -388,8 +389,9 @@ impl Replicator {
         }
     }
 
-    /// Takes the replica out of memory, without a record.
+    /// Takes the replica out of memory, and keeps its turns for the next checkpoint. The caller logs the removal afterwards.
     fn detach_replica(&mut self, timeline: TimelineId) -> Option<Box<Replica>> {
+        self.retain_history(timeline);
         let mut replica = self.replicas.remove(&timeline)?;
         replica.drop_leader(&mut self.context);
         self.snapshots.incoming.cancel_session(timeline);

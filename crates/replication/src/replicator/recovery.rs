@@ -12,8 +12,8 @@ use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
 use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 
 use super::{
-    Replicator, checkpoint::Checkpoints, history::DetachedRuns, refuted::RefutedReplica, returned_disk::ReturnedDisk,
-    snapshot::get_full_range,
+    Replicator, checkpoint::Checkpoints, copied_disk::get_met_nodes_key, history::DetachedRuns,
+    refuted::RefutedReplica, returned_disk::ReturnedDisk, snapshot::get_full_range,
 };
 use crate::{
     Config,
@@ -138,8 +138,8 @@ impl Recovered {
 
     /// Repeats the effect of [`Replicator::replace_incarnation`].
     fn refute_replicas(&mut self) {
-        for (timeline, (stored, _)) in std::mem::take(&mut self.replicas) {
-            match stored.into_image_with_rows() {
+        for timeline in Vec::from_iter(self.replicas.keys().copied()) {
+            match self.detach_replica(timeline) {
                 Some(image) => drop(self.replicas.insert(timeline, (StoredReplica::Refuted(image), true))),
                 None => drop(self.discarded.insert(timeline)),
             }
@@ -191,11 +191,13 @@ impl Replicator {
         node_values.remove(&FenceCeiling::get_key());
         let returned_disk = all_values.remove(&ReturnedDisk::get_key()).unwrap_or_default();
         let returned_disk = returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        let met_nodes = all_values.remove(&get_met_nodes_key()).unwrap_or_default();
         let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
         checkpoints.replaced_timelines = replaced_timelines;
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
-        let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
+        let mut peers = Peers::new(config.node, config.suspicion_tick_count, peers);
+        peers.nodes_met_since_copy = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
         let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {
@@ -251,8 +253,9 @@ impl Replicator {
             for node in context.peers.newly_watched.clone() {
                 context.peers.set_awaited(node, true);
             }
+            replicator.reset_met_nodes(true);
         }
-        replicator.liveness.next_tick_time = now.monotonic + context.config.tick_interval;
+        replicator.liveness.next_tick_time = now.monotonic + replicator.context.config.tick_interval;
         replicator.log_boot();
         Ok(replicator)
     }

@@ -72,6 +72,12 @@ impl RefutedReplica {
 }
 
 impl Replicator {
+    /// Returns true if a salvage of `timeline` could read entries after `index` from this node.
+    pub(super) fn has_entries_after(&self, timeline: TimelineId, index: u64) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.has_rows() && replica.log().last_index() > index)
+            || self.refuted_replicas.get(&timeline).is_some_and(|kept| kept.end.index > index)
+    }
+
     /// Precedes the detachment of the replica of `timeline`, unless a complete replica is known to succeed it.
     pub(super) fn keep_for_salvage(&mut self, timeline: TimelineId) {
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.has_rows()) {

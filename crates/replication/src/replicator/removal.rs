@@ -31,7 +31,6 @@ impl Replicator {
             self.successors.insert(timeline, successors.to_vec());
             Record::Superseded { timeline, tombstone }
         };
-        self.retain_history(timeline);
         self.detach_replica(timeline);
         self.context.outbox.append_record(&record);
         self.context.queues.dirty_replicas.push(timeline);

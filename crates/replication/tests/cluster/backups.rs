@@ -241,3 +241,24 @@ fn replica_that_is_removed_above_the_cut_stays_sealed() {
     assert!(cluster.get_replicator(NODE_2).get_replica_status(TimelineId(1)).is_none());
     assert_eq!(read_page(&mut cluster, NODE_2), read_page(&mut cluster, NODE_1));
 }
+
+#[test]
+fn refuted_replica_is_not_replaced_by_an_older_snapshot() {
+    let mut cluster = start_cluster(3, 2, |config| config.checkpoint_interval = ms(20_000));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(1_000));
+    let (expected, old_disk) = (salvage_rows(&mut cluster, NODE_2), cluster.get_machine(NODE_2).disk.duplicate());
+    assert!(expected.0 > 0);
+    cluster.crash_node(NODE_2);
+    cluster.start_node(NODE_2);
+    cluster.run_for(ms(1_000));
+    cluster.crash_node(NODE_2);
+    cluster.get_machine(NODE_2).disk = old_disk;
+    cluster.start_node(NODE_2);
+
+    cluster.run_until(ms(5_000), |cluster| cluster.get_replicator(NODE_2).get_report().snapshots_installed_total == 2);
+    [NODE_1, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(ms(1_000));
+    assert_eq!(salvage_rows(&mut cluster, NODE_2).0, expected.0);
+    assert_eq!(salvage_rows(&mut cluster, NODE_2), expected);
+}

@@ -262,3 +262,46 @@ fn copy_of_a_sole_replica_waits_for_every_member() {
     cluster.start_node(NODE_2);
     cluster.wait_for_commits(ms(1_000));
 }
+
+#[test]
+fn copy_from_before_a_creation_does_not_found_the_timeline_again() {
+    // The copy has no replica, or one whose peers have witnessed nothing since.
+    for earlier_timeline_count in [0, 1] {
+        let (mut cluster, founders) = (Cluster::new(1, 4, |_| {}), get_nodes(&[1, 2, 3]));
+        cluster.step_probability = 0.0;
+        cluster.create_timelines(earlier_timeline_count, &get_nodes(&[2, 3, 4]));
+        cluster.run_for(ms(1_000));
+        let disks: Vec<_> = founders.iter().map(|&node| cluster.get_replicator(node).get_incarnation()).collect();
+        let vat = vatline_model::TimelineId(1);
+        let create_vat = |cluster: &mut Cluster, node| {
+            cluster.get_replicator(node).create_replica_on_disks(vat, &founders, Some(disks.clone()));
+        };
+        [NODE_3, NodeId(4)].into_iter().for_each(|node| cluster.crash_node(node));
+        let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+        cluster.timelines.insert(vat, Default::default());
+        [NODE_1, NODE_2].into_iter().for_each(|node| create_vat(&mut cluster, node));
+        cluster.step_probability = 0.05;
+        cluster.run_until(ms(5_000), |cluster| cluster.timelines[&vat].acknowledged_step_count > 0);
+
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+        (cluster.get_machine(NODE_2).disk, cluster.get_machine(NODE_2).is_disk_copied) = (old_disk, true);
+        // The harness would create the vat without its founding disks.
+        let start_node = |cluster: &mut Cluster, node| {
+            let history = cluster.timelines.remove(&vat).unwrap();
+            cluster.start_node(node);
+            cluster.timelines.insert(vat, history);
+        };
+        [NODE_2, NODE_3, NodeId(4)].into_iter().for_each(|node| start_node(&mut cluster, node));
+        cluster.run_for(ms(3_000));
+        cluster.crash_node(NODE_2);
+        start_node(&mut cluster, NODE_2);
+        [NODE_2, NODE_3].into_iter().for_each(|node| create_vat(&mut cluster, node));
+        cluster.run_for(ms(5_000));
+        assert_eq!(cluster.find_leader(vat), None);
+        assert!(!cluster.get_replicator(NODE_2).is_uncreated(vat));
+
+        start_node(&mut cluster, NODE_1);
+        cluster.wait_for_commits(ms(10_000));
+        assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, 1);
+    }
+}

@@ -160,3 +160,17 @@ fn transfer_to_an_unreachable_node_is_abandoned() {
     assert!(cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_3));
     cluster.run_until(ms(30), |cluster| cluster.find_leader(TIMELINE) == Some(NODE_3));
 }
+
+#[test]
+fn clock_step_is_outvoted_by_the_other_of_two_nodes_that_share_no_timeline() {
+    let mut cluster = Cluster::new(1, 2, |_| {});
+    for node in [NODE_1, NODE_2] {
+        cluster.get_replicator(node).set_members(&[NODE_1, NODE_2], &[]);
+        cluster.create_timelines(1, &[node]);
+    }
+    cluster.run_for(ms(3_000));
+    let now = cluster.get_now();
+    let stepped = vatline_model::Now { wall: now.wall + ms(86_400_000), ..now };
+    let wall_time = vatline_model::Timelines::get_wall_time(cluster.get_replicator(NODE_1), stepped);
+    assert!(wall_time.abs_diff(now.wall) < ms(100), "wall_time={wall_time:?}");
+}

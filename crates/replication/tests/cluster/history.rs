@@ -56,3 +56,30 @@ fn replica_that_a_snapshot_replaces_records_its_turns() {
     assert!(cluster.get_replicator(NODE_3).get_report().snapshots_installed_total > 0);
     assert!(count_recorded_turns(&cluster, NODE_3) >= turn_count);
 }
+
+#[test]
+fn refuted_replica_records_its_turns_also_after_a_crash() {
+    for is_crashed in [false, true] {
+        let (mut cluster, turn_count) = start_cluster_with_turns();
+        // A later entry logs the commit index of those turns.
+        cluster.run_step(NODE_1, TIMELINE, vatline_model::Urgency::Immediate);
+        cluster.run_for(ms(500));
+        let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+        cluster.run_step(NODE_1, TIMELINE, vatline_model::Urgency::Immediate);
+        cluster.run_for(ms(1_000));
+        // Without node 3, no leader can send the entries again.
+        [NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+        let machine = cluster.get_machine(NODE_2);
+        (machine.disk, machine.is_checkpoint_stalled) = (old_disk, true);
+        cluster.start_node(NODE_2);
+        cluster.run_for(ms(500));
+        assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, 1);
+        if is_crashed {
+            cluster.crash_node(NODE_2);
+            cluster.start_node(NODE_2);
+        }
+        cluster.get_machine(NODE_2).is_checkpoint_stalled = false;
+        cluster.run_for(ms(21_000));
+        assert!(count_recorded_turns(&cluster, NODE_2) >= turn_count, "is_crashed={is_crashed}");
+    }
+}

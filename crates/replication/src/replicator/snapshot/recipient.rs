@@ -153,6 +153,12 @@ impl Replicator {
                 hard_state.vote = old.vote;
             }
         }
+        // A snapshot ends at a checkpoint, which can precede the commits of the earlier replica that it replaces. All of
+        // those precede the addition of `member`.
+        let position = LogPosition { term: state.term, index: state.index };
+        if state.membership.version < member.id.serial && self.has_entries_after(timeline, position.index) {
+            return Err(SnapshotReply::Outdated(position));
+        }
         let image = ReplicaImage { member, hard_state, row_slot: RowSlot::None, run: EntryRun::new(state) };
         self.install_follower(timeline, image, sender.to_raft_id());
         let session = Session {

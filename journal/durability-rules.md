@@ -1,0 +1,46 @@
+# An audit of the four rules of durability
+
+Most losses of confirmed data broke one of four rules. A model read the callers in `replication`, `storage`, `directory` and `node` against each.
+"Holds" is a result of reading. Each defect has a test that failed before its fix. The server, the record and the transaction layer were not audited.
+
+## 1. A disk cannot vouch for itself
+
+Enforced by `Context::is_ready`, which only `update_own_health` sets, after `is_disk_checked`. `can_host` admits every new replica.
+
+| Caller | Result |
+|---|---|
+| Votes, appends, snapshots, probes | Holds: `handle_message` drops all but heartbeats and durable counts until the node is ready and the sender has had the chance to object |
+| Campaigns, also of a sole voter | Holds: `handle_timer`. Calls, queries and outcomes need a leader |
+| Founding a timeline | It needs readiness, a verified map and the map's coverage. **[A copy from before a creation vouched for itself](bug-copy-founds-vat-again.md)** |
+| Registration of the disk | Holds: it waits for readiness |
+| Backups | Holds without readiness: only an entry above the cut seals a replica, and an old one gets none |
+| `DataDirectory::open` | **A rollback in place passed as intact.** [Partly fixed](bug-rolled-back-device.md) |
+
+## 2. Silence never proves that something is empty
+
+Enforced by `Replicator::is_uncreated`.
+
+| Caller | Result |
+|---|---|
+| Abandoning a spare, omitting a vat from a backup | Both need half of the founders. They shared the defect of the copy |
+| The end of a disk's recovery | Holds: each timeline has a voter on it or is uncreated |
+| The end of a drain | Holds: the map drops a host only after the timeline's leader has reported a settled membership |
+| A short log | Holds: a later frame, the state store, a segment's length or a missing spare proves damage. A torn last frame is accepted by necessity, now only if the witness agrees |
+| A suspected peer during the disk check | The deliberate exception: otherwise [a restarted majority could not serve](bug-rolled-back-device.md#what-remains-and-why-no-fix-exists) |
+
+## 3. Nothing is deleted before its copies exist
+
+Every replica leaves through `detach_replica`, and only `capture_replica` wipes its rows.
+
+| Caller | Result |
+|---|---|
+| `delete_replica` | Holds: the rows stay unless a successor is the live leader or confirms a position as recent |
+| `install_replica` | **[An older snapshot replaced the rows](bug-snapshot-replaces-newer-replica.md)** |
+| `replace_incarnation` | It kept the rows, but **dropped the turns since the last checkpoint**, so the record had one copy fewer. `detach_replica` now retains them for all three callers, and so does the replay. Test: `refuted_replica_records_its_turns_also_after_a_crash` |
+| Truncation of the log | Holds: its one caller follows the checkpoint |
+| Damaged and unknown files | Holds: they are moved aside |
+
+## 4. A limit is enforced where the row is written
+
+The size of an object is [checked by the leader that writes it](bug-object-size.md), in the transaction layer. In these crates, only the directory writes rows. The one whose size a user
+chooses is the bundle, which `check_application` limits on the directory's leader. Snapshots assume no size of a row.
