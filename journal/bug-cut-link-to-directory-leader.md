@@ -21,6 +21,6 @@ fails, would then have meant `dead`. The delay now counts from the node's last a
 **Cost.** A new kind of peer message. A silent node is sent up to five direct checks and one detoured check per second by each node that waits for it.
 Replication takes no detours, so a follower whose link to its leader is cut stays behind until the link returns.
 
-**Remains.** A move to such a node waits as long (`move_waits_for_cut_link`). No fix has been tried; its note proposes one.
+A move to such a node waited as long, which was [fixed later](bug-move-waits-for-cut-link.md).
 
 **Test.** `cut_link_to_the_directory_leader_stops_no_creation_and_gets_no_node_declared_dead` (simulator), for cuts in one and both directions.

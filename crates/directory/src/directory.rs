@@ -206,7 +206,10 @@ impl Directory {
                 self.gossip.observe_version(context, sender, version);
                 self.exchanges.handle_answer(sender, id, version, suspects, answer);
             }
-            Body::Pong => self.leader.iter_mut().for_each(|leader| leader.handle_pong(context.now, sender)),
+            Body::Pong => {
+                self.hosting.mover.handle_pong(sender);
+                self.leader.iter_mut().for_each(|leader| leader.handle_pong(context.now, sender));
+            }
             Body::Claims(CheckPurpose::Confirm, claims) => {
                 self.pools.iter_mut().for_each(|pool| pool.handle_claims(context, &claims));
             }

@@ -25,7 +25,7 @@ pub struct Hosting {
     is_map_verified: bool,
     /// The timelines whose only replica is, or is about to be, on this node.
     sole_timelines: FxHashSet<TimelineId>,
-    mover: Mover,
+    pub mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
     suspect_reporter: SuspectReporter,

@@ -2,23 +2,34 @@
 //!
 //! A move has no state but the map's destination and the timeline's own membership, which records the generation of
 //! its target. So any later leader continues it, and a leader with a stale map cannot reverse it.
+//!
+//! Replication takes no detours, but pings do. So a destination that is suspected and answers a ping is behind a cut link,
+//! and the leader passes the timeline to another voter.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
-use vatline_model::{TimelineId, Timelines, admin::directory::MemberState};
+use rand::seq::SliceRandom;
+use vatline_model::{NodeId, TimelineId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
     map::{Assignment, ClusterMap, Generation},
-    message::{Command, ExchangeId},
+    message::{Body, Command, ExchangeId},
 };
 
 /// After this long, a move no longer counts toward `max_concurrent_moves`, so that stuck moves cannot block the rest.
 const SLOW_MOVE_TIME: Duration = Duration::from_secs(20);
 /// The interval between the moves off a dedicated node. Each costs that node frames, of which it has none to spare.
 const EVACUATION_INTERVAL: Duration = Duration::from_millis(250);
+/// A move, and the suspicion of its destination, must have lasted this long before the link is checked.
+const MIN_STALL_TIME: Duration = Duration::from_secs(2);
+const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Mover {
@@ -27,12 +38,20 @@ pub struct Mover {
     next_round: Duration,
     next_evacuation: Duration,
     call: Option<ExchangeId>,
+    next_link_check: Duration,
+    /// The destinations that the last link check has pinged, and whether each has answered.
+    pinged_nodes: BTreeMap<NodeId, bool>,
 }
 
 impl Mover {
+    pub fn handle_pong(&mut self, sender: NodeId) {
+        self.pinged_nodes.entry(sender).and_modify(|has_answered| *has_answered = true);
+    }
+
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
         exchanges.poll_call(context, &mut self.call);
         if context.map.moving_timelines().is_empty() {
+            self.pinged_nodes.clear();
             return self.started_moves.clear();
         }
         if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
@@ -74,11 +93,37 @@ impl Mover {
             replicator.reconfigure(timeline, generation.0, goal);
         }
         self.started_moves = started_moves;
+        if context.poll_timer(&mut self.next_link_check, LINK_CHECK_INTERVAL) {
+            self.check_links(context, replicator);
+        }
         if running_count + waiting_moves.len() > 0 {
             context.wake_at(self.next_round);
         }
         if self.call.is_none() && !finished_moves.is_empty() {
             self.call = Some(exchanges.start_call(context, Command::FinishMoves(finished_moves), CALL_TIMEOUT));
+        }
+    }
+
+    /// Pings the suspected destinations, and transfers the timelines whose destination has answered the previous ping.
+    fn check_links(&mut self, context: &mut Context, replicator: &mut Replicator) {
+        let (answers, mut suspected_nodes, now) = (mem::take(&mut self.pinged_nodes), BTreeSet::new(), context.now);
+        let suspicions = replicator.get_failure_detector().suspicions();
+        let suspicions: BTreeMap<_, _> = suspicions.filter(|&(_, start)| start + MIN_STALL_TIME <= now).collect();
+        for (&(timeline, _), _) in self.started_moves.iter().filter(|&(_, &start)| start + MIN_STALL_TIME <= now) {
+            let assignment = context.map.get_assignment(timeline).expect("a moving timeline is in the map");
+            let is_stalled = |node: &&NodeId| !assignment.replicas().contains(node) && suspicions.contains_key(node);
+            let mut destinations = assignment.goal().iter().filter(is_stalled);
+            suspected_nodes.extend(destinations.clone().copied());
+            if destinations.any(|node| answers.get(node) == Some(&true)) {
+                // Another voter can have a cut link too, so a fixed order could alternate between two such nodes.
+                let mut successors = assignment.hosts().to_vec();
+                successors.shuffle(&mut context.rng);
+                _ = successors.into_iter().any(|node| replicator.transfer_leadership(timeline, node));
+            }
+        }
+        for node in suspected_nodes {
+            context.send(node, Body::Ping);
+            self.pinged_nodes.insert(node, false);
         }
     }
 }

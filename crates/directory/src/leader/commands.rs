@@ -19,8 +19,8 @@ use crate::{
     message::{Command, DeploySearch, Reply},
     operations::{check_application, refuse_request},
     planning::{
-        Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, limit_replica_count,
-        plan_moves,
+        Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, can_have_majority,
+        limit_replica_count, plan_moves,
     },
     pool::MAX_GRANT_SIZE,
     profile::write_profile,
@@ -214,7 +214,10 @@ impl Leader {
             None => return refuse_request(format!("node={node} is not a member")),
             Some(MemberState::Removed) => return Ok(report_progress(0)),
             // Other nodes can have died since the drain began.
-            Some(MemberState::Draining) => self.check_capacity_without(node)?,
+            Some(MemberState::Draining) => {
+                self.check_capacity_without(node)?;
+                self.check_drain_destinations(node)?;
+            }
             Some(_) => {
                 self.check_capacity_without(node)?;
                 self.spares.check_spares_on(context, &self.map, node);
@@ -223,6 +226,17 @@ impl Leader {
             }
         }
         Ok(report_progress(self.remove_if_drained(node)))
+    }
+
+    /// Fails if recovering disks leave a timeline of the draining `node` without a destination.
+    fn check_drain_destinations(&self, node: NodeId) -> Result<(), Failure> {
+        let has_recovering_node = self.map.get_nodes().into_iter().any(|other| self.map.is_recovering(other));
+        let mut assignments = self.map.live_assignments().take_while(|_| has_recovering_node);
+        let blocked = assignments
+            .find(|(_, assignment)| assignment.goal().contains(&node) && can_have_majority(&self.map, assignment));
+        blocked.map_or(Ok(()), |(timeline, _)| {
+            refuse_request(format!("cannot move timeline={timeline} off node={node}: {RECOVERING_MAJORITY_MESSAGE}"))
+        })
     }
 
     /// Only the directory may lose replicas through a drain, and it keeps three.

@@ -13,7 +13,7 @@ use copysets::{COPYSET_SIZE, build_copysets};
 pub use dedications::can_dedicate_node;
 use domains::Domains;
 pub use domains::{get_host, get_host_label};
-pub use rebalancing::{Balancing, plan_domain_moves, plan_moves};
+pub use rebalancing::{Balancing, can_have_majority, plan_domain_moves, plan_moves};
 use vatline_model::{
     NodeId, TimelineId,
     admin::directory::{Member, MemberState, Membership},

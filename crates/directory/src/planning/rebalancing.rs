@@ -128,7 +128,7 @@ impl Planner {
         // Its replica count becomes the requested one only when it has finished.
         let is_manual_move = assignment.is_pinned && assignment.destination().is_some();
         if is_on_copyset && !is_exempt_from_balancing(map, timeline, assignment) {
-            let index = self.find_nearest_copyset(assignment);
+            let index = self.find_nearest_copyset(map, assignment);
             self.copysets[index].1.push(timeline);
             if !is_same_set(&self.copysets[index].0, goal) {
                 self.set_goal(timeline, &self.copysets[index].0.clone(), goal[0]);
@@ -162,14 +162,17 @@ impl Planner {
     }
 
     /// Returns the copyset that has most of the goal and then of the settled replicas, and among those the emptiest.
-    fn find_nearest_copyset(&self, assignment: &Assignment) -> usize {
+    /// It has a recovering majority only if the timeline may move there, or if all have one.
+    fn find_nearest_copyset(&self, map: &ClusterMap, assignment: &Assignment) -> usize {
         let get_distance = |&index: &usize| {
             let copyset = &self.copysets[index].0;
             let count_shared = |nodes: &[NodeId]| Reverse(copyset.iter().filter(|node| nodes.contains(node)).count());
             (count_shared(assignment.goal()), count_shared(assignment.replicas()), self.count_replicas(copyset))
         };
         let nearby = assignment.hosts().iter().filter_map(|node| self.copysets_by_node.get(node)).flatten().copied();
-        let nearest = nearby.min_by_key(get_distance).or_else(|| (0..self.copysets.len()).min_by_key(get_distance));
+        let is_allowed = |&index: &usize| can_move_to(map, assignment, &self.copysets[index].0);
+        let find_any = || (0..self.copysets.len()).min_by_key(|index| (!is_allowed(index), get_distance(index)));
+        let nearest = nearby.filter(is_allowed).min_by_key(get_distance).or_else(find_any);
         nearest.expect("there is a copyset")
     }
 
@@ -177,6 +180,8 @@ impl Planner {
     fn balance_replicas(&mut self, map: &ClusterMap) {
         let mut nodes: Vec<NodeId> = self.copysets_by_node.keys().copied().collect();
         let mean = self.count_replicas(&nodes) as f64 / nodes.len() as f64;
+        let has_recovering_majority: Vec<_> =
+            self.copysets.iter().map(|(copyset, _)| map.has_recovering_majority(copyset)).collect();
         let tolerance = (mean * REPLICA_COUNT_TOLERANCE).max(2.0);
         let get_excess = |planner: &Self, node: &NodeId| planner.count_replicas([node]) as f64 - mean;
         while let Some(&node) = nodes.iter().max_by_key(|node| get_excess(self, node).abs() as u64)
@@ -187,6 +192,7 @@ impl Planner {
                 let others = (0..self.copysets.len()).filter(|&other| !self.copysets[other].0.contains(&node));
                 others.map(move |other| if is_overloaded { (own, other) } else { (other, own) })
             });
+            let pairs = pairs.filter(|&(_, target)| !has_recovering_majority[target]);
             let moves = pairs.filter_map(|(source, target)| Some((self.get_gain(source, target)?, source, target)));
             let Some((_, source, target)) = moves.max() else {
                 nodes.retain(|&other| other != node);
@@ -241,7 +247,7 @@ fn is_exempt_from_balancing(map: &ClusterMap, timeline: TimelineId, assignment: 
 }
 
 /// Without a majority a timeline cannot move, so it is planned for when a node returns.
-fn can_have_majority(map: &ClusterMap, assignment: &Assignment) -> bool {
+pub fn can_have_majority(map: &ClusterMap, assignment: &Assignment) -> bool {
     [assignment.replicas(), assignment.goal()].iter().any(|nodes| {
         let live_count = nodes.iter().filter(|&&node| map.get_state(node) != Some(MemberState::Dead)).count();
         live_count >= get_majority(nodes.len())

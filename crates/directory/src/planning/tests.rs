@@ -344,3 +344,25 @@ fn a_default_failure_domain_follows_the_host_and_an_explicit_one_does_not() {
     }
     assert_vats_have_one_replica_among(&map, &[3, 4]);
 }
+
+#[test]
+fn drain_and_repair_avoid_copysets_with_a_recovering_majority() {
+    for (node_count, state) in [(6, MemberState::Draining), (9, MemberState::Draining), (9, MemberState::Dead)] {
+        for node in (3..=node_count).map(NodeId) {
+            let mut map = build_map(node_count, 0, 100);
+            for id in [1, 2] {
+                let (registrations, first_covered_vat) = (Vec::new(), ROOT_TIMELINE);
+                map.set_disks(
+                    NodeId(id),
+                    crate::map::NodeDisks { registrations, first_covered_vat, is_recovering: true },
+                );
+            }
+            map.set_state(node, state);
+            plan_moves(&mut map, if state == MemberState::Dead { Balancing::RepairOnly } else { Balancing::Level });
+            for (timeline, assignment) in map.assignments() {
+                assert!(!assignment.goal().contains(&node), "node={node} of {node_count}, timeline={timeline}");
+                assert!(can_move_to(&map, assignment, assignment.goal()));
+            }
+        }
+    }
+}

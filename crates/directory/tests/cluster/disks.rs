@@ -160,3 +160,28 @@ fn drain_during_the_loss_of_a_timeline_ends_when_the_disks_return() {
     });
     cluster.check_vats(&vats);
 }
+
+#[test]
+fn drain_fails_while_every_destination_has_a_recovering_majority() {
+    let mut cluster = Cluster::start(4, 1);
+    let move_timeline = |cluster: &mut Cluster, timeline, ids: [u32; 3]| {
+        let replicas = ids.map(NodeId).to_vec();
+        cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline, replicas }).unwrap();
+        cluster.wait_until_healthy(30 * SECOND);
+    };
+    let drain_node =
+        |cluster: &mut Cluster, id| cluster.ask::<Progress>(DirectoryRequest::DrainNode { node: NodeId(id) });
+    let vats = cluster.create_vats(NodeId(1), 1, None);
+    move_timeline(&mut cluster, TimelineId::DIRECTORY, [1, 2, 3]);
+    move_timeline(&mut cluster, vats[0], [1, 3, 4]);
+    let nodes = [3, 4].map(NodeId);
+    crash_nodes(&mut cluster, &nodes);
+    let disks = start_on_empty_disks(&mut cluster, &nodes);
+
+    cluster.wait_until(60 * SECOND, |cluster| {
+        drain_node(cluster, 2).is_err_and(|failure| failure.message.contains("replaced disks"))
+    });
+    return_disks(&mut cluster, &nodes, disks);
+    cluster.wait_until(60 * SECOND, |cluster| drain_node(cluster, 2).is_ok_and(|progress| progress.is_complete));
+    cluster.check_vats(&vats);
+}

@@ -282,3 +282,24 @@ fn cut_link_to_the_directory_leader_stops_no_creation_and_gets_no_node_declared_
     }
     Ok(())
 }
+
+#[test]
+fn move_ends_although_the_link_from_the_leader_to_a_destination_is_cut() -> TestResult {
+    for (destination_ids, blocked_directions) in
+        [([1, 3, 2], 0..2), ([1, 3, 2], 0..1), ([1, 3, 2], 1..2), ([2, 3, 4], 0..2), ([2, 5, 6], 0..2)]
+    {
+        let mut simulation = Simulation::new(1, ClusterOptions::new(6));
+        simulation.deploy(3)?;
+        simulation.move_timeline(A, &[1, 3, 4].map(NodeId))?;
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(simulation.find_leader(A)?, NodeId(1));
+        for &(sender, receiver) in &[(1, 2), (2, 1)][blocked_directions] {
+            simulation.cluster.network.block_link(NodeId(sender), NodeId(receiver));
+        }
+        simulation.run_for(4 * SECOND)?;
+        simulation.move_timeline(A, &destination_ids.map(NodeId))?;
+        simulation.cluster.network.heal();
+        simulation.verify()?;
+    }
+    Ok(())
+}
