@@ -51,10 +51,14 @@ fn hot_purchases_return_to_their_latency_after_a_partition_that_spreads() -> Tes
 }
 
 #[test]
-#[ignore = "the random stream decides which seeds fail"]
-#[should_panic(expected = "before=")]
-fn known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed() {
-    (1..=12).for_each(|seed| check_spreading_partition(seed).unwrap());
+fn hot_purchases_recover_from_a_spreading_partition_on_a_second_seed() -> TestResult {
+    check_spreading_partition(4)
+}
+
+#[test]
+#[ignore = "it takes several minutes"]
+fn hot_purchases_recover_from_a_spreading_partition_on_any_seed() -> TestResult {
+    (1..=12).try_for_each(check_spreading_partition)
 }
 
 fn check_spreading_partition(seed: u64) -> TestResult {

@@ -1,4 +1,7 @@
 //! The side of a busy node: it chooses and checks its relays, and hands them its messages.
+//!
+//! It replaces a relay that it cannot reach, and so needs no detours. It must therefore search for its cut links, or a partition
+//! could spread until it takes the mirror or the majority, without degrading the node.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +24,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(8);
 const MAX_UNANSWERED_RENEWAL_COUNT: u32 = 5;
 /// The nodes that a renewal has checked. All nodes probe a saturated hub, and its relays cannot afford to check them all.
 const MAX_SUSPECT_COUNT: usize = 4;
+/// The links that a renewal tests if it finds more cut links than the previous one.
+const SAMPLED_LINK_COUNT: usize = 24;
 
 #[derive(Clone, Debug)]
 struct LeaseState {
@@ -44,6 +49,9 @@ pub(super) struct Hub {
     relays: BTreeMap<NodeId, LeaseState>,
     /// The nodes with which probes were exchanged since the latest renewal.
     suspects: BTreeSet<NodeId>,
+    /// The relays that were dropped for their silence, and whose links have not been tested.
+    failed_relays: Vec<NodeId>,
+    cut_link_count: u32,
     latest_renewal: Duration,
     previous_renewal: Duration,
     measured_renewal: Duration,
@@ -78,8 +86,9 @@ impl Hub {
         self.relays
             .entry(node)
             .and_modify(|state| *state = LeaseState { unreachable, ..LeaseState::new(true, sent_at) });
-        self.relays.retain(|_, state| {
-            sent_at < state.requested_at + 2 * RENEWAL_INTERVAL || state.requested_at >= self.previous_renewal
+        let previous_renewal = self.previous_renewal;
+        self.drop_failed_relays(|state| {
+            sent_at >= state.requested_at + 2 * RENEWAL_INTERVAL && state.requested_at < previous_renewal
         });
         // Only the first answer to each renewal counts. The others also measure how busy their relays are.
         if sent_at > self.measured_renewal {
@@ -87,6 +96,25 @@ impl Hub {
             (self.round_trip, self.measured_renewal) =
                 (Some((self.round_trip.unwrap_or(sample / 2) * 3 + sample) / 4), sent_at);
         }
+    }
+
+    fn drop_failed_relays(&mut self, has_failed: impl Fn(&LeaseState) -> bool) {
+        self.failed_relays.extend(self.relays.extract_if(.., |_, state| has_failed(state)).map(|(node, _)| node));
+    }
+
+    /// Returns the nodes whose links may be cut, each with a relay through which to test that.
+    pub fn take_link_trials(
+        &mut self,
+        cut_link_count: u32,
+        peers: &[NodeId],
+        random: &mut impl Rng,
+    ) -> Vec<(NodeId, NodeId)> {
+        let mut nodes = std::mem::take(&mut self.failed_relays);
+        if cut_link_count > std::mem::replace(&mut self.cut_link_count, cut_link_count) {
+            nodes
+                .extend(peers.iter().filter(|&&node| !self.is_relay(node)).choose_multiple(random, SAMPLED_LINK_COUNT));
+        }
+        nodes.into_iter().zip(Vec::from_iter(self.iter_relays()).into_iter().cycle()).collect()
     }
 
     pub fn remove_relay(&mut self, node: NodeId) {
@@ -117,7 +145,7 @@ impl Hub {
         packets: &mut Packets,
     ) {
         self.previous_renewal = std::mem::replace(&mut self.latest_renewal, now);
-        self.relays.retain(|_, state| state.unanswered_count < MAX_UNANSWERED_RENEWAL_COUNT);
+        self.drop_failed_relays(|state| state.unanswered_count >= MAX_UNANSWERED_RENEWAL_COUNT);
         let relay_count = (message_rate.div_ceil(MESSAGE_RATE_PER_RELAY) as usize).min(peers.len() / 4);
         let relay_count = relay_count.max(MIN_RELAY_COUNT);
         while self.relays.len() > relay_count * 3 / 2 {

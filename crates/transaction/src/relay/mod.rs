@@ -282,7 +282,7 @@ impl Relays {
     }
 
     /// Starts, renews or ends this node's leases.
-    pub fn update_hub(&mut self, host: &Host, detours: &Detours, processes: &Processes) {
+    pub fn update_hub(&mut self, host: &Host, detours: &mut Detours, processes: &Processes) {
         let now = host.now.monotonic;
         if !self.traffic.is_busy(now, self.min_hub_peer_count, self.hub.is_some()) {
             return self.hub.take().into_iter().for_each(|hub| hub.stop(&mut self.packets));
@@ -306,6 +306,12 @@ impl Relays {
             hub.renew_leases(now, message_rate, &peers, is_fast, &mut self.random, &mut self.packets);
             if is_announcing {
                 hub.announce_relays(self.node, &peers, &mut self.packets);
+            }
+            let mut trials = hub.take_link_trials(detours.count_cut_links(), &peers, &mut self.random);
+            trials.retain(|_| !detector.is_degraded(self.node));
+            for (node, relay) in trials {
+                self.send_check(node);
+                detours.start_trial(now, node, relay);
             }
         }
     }

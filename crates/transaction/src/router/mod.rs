@@ -152,7 +152,7 @@ impl Router {
 
     /// Chooses the way of each pending message. They can themselves make this node a hub, as a new leader's reports do.
     pub fn detour_packets(&mut self, host: &Host) {
-        self.relays.update_hub(host, &self.detours, &self.processes);
+        self.relays.update_hub(host, &mut self.detours, &self.processes);
         self.create_packets();
         for (node, packet, _) in &mut self.packets {
             self.relays.detour_packet(host, &self.detours, node, packet);
