@@ -1,6 +1,6 @@
 # A hot leader kept its timeline while a partition spread around it
 
-Found by a model, with the simulator test that is now `hot_purchases_recover_from_a_spreading_partition_on_any_seed`.
+Found by a model, with the simulator test `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed`.
 
 **Symptom.** In seed 4 of 12, the median hot purchase took 886 ms at 5 s after the partition began, and 1,220 purchases had failed.
 
@@ -22,3 +22,6 @@ In the other seeds, the leader loses its majority before it has counted enough l
 **Cost.** Two packets and their answers per tested link. A hub whose relays answer sends none.
 
 **Test.** `hot_purchases_recover_from_a_spreading_partition_on_a_second_seed` runs seed 4, whose course depends on the simulator's random stream.
+
+**Remains.** Of the further seeds 13 to 36, which the ignored test now includes, seed 20 fails with a median of 355 ms. Its leader served normally until it lost all links at once, 2.7 s
+after the partition began. The successor was saturated by incoming frames, took 0.8 s to be elected, and had worked off the backlog 3 s after that loss.

@@ -100,3 +100,6 @@ The harness of the process fault tests counts a 504 whose code is not `timeout` 
 A reviewer found it as strict for calls, to which it is now limited. The two rollback tests that follow the changelog's new remedy are as strict too.
 
 The script `clients/command_line_changes_arguments` expects the same object in its tagged form `$object`, as `parses_each_form` does.
+
+The fault `rolled-back-disk` also deletes the node's [`log-witness`](bug-rolled-back-device.md), so that a peer must still detect the rollback.
+The ignored `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed` runs 36 seeds, since its first 12 [now pass](bug-hub-hides-cut-links.md).

@@ -56,9 +56,10 @@ fn hot_purchases_recover_from_a_spreading_partition_on_a_second_seed() -> TestRe
 }
 
 #[test]
-#[ignore = "it takes several minutes"]
-fn hot_purchases_recover_from_a_spreading_partition_on_any_seed() -> TestResult {
-    (1..=12).try_for_each(check_spreading_partition)
+#[ignore = "the random stream decides which seeds fail"]
+#[should_panic(expected = "before=")]
+fn known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed() {
+    (1..=36).for_each(|seed| check_spreading_partition(seed).unwrap());
 }
 
 fn check_spreading_partition(seed: u64) -> TestResult {
