@@ -22,7 +22,7 @@ pub use format::{ChunkRecord, Manifest, TimelineRecord};
 pub use location::Location;
 pub use partial::PartialTransaction;
 pub use restore::{Backup, RestoredNode};
-pub use salvage::{SalvageReport, find_partial_transactions};
+pub use salvage::{DescribeRun, SalvageReport};
 pub use take::{BackupOptions, BackupProgress, TakenBackup, take_backup};
 
 /// The file in which a backup in a directory keeps the cluster key.

@@ -39,7 +39,7 @@ impl Classifier {
         let mut undecided = BTreeMap::<_, UndecidedTransaction>::new();
         for (timeline, turns) in (0..).map(TimelineId).zip(prepared_turns) {
             for turn in turns {
-                let transaction = undecided.entry(format!("{:016x}", u64::from_be_bytes(turn.tag))).or_default();
+                let transaction = undecided.entry(format_tag(turn.tag)).or_default();
                 transaction.prepared_timelines.insert(timeline);
                 transaction.accepted_commits.insert(turn.accepted_commit);
                 transaction.known_participants.extend(turn.known_participants.iter().chain([&timeline]));
@@ -107,7 +107,11 @@ impl Classifier {
     }
 }
 
-fn get_tag(turn: &RecordedTurn) -> &str {
+pub(crate) fn format_tag(tag: [u8; 8]) -> String {
+    format!("{:016x}", u64::from_be_bytes(tag))
+}
+
+pub(crate) fn get_tag(turn: &RecordedTurn) -> &str {
     turn.transaction.split_once('-').unwrap_or_default().1
 }
 

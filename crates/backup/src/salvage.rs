@@ -1,4 +1,4 @@
-//! Searches the record for the transactions of which a salvage has only a part.
+//! Searches the record for the transactions of which a salvage has only a part, and decides its prepared attempts.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,18 +11,19 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 use vatline_client::{Client, Destination};
 use vatline_model::{
-    NodeId, TimelineId, Timestamp,
+    Key, NodeId, Row, TimelineId, Timestamp,
     admin::{
         AdminRequest,
         record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts, TurnFilter},
     },
 };
 use vatline_replication::HistoryRun;
+use vatline_transaction::{CommittedTurns, decide_salvaged_attempts, decode_prepared_turns};
 
 use crate::{
-    TakenBackup,
+    Manifest,
     latest_map::find_latest_map,
-    partial::{Classifier, PartialTransaction},
+    partial::{Classifier, PartialTransaction, format_tag, get_tag},
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +34,7 @@ const MAX_CONCURRENT_TIMELINES: usize = 16;
 const PAGE_TURN_COUNT: usize = 1000;
 
 /// Returns the turns of a run that have the given indexes.
-type DescribeRun = fn(TimelineId, &HistoryRun, RangeInclusive<u64>) -> Vec<RecordedTurn>;
+pub type DescribeRun = fn(TimelineId, &HistoryRun, RangeInclusive<u64>) -> Vec<RecordedTurn>;
 
 #[derive(Debug, Serialize)]
 pub struct SalvageReport {
@@ -47,13 +48,36 @@ pub struct SalvageReport {
     pub unsearched_timelines: Vec<TimelineId>,
 }
 
-/// The cluster of `client` must be the one that `backup` was salvaged from.
-pub async fn find_partial_transactions(
+/// The last log entries of each salvaged replica, consecutive and not empty.
+pub(crate) type SalvagedRuns = BTreeMap<TimelineId, Vec<HistoryRun>>;
+
+struct SearchResult {
+    /// The tag and the clock of each committed turn that was found.
+    commits: BTreeSet<(String, Timestamp)>,
+    /// For each searched timeline that is not salvaged, the time after which all its turns were read.
+    complete_since: BTreeMap<TimelineId, Timestamp>,
+}
+
+impl CommittedTurns for SearchResult {
+    fn has_commit(&self, tag: [u8; 8], clock: Timestamp) -> bool {
+        self.commits.contains(&(format_tag(tag), clock))
+    }
+
+    fn is_complete(&self, timeline: TimelineId, time: Timestamp) -> bool {
+        self.complete_since.get(&timeline).is_some_and(|since| *since < time)
+    }
+}
+
+/// Changes `commit_rows` as [`decide_salvaged_attempts`] does, and reports what a restore of those leaves partial. The
+/// cluster of `client` must be the one that `manifest` was salvaged from.
+pub(crate) async fn resolve_transactions(
     client: &Client,
-    backup: &TakenBackup,
+    manifest: &Manifest,
+    salvaged_runs: &SalvagedRuns,
+    commit_rows: &mut [Vec<(Key, Row)>],
     describe_run: DescribeRun,
 ) -> SalvageReport {
-    let (manifest, reader) = (&backup.manifest, &SurvivorReader::connect(client, backup, describe_run).await);
+    let reader = &SurvivorReader::connect(client, salvaged_runs, describe_run).await;
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
     let count_turns = |timeline: TimelineId| manifest.timelines[timeline.0 as usize].position.turn_count;
@@ -65,7 +89,11 @@ pub async fn find_partial_transactions(
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
     let searched_since = starts.collect::<Vec<_>>().await.into_iter().min().unwrap_or_default();
 
-    let classifier = &Classifier::new(&manifest.salvaged_timelines, &backup.prepared_turns);
+    let create_classifier = |commit_rows: &[Vec<(Key, Row)>]| {
+        let prepared_turns: Vec<_> = commit_rows.iter().map(|rows| decode_prepared_turns(rows)).collect();
+        Classifier::new(&manifest.salvaged_timelines, &prepared_turns)
+    };
+    let classifier = &create_classifier(commit_rows);
     let search_timeline = |timeline| async move {
         let mut turns = Vec::new();
         let visit = |turn: RecordedTurn| turns.extend(classifier.needs_turn(&turn).then_some(turn));
@@ -83,21 +111,27 @@ pub async fn find_partial_transactions(
     let mut searches = stream::iter(timelines).map(search_timeline).buffered(MAX_CONCURRENT_TIMELINES);
     // For each timeline with unread turns, a timestamp that none of them exceeds.
     let (mut unread_bounds, mut transactions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut result = SearchResult { commits: BTreeSet::new(), complete_since: BTreeMap::new() };
     while let Some((timeline, unread_until, turns)) = searches.next().await {
         unread_bounds.extend(unread_until.map(|bound| (timeline, bound)));
+        if !salvaged.contains(&timeline) {
+            result.complete_since.insert(timeline, unread_until.unwrap_or_default().max(searched_since));
+        }
         for turn in turns {
+            result.commits.insert((get_tag(&turn).to_owned(), turn.clock));
             transactions.entry((turn.timestamp, turn.transaction.clone())).or_default().push(turn);
         }
     }
+    decide_salvaged_attempts(commit_rows, &result);
     let [partial_transactions, uncertain_transactions] =
-        classifier.classify_transactions(transactions.into_values(), &unread_bounds);
+        create_classifier(commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
     let unsearched_timelines = unread_bounds.into_keys().collect();
     SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }
 }
 
 /// Reads turns from whichever node has them. Unlike a scan, it needs no leader, and does not wait for lost nodes again.
 struct SurvivorReader<'a> {
-    backup: &'a TakenBackup,
+    salvaged_runs: &'a SalvagedRuns,
     describe_run: DescribeRun,
     client: Client,
     /// The nodes that answer, each with its replicas.
@@ -106,7 +140,7 @@ struct SurvivorReader<'a> {
 }
 
 impl<'a> SurvivorReader<'a> {
-    async fn connect(client: &Client, backup: &'a TakenBackup, describe_run: DescribeRun) -> Self {
+    async fn connect(client: &Client, salvaged_runs: &'a SalvagedRuns, describe_run: DescribeRun) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
         let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
         let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false });
@@ -114,7 +148,7 @@ impl<'a> SurvivorReader<'a> {
             client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
         let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, list_timelines(reply.ok()?)))).collect();
-        Self { backup, describe_run, client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }
+        Self { salvaged_runs, describe_run, client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }
     }
 
     async fn read_timestamp(&self, timeline: TimelineId, index: u64) -> Option<Timestamp> {
@@ -134,7 +168,7 @@ impl<'a> SurvivorReader<'a> {
         let filter = TurnFilter { since, ..TurnFilter::default() };
         let mut request =
             PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, ..PageRequest::default() };
-        let runs = self.backup.salvaged_runs.get(&timeline).map_or(&[][..], Vec::as_slice);
+        let runs = self.salvaged_runs.get(&timeline).map_or(&[][..], Vec::as_slice);
         let last_stored_index = runs.first().map_or(last_index, |run| run.get_start().turn_count);
         let mut unread_index = None;
         while request.from_index <= last_index {

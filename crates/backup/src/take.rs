@@ -1,7 +1,7 @@
 //! Copies the rows at a cut from the nodes to a location. Memory is bounded by the pages and chunks in flight.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fs::{self, DirBuilder, OpenOptions, Permissions},
     io::Write,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt},
@@ -15,8 +15,6 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::Client;
 use vatline_model::{Key, KeySpace, Row, TimelineId};
-use vatline_replication::HistoryRun;
-use vatline_transaction::{PreparedTurn, decode_prepared_turns};
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
@@ -24,6 +22,7 @@ use crate::{
     format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
     location::convert_error,
     pins::Pins,
+    salvage::{DescribeRun, SalvageReport, resolve_transactions},
     sources::{Cut, CutTimeline, Source},
 };
 
@@ -40,14 +39,13 @@ pub struct BackupOptions {
     /// The text of `cluster.key`, which a backup in a directory then holds, readable by its owner alone.
     pub stored_key_file: Option<String>,
     pub mode: BackupMode,
+    pub describe_run: DescribeRun,
 }
 
 pub struct TakenBackup {
     pub manifest: Manifest,
-    /// The last log entries of each salvaged replica, consecutive and not empty.
-    pub(crate) salvaged_runs: BTreeMap<TimelineId, Vec<HistoryRun>>,
-    /// Indexed by timeline. Each is empty unless a timeline was salvaged.
-    pub(crate) prepared_turns: Vec<Vec<PreparedTurn>>,
+    /// `None` unless a timeline was salvaged.
+    pub salvage_report: Option<SalvageReport>,
 }
 
 pub enum BackupProgress<'a> {
@@ -55,6 +53,8 @@ pub enum BackupProgress<'a> {
         timeline_count: usize,
         total_count: usize,
     },
+    /// The rows of a salvage are copied, and the search of the record begins.
+    Searching,
     /// An attempt failed, and another follows with a new cut.
     Retrying(&'a anyhow::Error),
 }
@@ -73,7 +73,7 @@ pub async fn take_backup(
         prepare_directory(path).with_context(|| format!("cannot write to {location}"))?;
     }
     let mut attempt_count = 0;
-    let TakenBackup { manifest, salvaged_runs, prepared_turns } = loop {
+    let TakenBackup { manifest, salvage_report } = loop {
         attempt_count += 1;
         let mut pins = Pins::new(client.clone());
         let result = attempt_backup(&mut pins, store, options, report_progress).await;
@@ -93,7 +93,7 @@ pub async fn take_backup(
     let is_created = (location.create_object(store, manifest_path, file.encode().into()).await)
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     ensure!(is_created, "another backup has finished in {location}");
-    Ok(TakenBackup { manifest: file.manifest, salvaged_runs, prepared_turns })
+    Ok(TakenBackup { manifest: file.manifest, salvage_report })
 }
 
 /// Accepts an empty location, or what an interrupted backup has left.
@@ -164,16 +164,45 @@ async fn attempt_backup(
     if result.is_err() {
         writer.delete_chunks().await;
     }
-    let (((timelines, prepared_turns), salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
-    let manifest = Manifest {
+    let (((timelines, mut commit_rows), salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
+    let mut manifest = Manifest {
         start_time_ms,
         cut: cut.timestamp,
         salvaged_timelines,
         timelines,
-        chunks: writer.chunks,
+        chunks: Vec::new(),
         code: cut.code,
     };
-    Ok(TakenBackup { manifest, salvaged_runs, prepared_turns })
+    let mut salvage_report = None;
+    if !manifest.salvaged_timelines.is_empty() {
+        pins.release().await;
+        report_progress(BackupProgress::Searching);
+        let search =
+            resolve_transactions(&pins.client, &manifest, &salvaged_runs, &mut commit_rows, options.describe_run);
+        salvage_report = Some(search.await);
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::try_join!(
+            send_acceptor_rows(commit_rows, &mut manifest.timelines, sender),
+            writer.write_pages(receiver)
+        )?;
+    }
+    Ok(TakenBackup { manifest: Manifest { chunks: writer.chunks, ..manifest }, salvage_report })
+}
+
+/// Sends and counts the rows that [`RowReader::read_timeline`] has withheld.
+async fn send_acceptor_rows(
+    commit_rows: Vec<Vec<(Key, Row)>>,
+    records: &mut [TimelineRecord],
+    sender: mpsc::Sender<Page>,
+) -> Result<()> {
+    for (timeline, mut rows) in (0..).map(TimelineId).zip(commit_rows) {
+        rows.retain(|(key, _)| key.is_in(KeySpace::Acceptor));
+        records[timeline.0 as usize].row_count += rows.len() as u64;
+        if !rows.is_empty() {
+            sender.send((timeline, postcard::to_stdvec(&rows)?.into())).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn read_timelines(
@@ -181,7 +210,7 @@ async fn read_timelines(
     cut: &Cut,
     sender: mpsc::Sender<Page>,
     report_progress: &dyn Fn(BackupProgress),
-) -> Result<(Vec<TimelineRecord>, Vec<Vec<PreparedTurn>>)> {
+) -> Result<(Vec<TimelineRecord>, Vec<Vec<(Key, Row)>>)> {
     let reader = &RowReader { pins, sender, is_salvage: !cut.list_salvaged_timelines().is_empty() };
     let mut reads = stream::iter((0..).map(TimelineId).zip(&cut.timelines))
         .map(|(id, timeline)| async move { anyhow::Ok((id, reader.read_timeline(id, timeline).await?)) })
@@ -192,9 +221,7 @@ async fn read_timelines(
         timeline_count += 1;
         report_progress(BackupProgress::Copied { timeline_count, total_count: records.len() });
     }
-    let (records, commit_rows): (_, Vec<_>) = records.into_iter().unzip();
-    let directory_rows = &commit_rows[TimelineId::DIRECTORY.0 as usize];
-    Ok((records, commit_rows.iter().map(|rows| decode_prepared_turns(rows, directory_rows)).collect()))
+    Ok(records.into_iter().unzip())
 }
 
 struct RowReader<'a> {
@@ -204,27 +231,31 @@ struct RowReader<'a> {
 }
 
 impl RowReader<'_> {
-    /// For a salvage, it also returns the rows of the commit protocol.
+    /// For a salvage, it also returns the rows of the commit protocol, and withholds those of acceptors from the backup.
     async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<(TimelineRecord, Vec<(Key, Row)>)> {
         let requested_replica_count = timeline.entry.requested_replica_count;
         let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
         let mut next_start = timeline.source.has_rows().then(Key::default);
         let mut commit_rows = Vec::new();
         while let Some(start) = next_start {
-            let page = self.pins.read_page(id, timeline, &start).await?;
+            let mut page = self.pins.read_page(id, timeline, &start).await?;
             ensure!(
                 start.is_empty() || page.position == record.position,
                 "the cut of timeline={id} was at {:?}, and is now at {:?}",
                 record.position,
                 page.position
             );
-            let rows: Vec<(Key, Row)> = postcard::from_bytes(&page.rows)?;
+            let mut rows: Vec<(Key, Row)> = postcard::from_bytes(&page.rows)?;
             record.position = page.position;
-            record.row_count += rows.len() as u64;
             next_start = rows.last().filter(|_| !page.is_last).map(|(key, _)| key.get_successor());
-            commit_rows.extend(rows.into_iter().filter(|(key, _)| {
-                self.is_salvage && (key.is_in(KeySpace::Prepared) || key.is_in(KeySpace::Acceptor))
-            }));
+            if self.is_salvage {
+                let is_commit_row =
+                    |(key, _): &&(Key, Row)| key.is_in(KeySpace::Prepared) || key.is_in(KeySpace::Acceptor);
+                commit_rows.extend(rows.iter().filter(is_commit_row).cloned());
+                rows.retain(|(key, _)| !key.is_in(KeySpace::Acceptor));
+                page.rows = postcard::to_stdvec(&rows)?.into();
+            }
+            record.row_count += rows.len() as u64;
             self.sender.send((id, page.rows)).await?;
         }
         Ok((record, commit_rows))
@@ -241,8 +272,9 @@ struct ChunkWriter<'a> {
 impl ChunkWriter<'_> {
     async fn write_pages(&mut self, receiver: mpsc::Receiver<Page>) -> Result<()> {
         let Self { store, ref name_prefix, ref mut chunks } = *self;
-        let write_chunk = |(number, pages): (usize, Vec<Page>)| async move {
-            let name = format!("{CHUNK_DIRECTORY}/{name_prefix}-{number:06}");
+        let first_number = chunks.len();
+        let write_chunk = |(index, pages): (usize, Vec<Page>)| async move {
+            let name = format!("{CHUNK_DIRECTORY}/{name_prefix}-{:06}", first_number + index);
             let (record, encoded) = spawn_blocking(move || encode_chunk(name, &pages)).await?;
             let path = Path::from(record.name.as_str());
             (store.put(&path, encoded.into()).await.map_err(convert_error))

@@ -45,6 +45,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
+pub use leader::{CommittedTurns, decide_salvaged_attempts};
 pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
 
 use vatline_commit::Process;

@@ -11,19 +11,16 @@ pub struct PreparedTurn {
     pub tag: [u8; 8],
     /// Only the root's turn names them all. The others name the root.
     pub known_participants: Vec<TimelineId>,
-    /// The clock of the commit that the timeline has accepted, unless the directory has accepted an abort. Always `None`
-    /// in a stream.
+    /// The clock of the commit that the timeline has accepted. Always `None` in a stream.
     pub accepted_commit: Option<Timestamp>,
 }
 
-/// `rows` and `directory_rows` are sorted, and include all of [`KeySpace::Prepared`] and [`KeySpace::Acceptor`].
-pub fn decode_prepared_turns(rows: &[(Key, Row)], directory_rows: &[(Key, Row)]) -> Vec<PreparedTurn> {
+/// `rows` is sorted, and includes all of [`KeySpace::Prepared`] and [`KeySpace::Acceptor`].
+pub fn decode_prepared_turns(rows: &[(Key, Row)]) -> Vec<PreparedTurn> {
     let batches =
         decode_tagged_rows(rows, KeySpace::Prepared, Some(PENDING_BATCH_TAG)).map(|footprint| (footprint, None));
     let mut turns = Vec::new();
-    for (footprint, accepted_commit) in
-        Leader::decode_prepared_footprints(rows, directory_rows).into_iter().chain(batches)
-    {
+    for (footprint, accepted_commit) in Leader::decode_prepared_footprints(rows).into_iter().chain(batches) {
         for turn in footprint.turns.iter().filter(|turn| turn.error.is_none()) {
             let TurnOrigin { tag, call } = TurnOrigin::split_details(&turn.details).0;
             let known_participants = call.map_or_else(|| vec![turn.root], |call| call.participants.into_vec());

@@ -6,8 +6,7 @@ use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use vatline_backup::{
-    BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport,
-    find_partial_transactions, take_backup,
+    BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport, take_backup,
 };
 use vatline_record::{ClassNames, describe_history};
 use vatline_server::ClusterDirectory;
@@ -51,10 +50,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             bar.set_length(total_count as u64);
             bar.set_position(timeline_count as u64);
         }
+        BackupProgress::Searching => bar.suspend(|| eprintln!("Searching the record for partial transactions.")),
         BackupProgress::Retrying(error) => bar.suspend(|| eprintln!("warning: starting again: {error:#}")),
     };
     let stored_key_file = is_key_stored.then(|| key_ring.format_text());
-    let options = BackupOptions { cluster_key: *key_ring.current().secret(), stored_key_file, mode };
+    let options = BackupOptions {
+        cluster_key: *key_ring.current().secret(),
+        stored_key_file,
+        mode,
+        describe_run: |timeline, run, indexes| {
+            describe_history(timeline, run, indexes, &ClassNames::default()).collect()
+        },
+    };
     let result = take_backup(&client, &location, &options, &report_progress).await;
     bar.finish_and_clear();
     let backup = result.context("no backup was made")?;
@@ -65,15 +72,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let path = cluster.directory.join(CLUSTER_KEY_FILE);
         eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
     }
-    let mut report = None;
-    if !backup.manifest.salvaged_timelines.is_empty() {
-        eprintln!("Searching the record for partial transactions.");
-        let search = find_partial_transactions(&client, &backup, |timeline, run, indexes| {
-            describe_history(timeline, run, indexes, &ClassNames::default()).collect()
-        });
-        warn_of_partial_transactions(report.insert(search.await));
-    }
-    print_summary(&cluster, &location, &backup.manifest, report.as_ref())
+    backup.salvage_report.iter().for_each(warn_of_partial_transactions);
+    print_summary(&cluster, &location, &backup.manifest, backup.salvage_report.as_ref())
 }
 
 fn warn_of_partial_transactions(

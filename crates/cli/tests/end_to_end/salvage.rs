@@ -84,7 +84,12 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
     assert_eq!(members.len(), 3);
 
     let location = Location::Directory(cluster.temporary_directory.path().join("salvage"));
-    let options = BackupOptions { cluster_key: [0; 32], stored_key_file: None, mode: BackupMode::Salvage };
+    let options = BackupOptions {
+        cluster_key: [0; 32],
+        stored_key_file: None,
+        mode: BackupMode::Salvage,
+        describe_run: |_, _, _| Vec::new(),
+    };
     let manifest = take_backup(&client, &location, &options, &|_| {}).await.unwrap().manifest;
     assert!(manifest.timelines.get(timeline.0 as usize).is_some_and(|record| record.row_count > 0));
 }

@@ -28,7 +28,7 @@ use vatline_simulator::{
     workload::Step,
 };
 use vatline_storage::{Checkpoint, LogSequence};
-use vatline_transaction::{PreparedTurn, decode_prepared_turns};
+use vatline_transaction::{CommittedTurns, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns};
 
 use crate::{
     stream_faults::{get_replicas, start_separated_cluster, wait_for_batch},
@@ -41,6 +41,7 @@ const ID: BackupId = BackupId(1);
 const PAIRS: [(TimelineId, TimelineId, bool); 6] =
     [(A, B, false), (B, C, false), (C, A, false), (B, A, true), (C, B, true), (A, C, true)];
 
+#[derive(Clone)]
 pub struct Backup {
     cut: Timestamp,
     catalog: Catalog,
@@ -394,11 +395,7 @@ fn the_backup_command_of_an_earlier_release_is_refused() -> TestResult {
 
 /// Returns the prepared turns of each timeline that has some.
 fn list_prepared_turns(backup: &Backup) -> BTreeMap<TimelineId, Vec<PreparedTurn>> {
-    let directory_rows = decode_rows(&backup.pages[&TimelineId::DIRECTORY]);
-    let turns = backup
-        .pages
-        .iter()
-        .map(|(timeline, page)| (*timeline, decode_prepared_turns(&decode_rows(page), &directory_rows)));
+    let turns = backup.pages.iter().map(|(timeline, page)| (*timeline, decode_prepared_turns(&decode_rows(page))));
     turns.filter(|(_, turns)| !turns.is_empty()).collect()
 }
 
@@ -441,5 +438,84 @@ fn the_rows_of_a_cut_name_its_pending_batch_and_branches() -> TestResult {
     let prepared = list_prepared_turns(&take_backup_with_pending_batch(&mut simulation)?);
     assert!(prepared.contains_key(&HOT), "{prepared:?}");
     check_prepared_transaction(&prepared, HOT);
+    Ok(())
+}
+
+/// What one participant has of an attempt in a salvage.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum ParticipantState {
+    /// Salvaged from before its vote.
+    Unprepared,
+    /// Salvaged from before its acceptance.
+    Prepared,
+    Accepted,
+    /// Not salvaged. It has applied an abort, and has deleted its record.
+    Aborted,
+}
+
+/// The states of `A`, `B` and `C`, of which none has committed the attempt.
+struct SalvagedStates([ParticipantState; 3]);
+
+impl CommittedTurns for SalvagedStates {
+    fn has_commit(&self, _: [u8; 8], _: Timestamp) -> bool {
+        false
+    }
+
+    fn is_complete(&self, timeline: TimelineId, _: Timestamp) -> bool {
+        [A, B, C].into_iter().zip(self.0).any(|pair| pair == (timeline, ParticipantState::Aborted))
+    }
+}
+
+/// Returns a cut in which `A`, `B` and `C` have accepted the commit of a call whose root is `A`.
+fn take_backup_with_accepted_commit() -> Result<Backup, Violation> {
+    for (call_step, delay_us) in (0..16).flat_map(|step| (0..2000).step_by(250).map(move |delay_us| (step, delay_us))) {
+        let mut simulation = start_cluster()?;
+        let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
+        let mut steps = 0..;
+        let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |simulation| {
+            if steps.next() == Some(call_step) {
+                simulation.submit_call(A, vec![append(A, 0), append(B, 0), append(C, 0)]);
+                simulation.run_for(Duration::from_micros(delay_us)).unwrap();
+            }
+        })?;
+        if list_prepared_turns(&backup).values().flatten().filter(|turn| turn.accepted_commit.is_some()).count() == 3 {
+            return Ok(backup);
+        }
+    }
+    panic!("no cut had three accepted commits");
+}
+
+#[test]
+fn all_participants_of_a_salvaged_attempt_apply_one_decision() -> TestResult {
+    use ParticipantState::*;
+    let complete_backup = take_backup_with_accepted_commit()?;
+    for (states, expected_lengths) in [
+        ([Prepared, Aborted, Accepted], [0, 0, 0]),
+        ([Unprepared, Aborted, Accepted], [0, 0, 0]),
+        ([Unprepared, Prepared, Accepted], [0, 1, 1]),
+        ([Prepared, Prepared, Accepted], [1, 1, 1]),
+        ([Prepared, Accepted, Accepted], [1, 1, 1]),
+        ([Prepared, Prepared, Prepared], [0, 0, 0]),
+    ] {
+        let mut backup = complete_backup.clone();
+        let mut rows: Vec<_> = backup.pages.values().map(decode_rows).collect();
+        for (timeline, state) in [A, B, C].into_iter().zip(states) {
+            rows[timeline.0 as usize].retain(|(key, _)| match state {
+                Accepted => true,
+                Prepared => !key.is_in(KeySpace::Acceptor),
+                Unprepared | Aborted => !key.is_in(KeySpace::Acceptor) && !key.is_in(KeySpace::Prepared),
+            });
+        }
+        decide_salvaged_attempts(&mut rows, &SalvagedStates(states));
+        for (page, rows) in backup.pages.values_mut().zip(&rows) {
+            page.rows = postcard::to_stdvec(rows).unwrap().into();
+        }
+        for seed in 0..3 {
+            let mut restored = restore_backup(seed, backup.clone())?;
+            restored.run_for(TIMEOUT)?;
+            let lengths = [A, B, C].map(|timeline| get_length(&mut restored, timeline, 0).unwrap());
+            assert_eq!(lengths, expected_lengths, "states={states:?}, seed={seed}");
+        }
+    }
     Ok(())
 }

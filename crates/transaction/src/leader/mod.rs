@@ -26,6 +26,7 @@ mod ranges;
 mod read_validation;
 mod recovery;
 mod reversals;
+mod salvaged_attempts;
 mod snapshot_reads;
 mod validate;
 
@@ -43,6 +44,7 @@ pub(crate) use locks::LockRequest;
 pub(crate) use participant::get_record_key;
 pub(crate) use recovery::probe_recipients;
 use rustc_hash::FxHashMap;
+pub use salvaged_attempts::{CommittedTurns, decide_salvaged_attempts};
 use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{

@@ -38,7 +38,7 @@ pub(crate) fn get_record_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Acceptor, attempt).with_suffix(&[RECORD_TAG])
 }
 
-fn get_acceptor_key(attempt: AttemptId) -> Key {
+pub(super) fn get_acceptor_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Acceptor, attempt).with_suffix(&[ATTEMPT_TAG])
 }
 
@@ -58,20 +58,9 @@ pub(super) struct PreparedRecord {
 
 impl Leader {
     /// Returns the footprints of the attempts and branches that are prepared in `rows`, each with its
-    /// [`crate::PreparedTurn::accepted_commit`]. Both slices are sorted.
-    pub fn decode_prepared_footprints(
-        rows: &[(Key, Row)],
-        directory_rows: &[(Key, Row)],
-    ) -> Vec<(Arc<Footprint>, Option<Timestamp>)> {
-        let find_accepted_commit = |vote: &PreparedVote| {
-            let Some((_, decision @ Decision::Commit(timestamp))) = restore_vote(vote, rows).1.accepted else {
-                return None;
-            };
-            let record_key = get_record_key(vote.descriptor.id);
-            let index = directory_rows.binary_search_by(|(key, _)| key.cmp(&record_key)).ok();
-            let record: Option<vatline_commit::Record> = index.and_then(|index| decode_row(&directory_rows[index].1));
-            record.is_none_or(|record| record.decision == decision).then_some(timestamp)
-        };
+    /// [`crate::PreparedTurn::accepted_commit`]. `rows` is sorted.
+    pub fn decode_prepared_footprints(rows: &[(Key, Row)]) -> Vec<(Arc<Footprint>, Option<Timestamp>)> {
+        let find_accepted_commit = |vote: &PreparedVote| restore_vote(vote, rows).1.accepted?.1.get_timestamp();
         let attempts = decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG))
             .map(|PreparedRecord { vote, footprint }| (vote.descriptor.id, footprint, find_accepted_commit(&vote)))
             .chain(decode_polled_footprints(rows).map(|(attempt, footprint)| (attempt, footprint, None)))
