@@ -389,6 +389,14 @@ impl Directory {
         members.map(|membership| &membership.member).chain(&self.seed_members)
     }
 
+    /// Returns the members of the map that are active or draining.
+    pub fn list_hosting_members(&self) -> Vec<NodeId> {
+        let members = self.context.map.members();
+        let hosting =
+            members.filter(|membership| matches!(membership.state, MemberState::Active | MemberState::Draining));
+        hosting.map(|membership| membership.member.id).collect()
+    }
+
     /// Keeps `profile` in the map from now on.
     pub fn announce_profile(&mut self, profile: NodeProfile) {
         self.profile_announcer = Some(ProfileAnnouncer::new(profile));

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use vatline_model::{Reference, Token};
+use vatline_model::{ObjectId, Reference, Token};
 use vatline_value::{ClusterKey, KeyRing, TokenVerifier};
 
 /// A request that outlasts this many keys is repeated by its client if its result has references.
@@ -66,8 +66,12 @@ impl KeyTable {
 
     /// Returns the result of `authorize`, and the id of the key for the request's result.
     #[inline]
-    pub fn verify_request<T>(&mut self, authorize: impl FnOnce(&TokenVerifier) -> T) -> (T, u32) {
-        let verifier = TokenVerifier::with_ages(&self.accepted, &self.ages);
+    pub fn verify_request<T>(
+        &mut self,
+        root: Option<ObjectId>,
+        authorize: impl FnOnce(&TokenVerifier) -> T,
+    ) -> (T, u32) {
+        let verifier = TokenVerifier::with_ages(&self.accepted, &self.ages).with_root(root);
         let result = authorize(&verifier);
         let index = verifier.get_oldest_key_index();
         self.earlier_key_request_count += u64::from(self.ages[index] > self.ages[0]);
@@ -82,7 +86,7 @@ impl KeyTable {
 
 #[cfg(test)]
 mod tests {
-    use vatline_model::{ClassId, ObjectId, TimelineId};
+    use vatline_model::{ClassId, TimelineId};
 
     use super::*;
 
@@ -92,7 +96,7 @@ mod tests {
             Reference { timeline: TimelineId(1), object: ObjectId([7; 12]), class: ClassId(3), facet: None };
         let [old_key, new_key] = [1, 2].map(|byte| ClusterKey::new([byte; 32]));
         let verify_tokens = |table: &mut KeyTable, keys: &[&ClusterKey]| {
-            let (is_valid, id) = table.verify_request(|verifier| {
+            let (is_valid, id) = table.verify_request(None, |verifier| {
                 keys.iter().all(|key| verifier.verify_token(&key.issue_token(reference)).is_ok())
             });
             is_valid.then_some(id)

@@ -23,7 +23,6 @@ use crate::{
     keys::KeyTable,
     request::{
         AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat, get_target_vat,
-        has_foreign_target,
     },
 };
 
@@ -161,18 +160,15 @@ impl Node {
         let is_operator = credential.is_some();
         let Request { request_id, body } = request;
         let claimed_vat = get_claimed_vat(&body);
-        let (authorized, key_id) = self.keys.verify_request(|verifier| authorize_request(verifier, is_operator, body));
+        let root = self.directory.get_root().map(|root| root.object);
+        let (authorized, key_id) =
+            self.keys.verify_request(root, |verifier| authorize_request(verifier, is_operator, body));
         let body = match authorized {
             // No token precedes the first deploy. So this node is behind, or its cluster was founded a second time.
             Ok(AuthorizedRequest::Transaction(ClientRequest::Outcome { .. }))
                 if self.directory.get_report().deploy == 0 =>
             {
                 ResponseBody::NotLeader { leader: None }
-            }
-            Ok(AuthorizedRequest::Transaction(request)) if has_foreign_target(&request, self.directory.get_root()) => {
-                let message = "the token is from another cluster with the same key; if this cluster was installed again by \
-                               mistake, return the original data directories or restore a backup";
-                ResponseBody::Refused(Failure::new(ErrorCode::InvalidReference, message))
             }
             Ok(AuthorizedRequest::Transaction(request)) => {
                 let is_unknown =
@@ -418,6 +414,11 @@ impl Node {
     /// Returns the archive that another member has announced. [`Effect::UpdateMembers`] follows each change.
     pub fn find_peer_archive(&self) -> Option<&str> {
         self.directory.find_peer_archive()
+    }
+
+    /// See [`Directory::list_hosting_members`]. [`Effect::UpdateMembers`] follows each change.
+    pub fn list_hosting_members(&self) -> Vec<NodeId> {
+        self.directory.list_hosting_members()
     }
 
     /// Sets what the cluster's status says of this node's record.

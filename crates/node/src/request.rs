@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    ErrorCode, Failure, NodeId, Reference, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId,
     admin::{AdminRequest, backup::BackupRequest, directory::DirectoryRequest, replication::ReplicationRequest},
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
@@ -136,19 +136,10 @@ pub(crate) fn get_claimed_vat(body: &RequestBody) -> Option<TimelineId> {
 
 /// Returns the vat of the request's token, if it has one.
 pub(crate) fn get_target_vat(request: &ClientRequest) -> Option<TimelineId> {
-    get_target(request).map(|target| target.timeline)
-}
-
-/// Returns true if the cluster of `root` cannot have issued the request's token.
-pub(crate) fn has_foreign_target(request: &ClientRequest, root: Option<Reference>) -> bool {
-    get_target(request).zip(root).is_some_and(|(target, root)| target.object.is_foreign_to(root.object))
-}
-
-fn get_target(request: &ClientRequest) -> Option<&Reference> {
     match request {
         ClientRequest::Call { target, .. }
         | ClientRequest::Query { target, .. }
-        | ClientRequest::Outcome { target, .. } => Some(target),
+        | ClientRequest::Outcome { target, .. } => Some(target.timeline),
         _ => None,
     }
 }

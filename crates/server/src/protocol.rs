@@ -152,18 +152,23 @@ impl ProtocolThread {
         result
     }
 
+    fn update_archive(&self) -> anyhow::Result<()> {
+        self.disk.archive.set_members(self.dispatcher.node.list_hosting_members());
+        self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())
+    }
+
     fn run_event_loop(&mut self) -> anyhow::Result<()> {
         let (mut inputs, mut batches) = (Vec::new(), Vec::new());
         let (mut pacer, mut step_meter) = (Pacer::new(Instant::now()), StepMeter::new(Instant::now()));
         let mut processor_meter = ProcessorMeter::default();
-        self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
+        self.update_archive()?;
         loop {
             self.poll_secrets();
             self.answer_server_requests();
             self.run_node(&mut pacer, &mut batches);
             self.known_members.write_changes(&self.dispatcher.node)?;
             if self.known_members.take_update_flag() {
-                self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())?;
+                self.update_archive()?;
             }
             if self.is_stopped() {
                 self.transport.flush();

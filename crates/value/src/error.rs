@@ -28,6 +28,11 @@ pub enum ValueError {
     MalformedToken,
     #[error("token was not issued by this cluster, or has been replaced")]
     ForgedToken,
+    #[error(
+        "a token is from another cluster with the same key; if this cluster was installed again by mistake, return the \
+         original data directories or restore a backup"
+    )]
+    ForeignToken,
     #[error("reference has no authentication code: only tokens are accepted from outside the cluster")]
     BareReference,
     #[error("id must have 1 to {MAX_KEY_BYTES} bytes, got byte_count={byte_count}")]
@@ -40,7 +45,9 @@ impl ValueError {
     pub fn code(&self) -> ErrorCode {
         match self {
             Self::TooDeep | Self::TooLarge { .. } | Self::BigIntTooLarge => ErrorCode::LimitExceeded,
-            Self::MalformedToken | Self::ForgedToken | Self::BareReference => ErrorCode::InvalidReference,
+            Self::MalformedToken | Self::ForgedToken | Self::ForeignToken | Self::BareReference => {
+                ErrorCode::InvalidReference
+            }
             _ => ErrorCode::InvalidRequest,
         }
     }

@@ -5,7 +5,7 @@ use std::{cell::Cell, fmt, ops::Range};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Reference, Token};
+use vatline_model::{ObjectId, Reference, Token};
 
 use crate::{
     Item, MAX_VALUE_BYTES, Reader, ValueError, Writer,
@@ -174,6 +174,7 @@ pub struct TokenVerifier<'a> {
     /// See [`crate::KeyRing::list_key_ages`].
     ages: &'a [usize],
     oldest_key_index: Cell<Option<usize>>,
+    root: Option<ObjectId>,
 }
 
 impl<'a> TokenVerifier<'a> {
@@ -182,7 +183,13 @@ impl<'a> TokenVerifier<'a> {
     }
 
     pub fn with_ages(keys: &'a [ClusterKey], ages: &'a [usize]) -> Self {
-        Self { keys, ages, oldest_key_index: Cell::new(None) }
+        Self { keys, ages, oldest_key_index: Cell::new(None), root: None }
+    }
+
+    /// Also refuses the tokens whose founding tag is not that of `root`.
+    #[must_use]
+    pub fn with_root(self, root: Option<ObjectId>) -> Self {
+        Self { root, ..self }
     }
 
     /// Returns the index of the oldest key that a token has needed, or 0 without a token.
@@ -192,6 +199,9 @@ impl<'a> TokenVerifier<'a> {
 
     pub fn verify_token(&self, token: &Token) -> Result<Reference, ValueError> {
         let index = self.keys.iter().position(|key| key.verify_token(token).is_ok()).ok_or(ValueError::ForgedToken)?;
+        if self.root.is_some_and(|root| token.reference.object.is_foreign_to(root)) {
+            return Err(ValueError::ForeignToken);
+        }
         if self.oldest_key_index.get().is_none_or(|oldest| self.ages.get(index) > self.ages.get(oldest)) {
             self.oldest_key_index.set(Some(index));
         }

@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
-use vatline_model::{TimelineId, admin::backup::ArchiveReport};
+use vatline_model::{NodeId, TimelineId, admin::backup::ArchiveReport};
 use vatline_replication::HistoryRun;
 
 use crate::Location;
@@ -58,6 +58,9 @@ pub enum OverflowPolicy {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub cluster_id: String,
+    pub node: NodeId,
+    /// The members that can have replicas, which the caller keeps current. A majority of them must share a directory.
+    pub members: Arc<Mutex<Vec<NodeId>>>,
     /// The archive of this cluster alone.
     pub location: Location,
     pub upload_interval: Duration,
@@ -100,7 +103,7 @@ impl Archiver {
         let (location, max_spool_bytes) = (options.location.to_string(), options.max_spool_bytes);
         let report = ArchiveReport { location, spooled_bytes, max_spool_bytes, ..ArchiveReport::default() };
         let shared = Arc::new(Shared {
-            marker: Marker::load(data_directory, &options.location)?,
+            marker: Marker::load(data_directory, &options)?,
             options,
             spool,
             state: Mutex::new(State { report, is_stopped: false }),

@@ -52,8 +52,11 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
         None => &**store.insert(shared.options.location.open_store()?),
     };
     let files = shared.spool.list_files()?;
-    shared.marker.create_once(store, !files.is_empty()).await?;
-    shared.marker.check_presence(store).await?;
+    let presence = shared.marker.check_presence(store).await;
+    // A node that starts before the others is not failing while it has nothing to upload.
+    if shared.marker.is_created() || !files.is_empty() {
+        presence?;
+    }
     for files in files.chunks(MAX_FILES_PER_ROUND) {
         let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
         let mut damaged_paths = Vec::new();

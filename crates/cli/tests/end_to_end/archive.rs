@@ -18,6 +18,13 @@ fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, Pat
     configure_archive(TestCluster::start(node_count), node_count, settings)
 }
 
+/// Like [`start_archiving_cluster`] with one node, but the parent of the archive's directory is a regular file.
+fn start_node_with_blocked_archive(settings: &str) -> (TestCluster, PathBuf) {
+    let cluster = TestCluster::start(1);
+    fs::write(cluster.path.join("archive"), "not a directory").unwrap();
+    configure_archive(cluster, 1, settings)
+}
+
 /// Gives the first `node_count` nodes an `[archive]` section.
 fn configure_archive(cluster: TestCluster, node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
     cluster.run(&["cluster", "stop"]);
@@ -102,9 +109,8 @@ fn fill_spool(cluster: &TestCluster) -> (String, String) {
 
 #[test]
 fn an_unreachable_archive_loses_no_turn() {
-    let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536");
+    let (cluster, archive_path) = start_node_with_blocked_archive("max_spool_bytes = 65536");
     let blocking_file = archive_path.parent().unwrap();
-    fs::write(blocking_file, "not a directory").unwrap();
     let (account, timeline) = fill_spool(&cluster);
     wait_until(|| read_metric(&cluster, "vatline_archive_is_failing") == 1.0);
     cluster.run(&["call", &account, "credit", "1"]);
@@ -121,9 +127,9 @@ fn an_unreachable_archive_loses_no_turn() {
 
 #[test]
 fn discarded_turns_are_counted_and_reported_as_a_gap() {
-    let (cluster, archive_path) = start_archiving_cluster(1, "max_spool_bytes = 65536\nwhen_full = 'discard_turns'");
+    let (cluster, archive_path) =
+        start_node_with_blocked_archive("max_spool_bytes = 65536\nwhen_full = 'discard_turns'");
     let blocking_file = archive_path.parent().unwrap();
-    fs::write(blocking_file, "not a directory").unwrap();
     let (account, timeline) = fill_spool(&cluster);
     cluster.run(&["call", &account, "credit", "1"]);
     wait_until(|| read_metric(&cluster, "vatline_archive_discarded_turns_total") > 0.0);

@@ -144,6 +144,7 @@ fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
     if old_id.0[10..] != new_id.0[10..] {
         cluster.assert_failure(&["outcome", &account, "payment"], "another cluster");
         cluster.assert_failure(&["call", &account, "deposit", "7", "--id", "payment"], "another cluster");
+        cluster.assert_failure(&["call", &cluster.open_account(5), "sendNote", &account, "paid"], "another cluster");
     }
     assert_eq!(cluster.run(&["query", &cluster.open_account(5), "getBalance"]), "5");
 
