@@ -85,8 +85,10 @@ impl RecordService {
                     replicator.iter_turn_counts().collect()
                 };
                 counts.retain(|(timeline, _)| is_listed(timeline));
+                let last_terms = replicator.iter_last_terms().filter(|(timeline, _)| is_listed(timeline)).collect();
                 let leadership = node.describe_leadership(is_listed, includes_pending);
-                let body = build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts, leadership }));
+                let body =
+                    build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts, last_terms, leadership }));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }
             RecordRequest::Read(request) => {

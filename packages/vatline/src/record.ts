@@ -116,6 +116,7 @@ interface TurnCounts {
   node: number;
   cluster_id: string;
   counts: [timeline: number, turnCount: number][];
+  last_terms: [timeline: number, term: number][];
   leadership: {
     map_version: number;
     timeline_count: number;
@@ -149,6 +150,22 @@ function isOverloaded(error: unknown): boolean {
 
 function describeUnknownEnd(timeline: number, cause: string): RefusedError {
   return new RefusedError({ code: "timeline_unavailable", message: `timeline=${timeline} may have further turns: ${cause}` });
+}
+
+/**
+ * A leader that was paused reports its timelines until it notices its successor. Whatever that has acknowledged is in the
+ * logs of a majority, so any majority of `replies` has its term.
+ */
+function removeDeposedLeaders(replies: TurnCounts[]): void {
+  const highestTerms = new Map<number, number>();
+  for (const [timeline, term] of replies.flatMap((reply) => reply.last_terms)) {
+    highestTerms.set(timeline, Math.max(term, highestTerms.get(timeline) ?? 0));
+  }
+  for (const { last_terms, leadership } of replies) {
+    const stale = new Map(last_terms.filter(([timeline, term]) => term < highestTerms.get(timeline)!));
+    leadership.led_timelines = leadership.led_timelines.filter((timeline) => !stale.has(timeline));
+    leadership.prepared_ranges = leadership.prepared_ranges.filter(([timeline]) => !stale.has(timeline));
+  }
 }
 
 export class RecordFollower {
@@ -344,12 +361,12 @@ export class RecordFollower {
     const replies: TurnCounts[] = [];
     const request = { record: { count_turns: { timelines: this.#timelines, includes_pending: includesPending } } };
     const countTurns = async ({ id: node }: Member) => {
-      const { cluster_id, counts, leadership } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
+      const { cluster_id, counts, last_terms, leadership } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
       if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
         const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
         throw new RefusedError({ code: "invalid_request", message });
       }
-      replies.push({ node, cluster_id, counts, leadership });
+      replies.push({ node, cluster_id, counts, last_terms, leadership });
       for (const [timeline, turnCount] of counts) {
         const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
         // The second criterion spreads the reads over the replicas.
@@ -363,6 +380,7 @@ export class RecordFollower {
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
+    removeDeposedLeaders(replies);
     const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
     this.#mapNode = newest.node;
     return {

@@ -30,12 +30,13 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
     }
     if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
     if (record.count_turns) {
-      const state = { leader: 2, turnCount: 1, isPrepared: false, ...getState() };
+      const state = { leader: 2, turnCount: 1, isPrepared: false, followerTerm: 1, ...getState() };
       const turnCount = state.turnCount + (record.count_turns.includes_pending ? pendingTurnCount : 0);
       const led_timelines = node === state.leader ? [1] : [];
       const prepared_ranges = node === state.leader && state.isPrepared ? [[1, 7, 7]] : [];
       const leadership = { map_version: 1, timeline_count: 2, led_timelines, prepared_ranges };
-      return createReply({ cluster_id: "mock", counts: [[1, turnCount]], leadership });
+      const last_terms = [[1, node === state.leader ? 1 : state.followerTerm]];
+      return createReply({ cluster_id: "mock", counts: [[1, turnCount]], last_terms, leadership });
     }
     return handleRead(node, Object.keys(record)[0]!);
   };
@@ -96,5 +97,11 @@ test("the end follows the turn of a prepared transaction", async () => {
 test("a follower fails if all nodes answer and none leads a timeline", async () => {
   const getState = () => ({ leader: undefined, turnCount: 0 });
   const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
+  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
+});
+
+test("a follower fails if only a deposed leader answers", async () => {
+  const getState = () => ({ followerTerm: 2, turnCount: 0 });
+  const follower = createFollower(() => assert.fail("no page is needed"), 3, 0, getState);
   await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
 });

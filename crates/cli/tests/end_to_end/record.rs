@@ -278,6 +278,14 @@ fn expired_turns_are_read_from_the_archive() {
     assert_eq!(cluster.run_json(&["record", &payer]).as_array().unwrap().len(), 42);
     let (_, reply) = read_record(&cluster, json!({"timelines": [transaction["root"]], "limit": 1}));
     assert_eq!(reply["turns"][0]["method"], "openAccount");
+
+    // The node's call with the same id does not hide the archived one.
+    cluster.run(&["call", "root", "openAccount", "--id", "first"]);
+    let calls = cluster.run_json(&["record", "--id", "first", "--since", time]);
+    assert_eq!(
+        Vec::from_iter(calls.as_array().unwrap().iter().map(|call| &call["method"])),
+        ["transfer", "openAccount"]
+    );
 }
 
 #[test]

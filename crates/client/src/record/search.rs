@@ -3,9 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    time::Duration,
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
@@ -22,6 +24,8 @@ use super::{
 use crate::{Client, Destination, Error};
 
 const PAGE_TURN_COUNT: usize = 100;
+/// How long a search without `since` looks for further calls in the archive, if the nodes have some.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads the selected turns of one timeline, oldest first, up to at least those of the calls that were answered before it.
 pub struct TimelineScan {
@@ -44,8 +48,8 @@ pub struct CallMatches {
     pub turns: Vec<RecordedTurn>,
     /// A call is missing if all nodes that committed it are among these.
     pub unreachable_nodes: Vec<NodeId>,
-    /// Set if further calls may have the id, because the search has not reached the end of a timeline, or has
-    /// found none while a node is unreachable.
+    /// Set if further calls may have the id, because the search has not reached the end of a timeline, has not read
+    /// the archive, or has found none while a node is unreachable.
     pub outage: Option<Error>,
 }
 
@@ -102,6 +106,11 @@ impl TimelineScan {
     }
 }
 
+/// An id is unique only for its target.
+fn has_call_of_target(turns: &[RecordedTurn], filter: &TurnFilter) -> bool {
+    filter.object.is_some_and(|object| turns.iter().any(|turn| turn.object == object.to_string()))
+}
+
 fn describe_unreadable_turn(TurnPosition { timeline, index }: TurnPosition) -> Error {
     build_outage_error(format!("no reachable node has turn index={index} of timeline={timeline}"))
 }
@@ -121,8 +130,8 @@ impl Client {
         }
     }
 
-    /// Finds the calls with `id` that meet `filter`, in `timeline` or else anywhere. Nodes have an index of ids. If none
-    /// has the call, this reads the archive, which takes long unless `timeline` or a period limits it.
+    /// Finds the calls with `id` that meet `filter`, in `timeline` or else anywhere. Nodes have an index of ids. Unless one
+    /// has the call of `filter.object`, this also reads the archive, which takes long unless `timeline` or a period limits it.
     pub async fn find_calls(
         &self,
         id: &str,
@@ -138,13 +147,34 @@ impl Client {
         let mut matches = CallMatches { turns: search.turns, unreachable_nodes: search.unreachable_nodes, outage };
         if matches.turns.is_empty() && search.has_archive {
             matches.turns = self.scan_timelines(timeline, &filter).await?;
+        } else if search.has_archive && !has_call_of_target(&matches.turns, &filter) {
+            match self.find_further_calls(timeline, &filter).await {
+                Ok(turns) => matches.turns.extend(turns),
+                Err(error) => matches.outage = matches.outage.or(Some(error)),
+            }
         }
         // A move copies no turns, so any node can have the only copy.
         if let ([], [node, ..]) = (&matches.turns[..], &matches.unreachable_nodes[..]) {
             matches.outage.get_or_insert_with(|| build_outage_error(format!("node={node} may have the call")));
         }
-        matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock));
+        matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock, turn.timeline, turn.index));
+        matches.turns.dedup_by_key(|turn| (turn.timeline, turn.index));
         Ok(matches)
+    }
+
+    /// An archive grows without bound, and must not hold back the calls that are already known.
+    async fn find_further_calls(
+        &self,
+        timeline: Option<TimelineId>,
+        filter: &TurnFilter,
+    ) -> Result<Vec<RecordedTurn>, Error> {
+        let max_duration = if filter.since.is_some() { Duration::MAX } else { ARCHIVE_TIMEOUT };
+        timeout(max_duration, self.scan_timelines(timeline, filter)).await.map_err(|_| {
+            build_outage_error(format!(
+                "the archive may have further calls with this id, and was not read within timeout={ARCHIVE_TIMEOUT:?}; name \
+                 the target, or give the earliest time to search from"
+            ))
+        })?
     }
 
     /// Also returns [`CallMatches::outage`].
@@ -155,8 +185,7 @@ impl Client {
         timeline: TimelineId,
     ) -> Result<(IndexSearch, Option<Error>), Error> {
         let search = self.search_nodes(id, filter, Some(timeline), None).await?;
-        // An id is unique only for its target.
-        if filter.object.is_some_and(|object| search.turns.iter().any(|turn| turn.object == object.to_string())) {
+        if has_call_of_target(&search.turns, filter) {
             return Ok((search, None));
         }
         // The call may have been answered before its turn was committed, or be on nodes that a stale map lacks.
@@ -293,15 +322,16 @@ impl Client {
                 1..=self.send_admin_request::<ClusterStatus>(Destination::AnyNode, &request).await?.timeline_count - 1
             }
         };
-        let mut turns = Vec::new();
-        for id in ids {
+        let scans = stream::iter(ids).map(|id| async move {
+            let mut turns = Vec::new();
             let mut scan = self.scan_timeline(TimelineId(id), 1, filter.clone());
             // The nodes' indexes cover the newest turns.
             scan.confirms_end = false;
             while let Some(page) = Some(scan.read_turns(PAGE_TURN_COUNT).await?).filter(|page| !page.is_empty()) {
                 turns.extend(page);
             }
-        }
-        Ok(turns)
+            Ok(turns)
+        });
+        scans.buffer_unordered(MAX_CONCURRENT_TIMELINES).try_concat().await
     }
 }

@@ -1,6 +1,9 @@
 //! Asks the nodes for their turn counts, and finds the vats for which the answers do not suffice.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::future::try_join_all;
 use vatline_model::{
@@ -60,6 +63,7 @@ impl Client {
         if replies.is_empty() {
             return Err(failure.map_or_else(|| build_outage_error("no node is known".into()), |(_, error)| error));
         }
+        remove_deposed_leaders(&mut replies);
         replies.sort_by_key(|(_, reply)| reply.leadership.map_version);
         Ok(TurnSurvey { replies, failure, has_dead_nodes })
     }
@@ -128,6 +132,22 @@ impl Client {
     ) -> Result<Option<TimelineId>, Error> {
         let request = AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { nodes, timelines });
         self.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(survey.get_map_node()), &request).await
+    }
+}
+
+/// A leader that was paused reports its timelines until it notices its successor. Whatever that has acknowledged is in the
+/// logs of a majority, so any majority of `replies` has its term.
+fn remove_deposed_leaders(replies: &mut [(NodeId, TurnCounts)]) {
+    let mut highest_terms = BTreeMap::<_, u64>::new();
+    for &(timeline, term) in replies.iter().flat_map(|(_, reply)| &reply.last_terms) {
+        let highest = highest_terms.entry(timeline).or_default();
+        *highest = term.max(*highest);
+    }
+    for (_, TurnCounts { last_terms, leadership, .. }) in replies {
+        let stale = last_terms.iter().filter(|(timeline, term)| *term < highest_terms[timeline]);
+        let stale: BTreeSet<_> = stale.map(|(timeline, _)| timeline).collect();
+        leadership.led_timelines.retain(|timeline| !stale.contains(timeline));
+        leadership.prepared_ranges.retain(|(timeline, ..)| !stale.contains(timeline));
     }
 }
 

@@ -1,6 +1,7 @@
 //! Routing, failover and the classification of errors, against mock nodes.
 
 mod mock;
+mod record;
 
 use std::time::Duration;
 

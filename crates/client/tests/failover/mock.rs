@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::json;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -12,8 +13,9 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use vatline_client::{Client, ClientConfig, ErrorCode, Failure, NodeId, Seed};
-use vatline_model::client::{
-    Call, FORWARDING_FEATURE, Hello, Request, RequestBody, Response, ResponseBody, Topology, Welcome,
+use vatline_model::{
+    admin::AdminRequest,
+    client::{Call, FORWARDING_FEATURE, Hello, Request, RequestBody, Response, ResponseBody, Topology, Welcome},
 };
 
 pub const CREDENTIAL: &str = "credential";
@@ -38,8 +40,12 @@ pub enum Role {
     Overloaded(vatline_model::OverloadScope),
 }
 
+/// Answers the operator request that a node has received.
+pub type AdminHandler = Box<dyn FnMut(u32, AdminRequest) -> Result<serde_json::Value, Failure> + Send>;
+
 #[derive(Default)]
 pub struct State {
+    pub admin_handler: Option<AdminHandler>,
     pub roles: Vec<Role>,
     /// Each copy that arrived, with its node.
     pub calls: Vec<(u32, Call)>,
@@ -100,6 +106,15 @@ impl MockCluster {
         Client::new(self.config.clone()).unwrap()
     }
 
+    /// Returns the answer to `ListMembers`.
+    pub fn describe_members(&self) -> serde_json::Value {
+        let describe_seed = |Seed { id, address }: &Seed| {
+            let member = json!({"id": id, "peer_address": address, "client_address": address, "failure_domain": ""});
+            json!({"member": member, "state": "active"})
+        };
+        self.state.lock().seeds.iter().map(describe_seed).collect()
+    }
+
     pub fn set_roles(&self, roles: [Role; 3]) {
         self.state.lock().roles = roles.into();
     }
@@ -146,6 +161,10 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
     }
     if let RequestBody::TimedCall { call, .. } = &request {
         state.calls.push((node, call.clone()));
+    }
+    if let (Some(handle_request), RequestBody::Admin(json)) = (&mut state.admin_handler, &request) {
+        let reply = handle_request(node, serde_json::from_str(json).unwrap());
+        return Some(reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string())));
     }
     let role = &mut state.roles[node as usize - 1];
     Some(match (*role, request) {

@@ -103,6 +103,8 @@ pub struct TurnCounts {
     pub cluster_id: String,
     /// The number of committed turns of each replica that has any.
     pub counts: Vec<(TimelineId, u64)>,
+    /// The term of the last log entry of each replica. A leader is deposed if another replica has a higher one.
+    pub last_terms: Vec<(TimelineId, u64)>,
     pub leadership: Leadership,
 }
 

@@ -1,0 +1,56 @@
+//! Readers of the record, while a leader has not noticed its successor.
+
+use std::time::Duration;
+
+use serde_json::json;
+use vatline_client::{ErrorCode, Failure, RecordCursor, TimelineId};
+use vatline_model::admin::{AdminRequest, directory::DirectoryRequest, record::RecordRequest};
+
+use crate::{LED_BY_1, mock::MockCluster};
+
+/// Node 1 has led timeline 1 in term 1, with one turn. Node 3 has acknowledged a second turn in term 2, and has failed.
+/// Node 2 has logged that turn. It commits it as the new leader once it has answered `survey_count` surveys.
+async fn start_cluster_with_deposed_leader(mut survey_count: u32) -> MockCluster {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let members = cluster.describe_members();
+    cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
+        AdminRequest::Directory(DirectoryRequest::ListMembers) => Ok(members.clone()),
+        AdminRequest::Directory(DirectoryRequest::Locate { .. }) => Ok(json!({"timeline": 1, "replicas": [1, 2, 3]})),
+        AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { nodes, .. }) => {
+            Ok(json!((nodes.len() < 2).then_some(1)))
+        }
+        AdminRequest::Record(RecordRequest::CountTurns { includes_pending, .. }) if node != 3 => {
+            let (term, turn_count, is_leader) = match (node, survey_count) {
+                (1, _) => (1, 1, true),
+                (_, 0) => (3, 2, true),
+                _ => (2, 1 + u64::from(includes_pending), false),
+            };
+            survey_count = survey_count.saturating_sub((node == 2).into());
+            let led_timelines = Vec::from_iter(is_leader.then_some(1));
+            let leadership =
+                json!({"map_version": 1, "timeline_count": 2, "led_timelines": led_timelines, "prepared_ranges": []});
+            let (counts, last_terms) = ([[1, turn_count]], [[1, term]]);
+            Ok(json!({"cluster_id": "mock", "counts": counts, "last_terms": last_terms, "leadership": leadership}))
+        }
+        _ => Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
+    }));
+    cluster
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
+    let cluster = start_cluster_with_deposed_leader(2).await;
+    let client = cluster.create_client();
+    client.warm_connections().await.unwrap();
+    let mut follower = client.follow_record(RecordCursor::default(), Some(vec![TimelineId(1)]));
+    follower.skip_to_end().await.unwrap();
+    assert_eq!(follower.cursor().positions[&TimelineId(1)], 2);
+}
+
+#[tokio::test]
+async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
+    let cluster = start_cluster_with_deposed_leader(u32::MAX).await;
+    let cursor = RecordCursor { cluster_id: None, positions: [(TimelineId(1), 1)].into() };
+    let error = cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
+}
