@@ -25,6 +25,7 @@ struct UndecidedTransaction {
     prepared_timelines: BTreeSet<TimelineId>,
     known_participants: BTreeSet<TimelineId>,
     accepted_commits: BTreeSet<Option<Timestamp>>,
+    has_salvaged_sequencer: bool,
 }
 
 pub(crate) struct Classifier {
@@ -41,6 +42,7 @@ impl Classifier {
             for turn in turns {
                 let transaction = undecided.entry(format_tag(turn.tag)).or_default();
                 transaction.prepared_timelines.insert(timeline);
+                transaction.has_salvaged_sequencer |= turn.sequencer.is_some_and(|id| salvaged.contains(&id));
                 transaction.accepted_commits.insert(turn.accepted_commit);
                 transaction.known_participants.extend(turn.known_participants.iter().chain([&timeline]));
             }
@@ -86,6 +88,7 @@ impl Classifier {
             prepared_timelines: undecided_timelines,
             known_participants: mut participants,
             accepted_commits,
+            has_salvaged_sequencer,
         } = self.undecided.get(&tag).cloned().unwrap_or_default();
         participants.extend(turns.iter().flat_map(|turn| iter_partners(turn).chain([turn.timeline])));
         let is_missing = |other: &TimelineId| {
@@ -96,8 +99,9 @@ impl Classifier {
         let (missing_timelines, unknown_timelines): (BTreeSet<_>, BTreeSet<_>) =
             participants.intersection(&self.salvaged).copied().filter(is_missing).partition(is_searched);
         // Recoveries can disagree if an acceptor has lost entries, and the directory is an acceptor of every attempt.
-        let has_salvaged_acceptor =
-            self.salvaged.contains(&TimelineId::DIRECTORY) || !participants.is_disjoint(&self.salvaged);
+        let has_salvaged_acceptor = has_salvaged_sequencer
+            || self.salvaged.contains(&TimelineId::DIRECTORY)
+            || !participants.is_disjoint(&self.salvaged);
         // A recovery can then find no other value than the commit that is applied elsewhere.
         let is_commit_certain =
             accepted_commits.iter().all(|commit| turns.first().is_some_and(|turn| *commit == Some(turn.clock)));
@@ -138,6 +142,7 @@ mod tests {
                 tag: [0, 1, 2, 3, 4, 5, 6, 0xab],
                 known_participants: list_participants(timeline),
                 accepted_commit: commit.map(Timestamp),
+                sequencer: None,
             };
             prepared_turns[timeline as usize].push(turn);
         }
@@ -183,6 +188,18 @@ mod tests {
     fn an_undecided_transaction_is_uncertain_if_an_acceptor_is_salvaged() {
         assert_eq!(classify_transaction(3, &[], &[(1, None), (2, None)]), [None, Some([vec![3], vec![1, 2]])]);
         assert_eq!(classify_transaction(0, &[], &[(2, None)]), [None, Some([vec![], vec![2]])]);
+    }
+
+    #[test]
+    fn an_undecided_transaction_is_uncertain_if_its_sequencer_is_salvaged() {
+        let (known_participants, sequencer) = (vec![TimelineId(1), TimelineId(2)], Some(TimelineId(3)));
+        let prepared_turns =
+            [vec![], vec![PreparedTurn { tag: [1; 8], known_participants, accepted_commit: None, sequencer }]];
+        for (salvaged, expected_count) in [(3, 1), (4, 0)] {
+            let classifier = Classifier::new(&[TimelineId(salvaged)], &prepared_turns);
+            let lists = classifier.classify_transactions(std::iter::empty(), &BTreeMap::new());
+            assert_eq!(lists.map(|listed| listed.len()), [0, expected_count]);
+        }
     }
 
     #[test]

@@ -13,18 +13,20 @@ pub struct PreparedTurn {
     pub known_participants: Vec<TimelineId>,
     /// The clock of the commit that the timeline has accepted. Always `None` in a stream.
     pub accepted_commit: Option<Timestamp>,
+    /// For a branch, the sequencer of its stream, which need not be a participant.
+    pub sequencer: Option<TimelineId>,
 }
 
 /// `rows` is sorted, and includes all of [`KeySpace::Prepared`] and [`KeySpace::Acceptor`].
 pub fn decode_prepared_turns(rows: &[(Key, Row)]) -> Vec<PreparedTurn> {
     let batches =
-        decode_tagged_rows(rows, KeySpace::Prepared, Some(PENDING_BATCH_TAG)).map(|footprint| (footprint, None));
+        decode_tagged_rows(rows, KeySpace::Prepared, Some(PENDING_BATCH_TAG)).map(|footprint| (footprint, None, None));
     let mut turns = Vec::new();
-    for (footprint, accepted_commit) in Leader::decode_prepared_footprints(rows).into_iter().chain(batches) {
+    for (footprint, accepted_commit, sequencer) in Leader::decode_prepared_footprints(rows).into_iter().chain(batches) {
         for turn in footprint.turns.iter().filter(|turn| turn.error.is_none()) {
             let TurnOrigin { tag, call } = TurnOrigin::split_details(&turn.details).0;
             let known_participants = call.map_or_else(|| vec![turn.root], |call| call.participants.into_vec());
-            turns.extend(tag.map(|tag| PreparedTurn { tag, known_participants, accepted_commit }));
+            turns.extend(tag.map(|tag| PreparedTurn { tag, known_participants, accepted_commit, sequencer }));
         }
     }
     turns

@@ -58,15 +58,17 @@ pub(super) struct PreparedRecord {
 
 impl Leader {
     /// Returns the footprints of the attempts and branches that are prepared in `rows`, each with its
-    /// [`crate::PreparedTurn::accepted_commit`]. `rows` is sorted.
-    pub fn decode_prepared_footprints(rows: &[(Key, Row)]) -> Vec<(Arc<Footprint>, Option<Timestamp>)> {
+    /// [`crate::PreparedTurn::accepted_commit`] and [`crate::PreparedTurn::sequencer`]. `rows` is sorted.
+    pub fn decode_prepared_footprints(
+        rows: &[(Key, Row)],
+    ) -> Vec<(Arc<Footprint>, Option<Timestamp>, Option<TimelineId>)> {
         let find_accepted_commit = |vote: &PreparedVote| restore_vote(vote, rows).1.accepted?.1.get_timestamp();
         let attempts = decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG))
             .map(|PreparedRecord { vote, footprint }| (vote.descriptor.id, footprint, find_accepted_commit(&vote)))
             .chain(decode_polled_footprints(rows).map(|(attempt, footprint)| (attempt, footprint, None)))
-            .map(|(attempt, footprint, commit)| (restore_parts(attempt, footprint, rows).0, commit));
+            .map(|(attempt, footprint, commit)| (restore_parts(attempt, footprint, rows).0, commit, None));
         let branches = decode_tagged_rows::<BranchRecord>(rows, KeySpace::Prepared, Some(BRANCH_TAG));
-        attempts.chain(branches.map(|record| (record.footprint, None))).collect()
+        attempts.chain(branches.map(|record| (record.footprint, None, Some(record.vote.stream.sequencer)))).collect()
     }
 
     /// Locks the footprint of a stored vote, with its parts in the sorted `rows`.
