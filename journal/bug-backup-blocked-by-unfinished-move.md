@@ -16,5 +16,5 @@ equal replicas it now takes a readable one. If only a relayed node has the most 
 **Cost.** A slow node delays all answers for two of its round trips in the last cut. Leaving it out would avoid that, but fail if it is needed for a majority.
 
 **Tests.** `a_vat_that_commits_during_a_move_to_lost_nodes_needs_no_salvage`, `the_one_candidate_with_a_working_link_becomes_the_relay` and
-`a_salvage_prefers_a_readable_replica_but_never_an_older_one`. The removal has `replica_that_is_removed_above_the_cut_stays_sealed`. The longer hold and the second pin have only
-their scripts, which take minutes and depend on timing.
+`a_salvage_prefers_a_readable_replica_but_never_an_older_one`. The removal has `replica_that_is_removed_above_the_cut_stays_sealed`. The longer hold and the second pin are tested
+against mock nodes in `crates/backup/tests/cut.rs`. Each test failed with its mechanism disabled.

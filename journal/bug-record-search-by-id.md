@@ -9,6 +9,14 @@
 
 **Cost.** While any node is down, an unknown id gets "may be incomplete" instead of a denial. Both have exit status 1.
 
-**Open.** A search without an object stops at the calls that the answering nodes have. It warns of unreachable nodes, but not of the
-archive (`search_by_id_omits_archived_call`). Reading the archive in each such search would be right, and would take as long as the
-archive is large, so it needs an index of ids first. That was not attempted.
+## A call on the nodes hid an archived one
+
+The same tester showed that with `clients/search_by_id_omits_archived_call`. The search read the archive only if the nodes had no match.
+
+**Fix.** It now reads it unless a node has the call of the named target, 16 timelines at a time. The archive has no index of ids and grows without bound.
+So a search that already has a match, and no `--since`, reads for 10 s, and then fails after its output. An index would avoid that, but the objects of
+earlier releases would lack it.
+
+**Cost.** With a large archive, `record --id` alone takes 10 s and has exit status 1.
+
+**Test.** `expired_turns_are_read_from_the_archive` got only the later call without the fix. The script passed three times. No test reaches the timeout.

@@ -8,8 +8,7 @@ deleted, and the archive had a gap when the volume returned.
 **Fix.** Each node creates a marker in the archive and stores its name in the data directory (`archive/marker.rs`). It checks the marker before and
 after each round of uploads and each listing for a reader. One marker for the cluster would need an exclusive creation, which some network file systems lack.
 
-**Limit.** A node that has never seen the archive cannot tell a mount point from a new location. The other replicas still upload its turns, and
-once the volume is mounted that node fails with the marker's message, so the hidden objects do not go unnoticed.
+**Limit.** A node that had never seen the archive could not tell a mount point from a new location, until [a later fix](bug-first-upload-to-mount-point.md).
 
 **Cost.** Two `stat` calls for each round of uploads and each listing.
 

@@ -103,3 +103,8 @@ The script `clients/command_line_changes_arguments` expects the same object in i
 
 The fault `rolled-back-disk` also deletes the node's [`log-witness`](bug-rolled-back-device.md), so that a peer must still detect the rollback.
 The ignored `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed` runs 36 seeds, since its first 12 [now pass](bug-hub-hides-cut-links.md).
+
+## With [the first upload to the archive](bug-first-upload-to-mount-point.md)
+
+`an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` put their blocking file in place before the node starts instead of
+after, since a node now creates the directory at its start. Their assertions are unchanged.
