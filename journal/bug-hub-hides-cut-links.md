@@ -25,4 +25,5 @@ In the other seeds, the leader loses its majority before it has counted enough l
 
 **Remains.** Of the further seeds 13 to 36, which the ignored test now includes, seed 20 fails with a median of 355 ms. Its leader served normally until it lost all links at once, 2.7 s
 after the partition began. The successor was elected 0.9 s later, but served only after 0.7 s more: its follower lacked 164 entries, while requests, probes and link checks of all
-nodes already saturated it. The backlog ended 3 s after the loss. Holding requests until a new leader serves has not been tried.
+nodes already saturated it. The backlog ended 3 s after the loss. Ignoring a follower's report of the new leader while the timeline is suspected did not help (366 ms).
+Holding all requests until that leader serves has not been tried.
