@@ -156,3 +156,34 @@ fn sequencer_learns_an_abort_from_its_participants() -> TestResult {
     assert!(sum_reports(&simulation, None, |report| report.refused_batches_total) > 0);
     verify_purchases(&mut simulation)
 }
+
+/// The sequencer fails after it has applied what its participants accepted, and before that entry is committed.
+#[test]
+fn query_waits_for_the_entry_that_chooses_a_batch_with_its_participants() -> TestResult {
+    let (mut simulation, _) = start_purchases()?;
+    let (hot_nodes, leader) = (get_replicas(&simulation, HOT), get_first_leader(&simulation, HOT));
+    let absent_nodes = [get_replicas(&simulation, DIRECTORY), list_mirror_nodes(&simulation)].concat();
+    cut_power(&mut simulation, &absent_nodes);
+    simulation.run_for(100 * MILLISECOND)?;
+    let query = simulation.submit_query(HOT, vec![read(HOT, 0)]);
+    let count_applied = |simulation: &Simulation| sum_reports(simulation, None, |report| report.accepted_batches_total);
+    let initial_count = count_applied(&simulation);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_applied(simulation) > initial_count)?);
+    hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
+    simulation.run_for(50 * MILLISECOND)?;
+    let report = simulation.cluster.get_report(leader).unwrap();
+    assert_eq!(report.transactions.prepared_count, 0, "a pending batch still blocks the query");
+    assert!(simulation.clients.get_task(query).result.is_none(), "the query was answered before the commit");
+
+    // The directory closes the idle stream with the mirror's copy, and then aborts the rest with the next leader.
+    let buyer_nodes = [0, 1].map(|index| get_replicas(&simulation, get_buyer(index))).concat();
+    restart_without(&mut simulation, &[&hot_nodes[..], &buyer_nodes].concat());
+    assert!(simulation.run_until(30 * SECOND, |simulation| count_closures(simulation) > 0)?);
+    for &node in &hot_nodes {
+        simulation.cluster.set_disk_stalled(node, false);
+        simulation.cluster.start_node(node);
+    }
+    simulation.run_for(4 * SECOND)?;
+    assert!(sum_reports(&simulation, None, |report| report.refused_batches_total) > 0);
+    verify_purchases(&mut simulation)
+}

@@ -5,7 +5,8 @@
 //! - A majority has confirmed this leadership after the query's first contact, with a fence at or above the end of the
 //!   reply's interval. No later leader commits within that interval.
 //! - The changes of its rows are committed: in this log, or for a streamed transaction by its chosen batch.
-//! - Every abort that was applied before the read is in the committed log. A deposed leader can be told a false one.
+//! - Every **tentative** decision that was applied before the read is in the committed log. That is an abort, because a deposed
+//!   leader can be told a false one, and the commit of a recovered batch, which only that entry may choose.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -50,8 +51,8 @@ pub(super) struct SnapshotReads {
     required_fence: Timestamp,
     requested_fence: Timestamp,
     confirmed_fence: Timestamp,
-    /// The node's clock when the last abort was applied.
-    abort_clock: Option<Timestamp>,
+    /// The node's clock when the last tentative decision was applied.
+    tentative_decision_clock: Option<Timestamp>,
     last_stream_commit: Option<(StreamId, Timestamp)>,
     replies: Vec<PendingReply>,
     /// The branches for which reads wait, each with the lowest timestamp of those reads.
@@ -62,10 +63,14 @@ impl SnapshotReads {
     /// Takes in that the decision of `grant` is applied at `clock`.
     pub fn record_decision(&mut self, grant: &LockGrant, committed_at: Option<Timestamp>, clock: Timestamp) {
         match (committed_at, &grant.stream) {
-            (None, _) => self.abort_clock = Some(clock),
+            (None, _) => self.record_tentative_decision(clock),
             (Some(timestamp), Some(lock)) => self.last_stream_commit = Some((lock.stream.id, timestamp)),
             (Some(_), None) => {}
         }
+    }
+
+    fn record_tentative_decision(&mut self, clock: Timestamp) {
+        self.tentative_decision_clock = Some(clock);
     }
 
     pub fn has_pending_reply(&self) -> bool {
@@ -74,6 +79,11 @@ impl SnapshotReads {
 }
 
 impl Leader {
+    /// Precedes [`Self::release_prepared`] for a batch of a stream that has ended.
+    pub fn record_recovered_batch(&mut self, services: &Services) {
+        self.snapshot_reads.record_tentative_decision(services.clock.get_latest());
+    }
+
     /// Fills in what `request` lacks at its arrival, and starts the confirmation, which runs while the read waits.
     pub(super) fn admit_snapshot_read(
         &mut self,
@@ -131,7 +141,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Sends `reply` when `fence` is confirmed, and the aborts and the writes up to `change_clock` are committed.
+    /// Sends `reply` when `fence` is confirmed, and the tentative decisions and the writes up to `change_clock` are committed.
     pub(super) fn reply_after_confirmation(
         &mut self,
         services: &mut Services,
@@ -141,8 +151,9 @@ impl Leader {
         fence: Timestamp,
         change_clock: Option<Timestamp>,
     ) {
-        let entry =
-            change_clock.max(self.snapshot_reads.abort_clock).and_then(|clock| self.expedite_writes(host, clock));
+        let entry = change_clock
+            .max(self.snapshot_reads.tentative_decision_clock)
+            .and_then(|clock| self.expedite_writes(host, clock));
         self.require_fence(services, host, fence);
         if fence <= self.snapshot_reads.confirmed_fence && entry.is_none() {
             services.router.reply(origin, reply);

@@ -369,7 +369,11 @@ impl SequencingTimeline {
                 SequencerEffect::Send(envelope, gate) => leader.send_envelope(services, host, envelope, gate),
                 SequencerEffect::ApplyBatch(stored) | SequencerEffect::DiscardBatch(stored) => {
                     let grant = get_grant_id(&stored);
-                    self.open.pending_count -= usize::from(is_open(stored.stream.id));
+                    if is_open(stored.stream.id) {
+                        self.open.pending_count -= 1;
+                    } else {
+                        leader.record_recovered_batch(services);
+                    }
                     if is_applied {
                         services.counters.accepted_batches_total += 1;
                         host.timelines.close_full_entry(timeline);
