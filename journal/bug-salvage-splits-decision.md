@@ -34,3 +34,4 @@ The root's turn could name its writers, with a new format of turns. Such a trans
 **Tests.** `all_participants_of_a_salvaged_attempt_apply_one_decision` restores six combinations of lost rows.
 `an_undecided_transaction_is_uncertain_if_its_sequencer_is_salvaged` covers the omission.
 Both failed with their fix disabled, the first with a commit in one of three participants.
+`backup/salvage_lists_completed_transactions` passed five times with both fixes, three of them `--without-directory`.
