@@ -26,6 +26,9 @@ That fix commits the sequential result where six cases of `crates/script/tests/e
 other effect, so each now also adds to a `Counter`, and must still abort. `left > 9 ? 0 : 90` had to abort under `Promise.all`, and must now give the sequential result in
 every schedule. Two cases asserted the bug, 21 and 120: with a call before their update they must give 12 and 210, and without one `reordered_writes.rs` requires an abort.
 
+The first deploy over code of an earlier release [needs the unchanged source](bug-first-deploy-after-upgrade.md). The tests that deploy another one, in `earlier_histories.rs`,
+`stored_types.rs`, `upgrades.rs` and `compatibility.rs`, now use `--accept-changed-source`, and keep all their assertions.
+
 The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
 damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
 The test of bit damage no longer excuses the last frame. `limit_on_uncheckpointed_bytes_includes_the_running_checkpoint` still allows an excess

@@ -26,6 +26,8 @@ pub use source_map::*;
 
 const MAGIC: &[u8; 4] = b"VATB";
 pub const FORMAT_VERSION: u32 = 3;
+/// Ends a bundle that has [`Schema::accepts_changed_source`].
+const CHANGED_SOURCE_MARKER: u8 = 1;
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
 /// The values that [`RUNTIME_MODULE`] exports.
@@ -147,7 +149,7 @@ impl Bundle {
     pub fn encode(&self) -> Bytes {
         let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
         let Schema { members, messages, has_earlier_format, .. } = &self.schema;
-        postcard::to_extend(
+        let mut encoded = postcard::to_extend(
             &(
                 self,
                 &self.schema,
@@ -159,8 +161,9 @@ impl Bundle {
             ),
             header,
         )
-        .expect("writing to a vector cannot fail")
-        .into()
+        .expect("writing to a vector cannot fail");
+        encoded.extend(self.schema.accepts_changed_source.then_some(CHANGED_SOURCE_MARKER));
+        encoded.into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
@@ -174,9 +177,12 @@ impl Bundle {
             1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
             2 => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
             _ => {
-                let (members, messages, has_earlier_format, upgrade_details);
-                (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format, upgrade_details) =
-                    postcard::from_bytes(schema)?;
+                let (members, messages, has_earlier_format, upgrade_details, rest);
+                (
+                    (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format, upgrade_details),
+                    rest,
+                ) = postcard::take_from_bytes(schema)?;
+                bundle.schema.accepts_changed_source = rest == [CHANGED_SOURCE_MARKER];
                 bundle.schema = Schema { members, messages, has_earlier_format, ..bundle.schema };
                 bundle.schema.set_upgrade_details(upgrade_details);
             }

@@ -18,6 +18,7 @@ mod pending_migrations;
 mod plan;
 mod refinement;
 mod skipped_versions;
+mod source_changes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +42,9 @@ pub struct Schema {
     /// Whether it was compiled to format 1 or 2, which have no `members`.
     #[serde(skip)]
     pub has_earlier_format: bool,
+    /// Whether it may replace a bundle of format 1 or 2 that has other code. False in a stored bundle.
+    #[serde(skip)]
+    pub accepts_changed_source: bool,
     /// By the name of the class.
     #[serde(skip)]
     pub initializers: BTreeMap<String, Initializers>,

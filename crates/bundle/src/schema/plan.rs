@@ -12,6 +12,7 @@ use super::{
     format_field_name,
     initializers::InitializerChange,
     ownership::{VersionOrigin, transfer_versions},
+    source_changes::find_changed_definition,
 };
 use crate::{Bundle, DecodeError};
 
@@ -50,6 +51,12 @@ pub enum PlanError {
          a renamed value; deploy the unchanged source first"
     )]
     UnrecordedType { field: String, property: String },
+    #[error(
+        "the deploy changes {definition}, but an earlier release deployed the current code and recorded too little to \
+         check a change; deploy the unchanged source first, with any type annotations that it needs; if that is refused, \
+         make only edits that keep its meaning and use `vatline deploy --accept-changed-source`"
+    )]
+    ChangedSource { definition: String },
     #[error(
         "the deploy reverts a migration of {class_name} and removes {removed}, but keeps {kept}, which came with it; for \
          a rollback, remove both, and to drop a finished migration, raise {class_name}.version"
@@ -105,6 +112,11 @@ impl DeployPlan {
             && !bundle.schema.has_earlier_format
         {
             super::refinement::refine_histories(&mut histories, deployed, bundle, &class_ids)?;
+            if !bundle.schema.accepts_changed_source
+                && let Some(definition) = find_changed_definition(deployed, bundle)
+            {
+                return Err(PlanError::ChangedSource { definition });
+            }
         }
         let keeps_base_calls = bundle.as_ref().is_none_or(Bundle::keeps_base_migration_calls);
         let unreadable_generations = extend_histories(
@@ -127,6 +139,7 @@ impl DeployPlan {
         if let Some(mut bundle) = bundle {
             bundle.schema.histories = histories;
             bundle.schema.messages = messages;
+            bundle.schema.accepts_changed_source = false;
             application.bundle = bundle.encode();
         }
         Ok(Self { application, unreadable_generations, unreadable_messages, rollbacks })

@@ -111,7 +111,8 @@ fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
         ("protected migrate", "protected unused", "removes the migration of Root to version 2"),
     ] {
         let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(old_text, new_text));
-        cluster.assert_failure(&["deploy", &path], expected);
+        cluster.assert_failure(&["deploy", &path], "deploy the unchanged source first");
+        cluster.assert_failure(&["deploy", "--accept-changed-source", &path], expected);
     }
     cluster.run(&["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)]);
     assert_eq!(read_object(&cluster, "call", &root), json!([["Base 1", "Root 1"], 5]));

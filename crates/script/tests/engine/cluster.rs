@@ -1,6 +1,6 @@
 //! Compares each deploy with the stored objects, as the directory does.
 
-use vatline_bundle::DeployPlan;
+use vatline_bundle::{Bundle, DeployPlan};
 use vatline_model::{
     DeployNumber, Engine, Failure, Invocation, InvocationKind, KeySpace, Lane, Message, Reference,
     admin::directory::Application, decode_counter,
@@ -15,6 +15,8 @@ const ROOT: &str = "export default class Root extends Persistent { make() { retu
 pub struct Cluster {
     pub harness: Harness,
     deployed: Option<Application>,
+    /// The option `--accept-changed-source`.
+    pub accepts_changed_source: bool,
 }
 
 /// Returns the source of the class `Item`.
@@ -31,7 +33,11 @@ fn build_application(classes: &str) -> Application {
 
 impl Cluster {
     pub fn without_history(classes: &str) -> Self {
-        Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: Some(build_application(classes)) }
+        Self {
+            harness: Harness::new(&format!("{classes}\n{ROOT}")),
+            deployed: Some(build_application(classes)),
+            accepts_changed_source: false,
+        }
     }
 
     /// Deploys as release 0.1.0 did, with no comparison and no generations.
@@ -40,14 +46,22 @@ impl Cluster {
     }
 
     pub fn new(classes: &str) -> Self {
-        let mut cluster = Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: None };
+        let mut cluster = Self {
+            harness: Harness::new(&format!("{classes}\n{ROOT}")),
+            deployed: None,
+            accepts_changed_source: false,
+        };
         cluster.deploy(classes);
         cluster
     }
 
     pub fn plan_deploy(&self, classes: &str) -> Result<DeployPlan, String> {
         let number = DeployNumber(self.harness.engine.get_deploy().0 + 1);
-        DeployPlan::new(&build_application(classes), self.deployed.as_ref(), number).map_err(|error| error.to_string())
+        let mut application = build_application(classes);
+        let mut bundle = Bundle::decode(&application.bundle).unwrap();
+        bundle.schema.accepts_changed_source = self.accepts_changed_source;
+        application.bundle = bundle.encode();
+        DeployPlan::new(&application, self.deployed.as_ref(), number).map_err(|error| error.to_string())
     }
 
     pub fn install_plan(&mut self, plan: DeployPlan) {

@@ -1,9 +1,15 @@
 //! Deploys over the code of releases 0.1.0 and 0.2.0, which described neither statements nor initializers.
 
-use vatline_bundle::Bundle;
-use vatline_model::{ErrorCode, Reference};
+use std::time::Duration;
 
-use crate::{cluster::*, harness::expect_failure, idle_objects::format_version};
+use vatline_bundle::{Bundle, DeployPlan};
+use vatline_model::{DeployNumber, ErrorCode, Reference};
+
+use crate::{
+    cluster::*,
+    harness::{compile_source, expect_failure},
+    idle_objects::format_version,
+};
 
 /// Deploys `sources` without the parts of format 3, and with a history only if `has_history`, as 0.2.0 did. Returns an
 /// object of the first source, and one that has also been called under the second.
@@ -22,8 +28,40 @@ fn store_earlier_items(sources: [&str; 2], has_history: bool) -> (Cluster, [Refe
         .for_each(|migration| migration.flow = None);
     application.bundle = bundle.encode();
     cluster.install_application(application);
+    cluster.accepts_changed_source = true;
     cluster.harness.call_on(items[1], "read", &[]).unwrap();
     (cluster, items)
+}
+
+#[test]
+fn the_first_deploy_needs_the_unchanged_source() {
+    let members =
+        "price = 5; fee: number = computeFee(this.price); pay([price, fee]: number[]) { return price - fee; }";
+    let source = format!("function computeFee(price: number) {{ return price * 2; }} {}", format_item(members));
+    for has_history in [true, false] {
+        let (mut cluster, items) = store_earlier_items([&format_item("price = 5;"), &source], has_history);
+        cluster.accepts_changed_source = false;
+        for (old_text, new_text, expected) in [
+            ("* 2", "* 3", "changes `function computeFee(price)`, but"),
+            ("[price, fee]", "[fee, price]", "changes `pay([fee, price])` in Item"),
+            ("price = 5;", "price = 5; check() {}", "changes `check() {}` in Item"),
+            ("pay([price, fee]: number[]) { return price - fee; }", "", "changes `pay([price, fee])` in Item"),
+        ] {
+            cluster.expect_refusal(&source.replace(old_text, new_text), expected);
+        }
+        cluster.deploy(&source.replace("price = 5;", "/** In cents. */\n price: number = 5;"));
+        cluster.deploy(&source.replace("price = 5;", "price = 5; check() {}"));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
+    }
+}
+
+#[test]
+fn the_load_time_of_libraries_is_no_change_of_the_source() {
+    let mut bundle =
+        Bundle { has_library_state: true, ..compile_source("export default class Root extends Persistent {}") };
+    let application = vatline_script::add_load_time(&bundle, Duration::from_secs(1)).to_application();
+    bundle.schema.has_earlier_format = true;
+    DeployPlan::new(&application, Some(&bundle.to_application()), DeployNumber(2)).unwrap();
 }
 
 #[test]

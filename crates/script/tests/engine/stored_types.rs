@@ -138,12 +138,15 @@ fn an_application_of_an_earlier_release_can_be_deployed_again() {
         };
         let (mut cluster, item) = start_cluster();
         let expected = cluster.harness.call_on(item, "read", &[]).unwrap();
+        cluster.expect_refusal(&source.replace("  Renew,", "  Refund, Renew,"), "deploy the unchanged source first");
+        cluster.accepts_changed_source = true;
         cluster.expect_refusal(&source.replace("  Renew,", "  Refund, Renew,"), "Action.Renew");
         cluster.expect_refusal(&source.replace("  Sync,", "  Print, Sync,"), "Item.uses stores Use.");
         cluster.expect_refusal(
             &source.replace("isSold: boolean", "isSold?: boolean").replace("isSold", "isTaken"),
             "unchanged source",
         );
+        cluster.accepts_changed_source = false;
         for _ in 0..2 {
             cluster.deploy(source);
             assert_eq!(cluster.harness.call_on(item, "read", &[]).as_ref(), Ok(&expected));
@@ -153,6 +156,7 @@ fn an_application_of_an_earlier_release_can_be_deployed_again() {
         cluster.expect_refusal(&source.replace("isSold", "isTaken"), "changes from");
 
         let (mut cluster, item) = start_cluster();
+        cluster.accepts_changed_source = true;
         cluster.deploy(&source.replace("isSold", "isTaken"));
         expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "Item.state");
     }
