@@ -111,3 +111,7 @@ The ignored `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any
 
 `an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` put their blocking file in place before the node starts instead of
 after, since a node now creates the directory at its start. Their assertions are unchanged.
+
+## With the [memory of large handlers](bug-shortage-fails-handler.md)
+
+`an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted` is now `an_execution_beyond_half_of_the_limit_fails_...`. Its execution is one byte larger, since the threshold has moved to its former size.

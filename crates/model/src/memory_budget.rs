@@ -16,6 +16,7 @@ use crate::{ErrorCode, Failure};
 const MAX_EXECUTION_BYTES: usize = 512 << 20;
 /// Pressure never ends an execution up to this size. The admission of new work bounds their sum.
 const MAX_SMALL_EXECUTION_BYTES: usize = 16 << 20;
+const SHORTAGE_SUFFIX: &str = "exceeds 3/8 of memory_limit_bytes, and the node has no spare memory";
 
 /// The seed of an invocation, which all parts of its execution know.
 type ExecutionId = [u8; 16];
@@ -129,8 +130,9 @@ impl MemoryBudget {
     /// Decides on `execution`, whose `part` grows to `byte_count` by allocating `added_bytes`.
     ///
     /// The first large execution to meet high pressure is exempt for as long as its parts exist, so that they do not all
-    /// end together. Within its guaranteed size it may exhaust the budget: that stops new work, which would otherwise end
-    /// each of its repeats. Beyond that size it uses only spare memory, and a shortage is final, since no repeat may ever fit.
+    /// end together. Up to half of the limit it may exhaust the budget: that stops new work, which would otherwise end
+    /// each of its repeats. Beyond that it uses only spare memory. Beyond its guaranteed size a shortage is `limit_exceeded`,
+    /// since no repeat may ever fit; see [`Self::make_shortage_retryable`].
     pub fn admit_growth(
         &self,
         execution: ExecutionId,
@@ -153,16 +155,26 @@ impl MemoryBudget {
         if self.predict_pressure(added_bytes + self.0.limit_bytes / 32) < MemoryPressure::Exhausted {
             return Ok(());
         }
-        let (total_bytes, max_bytes) = (self.lock_executions().sum_parts(execution), self.get_guaranteed_bytes());
+        let (total_bytes, max_bytes) = (self.lock_executions().sum_parts(execution), self.0.limit_bytes / 2);
         if total_bytes > max_bytes {
             let message = format!(
                 "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, and the node has no spare memory"
             );
             Err(Failure::new(ErrorCode::LimitExceeded, message))
-        } else if self.predict_overdraft(added_bytes) {
-            Err(self.describe_shortage())
-        } else {
+        } else if !self.predict_overdraft(added_bytes) {
             Ok(())
+        } else if total_bytes > self.get_guaranteed_bytes() {
+            let message = format!("heap_and_fetched_bytes={total_bytes} {SHORTAGE_SUFFIX}");
+            Err(Failure::new(ErrorCode::LimitExceeded, message))
+        } else {
+            Err(self.describe_shortage())
+        }
+    }
+
+    /// Turns `failure` into `overloaded` if [`Self::admit_growth`] has returned it for an execution within half of the limit.
+    pub fn make_shortage_retryable(failure: &mut Failure) {
+        if failure.code == ErrorCode::LimitExceeded && failure.message.ends_with(SHORTAGE_SUFFIX) {
+            failure.code = ErrorCode::Overloaded;
         }
     }
 
@@ -223,11 +235,29 @@ mod tests {
     }
 
     #[test]
-    fn an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted() {
-        static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+    fn an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried() {
+        static USED_BYTES: AtomicUsize = AtomicUsize::new(LIMIT_BYTES / 10 * 7);
         let budget = MemoryBudget::new(LIMIT_BYTES, || USED_BYTES.load(Ordering::Relaxed));
         let [mut rows, mut heap] = [Exemption::default(), Exemption::default()];
         assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut rows), None);
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
+        USED_BYTES.store(LIMIT_BYTES, Ordering::Relaxed);
+        for (heap_bytes, expected) in
+            [(LIMIT_BYTES / 4, ErrorCode::Overloaded), (LIMIT_BYTES / 4 + 1, ErrorCode::LimitExceeded)]
+        {
+            let mut failure = budget.admit_growth([1; 16], heap_bytes, 0, &mut heap).unwrap_err();
+            assert_eq!(failure.code, ErrorCode::LimitExceeded);
+            MemoryBudget::make_shortage_retryable(&mut failure);
+            assert_eq!(failure.code, expected);
+        }
+    }
+
+    #[test]
+    fn an_execution_beyond_half_of_the_limit_fails_for_good_before_the_budget_is_exhausted() {
+        static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+        let budget = MemoryBudget::new(LIMIT_BYTES, || USED_BYTES.load(Ordering::Relaxed));
+        let [mut rows, mut heap] = [Exemption::default(), Exemption::default()];
+        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut rows), None);
         assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
         USED_BYTES.store(LIMIT_BYTES / 100 * 65, Ordering::Relaxed);
         assert!(!budget.is_exhausted());
