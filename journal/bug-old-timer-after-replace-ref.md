@@ -23,3 +23,22 @@ of the answers breaks the promise. Rules that were considered:
 | Deliver if the target was the root of the sending turn | `B` above |
 | Deliver if the code sends that method only to `getRef(this)` | 0.1.0 kept only its last bundle, and an earlier one may have set the timer |
 | Refuse `replaceRef` while such a timer is pending | Blocks the revocation of a leaked token for as long as the longest timer |
+
+## A second review, and a failed attempt
+
+Another model confirmed in the source of 0.1.0 that `send_message` uses the sender only for the lock of an undelayed message. It then had 0.1.0 store both
+kinds of timer for one object, in one call, and upgraded that cluster.
+
+| After the upgrade | Own timer | Timer of the revoked holder |
+|---|---|---|
+| `rotate token --revoke-stored` | Dead letter, which `dead-letters retry` delivered once | Dead letter |
+| The same, with a patch that delivers timers of the target's vat at revision 0 | Arrived, and the script passed | **Ran after the revocation** |
+| `rotate token`, after which the old token got 403 | Arrived | Arrived, as its reference is not revoked |
+
+The patch was dropped. The last row weakens one counterexample above: a leaked token can be replaced without `replaceRef`. Waiting or refusing still fixes nothing:
+
+- It is not temporary. A timer cannot be cancelled, and a yearly renewal would keep a stored, leaked reference alive for a year.
+- It would abort correct programs of 0.2.0. Their timers through a reference that was never replaced also have revision 0, and no row says which release wrote it.
+- Timers are ordered by due time, so each first `replaceRef` would have to scan all of its vat's, within the limits of one transaction.
+
+Keeping the timer until somebody who knows its sender decides is what the dead letter does.
