@@ -22,3 +22,4 @@ effect..." in `routing.test.ts`.
 unresolved would leave no keyed call with any refusal, also for a mistyped token.
 
 An attempt to show such a 429 failed: with one running slot, the repeat of a call of 2 s through another gateway got the first answer in three of three runs.
+[A later attempt](bug-overloaded-repeat-refused.md) showed it, and changed those answers.

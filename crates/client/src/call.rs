@@ -20,6 +20,7 @@ use crate::{
     Client, Error,
     client::{check_request_size, decode_result, encode_timeout},
     delivery::Delivery,
+    error::is_transient,
     progress::CallProgress,
     retry_budget::BudgetKey,
 };
@@ -168,7 +169,10 @@ impl PreparedCall {
             Error::Refused(failure) if failure.code == ErrorCode::Timeout => {
                 Error::Timeout { id: Some(self.id().clone()), timeout: self.timeout }
             }
-            error if error.code() == ErrorCode::TimelineUnavailable => self.qualify_refusal(error),
+            // Another process may have sent an id that the caller chose, and its copy may be running or in transit.
+            Error::Refused(failure) if is_transient(&failure) && !self.is_numbered_by_session => {
+                Error::Unresolved(failure)
+            }
             Error::Timeout { timeout, .. } => Error::Timeout { id: Some(self.id().clone()), timeout },
             error => error,
         })?;
@@ -191,10 +195,7 @@ impl PreparedCall {
         let (is_repeat, may_be_repeat) = (self.progress.may_have_effect(), !self.is_unstarted);
         if !is_repeat {
             let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
-            shared
-                .retry_budget
-                .acquire_token(Instant::now().into(), &key)
-                .map_err(|error| self.qualify_refusal(error))?;
+            shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         }
         let id = self.allocate_id().clone();
         let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };
@@ -209,14 +210,6 @@ impl PreparedCall {
         let key = BudgetKey { timeline, method: &self.call().method, may_be_repeat, find_leader };
         shared.retry_budget.record_result(Instant::now().into(), &key, answer.as_ref().err());
         answer
-    }
-
-    /// Takes an `error` for which no leader has looked up the id. Another process may have sent an id that the caller chose.
-    fn qualify_refusal(&self, error: Error) -> Error {
-        match error {
-            Error::Refused(failure) if !self.is_numbered_by_session => Error::Unresolved(failure),
-            error => error,
-        }
     }
 
     fn allocate_id(&self) -> &TransactionId {

@@ -14,7 +14,7 @@ pub enum Error {
     /// again later with the same id.
     #[error("refused: {0}")]
     Refused(Failure),
-    /// The request started nothing, but no leader has looked up its key. If another process has sent that key, the call
+    /// The request started nothing, but it has the caller's key. If another process has sent that key, the call
     /// may commit: send it again later, or ask for its outcome.
     #[error("unresolved: {0}; an earlier request with the same id may commit")]
     Unresolved(Failure),

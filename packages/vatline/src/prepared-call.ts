@@ -98,9 +98,9 @@ export class Call implements PreparedCall<unknown> {
     this.#sessionNumber = undefined;
   }
 
-  /** Takes an `error` for which no leader has looked up the id. Another process may have sent an id that the caller chose. */
+  /** Another process may have sent an id that the caller chose, and its copy may be running or in transit. */
   #qualifyRefusal(error: unknown): unknown {
-    const isUnresolved = error instanceof RefusedError && this.#callerId !== undefined;
+    const isUnresolved = error instanceof RefusedError && error.isRetryable && this.#callerId !== undefined;
     return isUnresolved ? new TimeoutError(error.message, this.id, error.code) : error;
   }
 
@@ -129,7 +129,7 @@ export class Call implements PreparedCall<unknown> {
       if (error instanceof RefusedError) this.#releaseUnusedNumber();
       retryBudget.recordError(this.#invocation, error);
       if (!isRepeat && error instanceof RefusedError && error.retryDelayMs !== undefined) this.#isUnstarted = true;
-      throw error instanceof RefusedError && error.code === "timeline_unavailable" ? this.#qualifyRefusal(error) : error;
+      throw this.#qualifyRefusal(error);
     } finally {
       progress.senderCount--;
     }

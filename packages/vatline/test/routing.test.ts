@@ -79,13 +79,15 @@ test("a repeat with an id that the HTTP API has assigned is not refused", async 
   await assert.rejects(repeat.send(), { name: "TimeoutError" });
 });
 
-test("a key is not reported as without effect while its timeline is unavailable", async (context) => {
-  const refusal: Response = { type: "refused", failure: { code: "timeline_unavailable", message: "" } };
-  const { client, account } = createClient(context, { answerRequest: () => refusal });
-  await assert.rejects(account.deposit(1), { name: "RefusedError", code: "timeline_unavailable" });
-  const call = client.prepareCall(account, { id: "order" }).deposit(1);
-  await assert.rejects(call.send(), { name: "TimeoutError", code: "timeline_unavailable", id: "order" });
-});
+for (const code of ["timeline_unavailable", "overloaded"] as const) {
+  test(`a key is not reported as without effect after a refusal with code=${code}`, async (context) => {
+    const refusal: Response = { type: "refused", failure: { code, message: "" } };
+    const { client, account } = createClient(context, { answerRequest: () => refusal });
+    await assert.rejects(account.deposit(1), { name: "RefusedError", code });
+    const call = client.prepareCall(account, { id: "order" }).deposit(1);
+    await assert.rejects(call.send(), { name: "TimeoutError", code, id: "order" });
+  });
+}
 
 test("a missing result is not undefined", async (context) => {
   const { account } = createClient(context, { answerRequest: () => ({ ...COMMITTED, result: undefined }) });

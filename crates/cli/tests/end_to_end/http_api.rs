@@ -1,6 +1,6 @@
 //! The HTTP API, as `docs/http-api.md` describes it.
 
-use std::{fs, time::Duration};
+use std::{fs, io::Write, net::TcpStream, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
@@ -220,7 +220,9 @@ fn a_repeat_is_not_refused_after_its_token_was_replaced() {
         cluster.run(rotation);
         assert_error(deposit("first", 500), 504, "timeout");
         assert_error(deposit(assigned_id.as_str().unwrap(), 500), 504, "timeout");
-        assert_error(deposit("second", 60_000), 403, "invalid_reference");
+        let refusal = deposit("second", 60_000);
+        assert!(refusal.1.to_string().contains("an earlier copy of the call may have committed"), "{}", refusal.1);
+        assert_error(refusal, 403, "invalid_reference");
     }
 }
 
@@ -250,5 +252,30 @@ async fn gateways_are_outside_the_limit_on_binary_clients() {
         assert!(error.to_string().contains("max_client_connections=1"), "{error}");
         drop(client);
         cluster.run(&["cluster", "stop"]);
+    }
+}
+
+#[test]
+fn a_key_is_unresolved_if_the_gateway_has_no_room_for_its_body() {
+    let cluster = TestCluster::start(1);
+    let root = cluster.deploy_bank();
+    // Each counts for 24 MiB, so that four take the whole budget.
+    let content = vec![b' '; (24 << 20) - 4096];
+    let start_upload = || {
+        let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap())?;
+        write!(stream, "POST /v1/call HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n", content.len() + 1)?;
+        stream.write_all(&content).map(|()| stream)
+    };
+    let mut uploads = Vec::new();
+    for (id, expected_status) in [(json!("order"), 504), (Json::Null, 429)] {
+        let call = json!({"ref": root, "method": "echo", "args": [{"id": "nested"}], "id": id});
+        let mut response = (200, Json::Null);
+        wait_until(|| {
+            uploads.push(start_upload());
+            response = cluster.post(1, "/v1/call", call.clone());
+            response.0 != 200
+        });
+        assert_eq!(response.1["id"], id);
+        assert_error(response, expected_status, "overloaded");
     }
 }

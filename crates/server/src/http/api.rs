@@ -15,7 +15,7 @@ use vatline_model::{ErrorCode, Failure, TransactionId};
 
 use super::{
     Gateway, ResultDocument,
-    body::{read_request, refuse_request},
+    body::{BodyError, read_request, refuse_request},
 };
 
 type ApiResult = Result<Json<JsonValue>, ApiError>;
@@ -77,6 +77,12 @@ impl From<Failure> for ApiError {
     }
 }
 
+impl From<BodyError> for ApiError {
+    fn from(error: BodyError) -> Self {
+        error.failure.into()
+    }
+}
+
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let needs_delay = matches!(self.failure.code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable);
@@ -89,7 +95,12 @@ impl IntoResponse for ApiError {
 }
 
 pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
-    let (request, _permit) = read_request(body, &gateway).await?;
+    let (request, _permit) = read_request(body, &gateway).await.map_err(|error| match error {
+        BodyError { failure, may_be_repeat: true, id } => {
+            ApiError::from_client_error(Error::Unresolved(failure), || id)
+        }
+        error => error.into(),
+    })?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let (id_text, id) = request.id.unzip();
     let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };

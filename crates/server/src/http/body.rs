@@ -15,7 +15,7 @@ use vatline_client::DEFAULT_TIMEOUT;
 use vatline_model::{ErrorCode, Failure, MemoryPressure, Token, TransactionId};
 use vatline_value::{check_number_literals, encode_json, parse_token, parse_transaction_id};
 
-use super::Gateway;
+use super::{Gateway, outline::Outline};
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
@@ -44,12 +44,26 @@ pub struct ApiRequest {
     pub timeout: Duration,
 }
 
+/// The refusal of a request before it has left this node.
+pub struct BodyError {
+    pub failure: Failure,
+    /// The body was discarded for lack of room, and it has an `id` or its fields are unknown.
+    pub may_be_repeat: bool,
+    pub id: Option<String>,
+}
+
+impl From<Failure> for BodyError {
+    fn from(failure: Failure) -> Self {
+        Self { failure, may_be_repeat: false, id: None }
+    }
+}
+
 pub fn refuse_request(message: impl Into<String>) -> Failure {
     Failure::new(ErrorCode::InvalidRequest, message)
 }
 
 /// Returns the request with its share of the body budget, which the caller holds until it has answered.
-pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), Failure> {
+pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), BodyError> {
     let (bytes, permit) = read_body(body, gateway).await?;
     let request = if bytes.len() > MAX_INLINE_PARSE_BYTES {
         block_in_place(|| parse_request(&bytes))
@@ -60,15 +74,36 @@ pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, 
 }
 
 /// Like [`read_request`], without parsing.
-pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, SemaphorePermit<'_>), Failure> {
-    let result = timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway)).await;
-    if let Ok(Err(_)) = result {
-        let _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-    }
-    result.map_err(|_| refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}")))?
+pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, SemaphorePermit<'_>), BodyError> {
+    let mut bytes = Vec::new();
+    let failure = match timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway, &mut bytes)).await {
+        Ok(Ok(permit)) => return Ok((bytes, permit)),
+        Ok(Err(failure)) => failure,
+        Err(_) => return Err(refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}")).into()),
+    };
+    let mut outline = Outline::default();
+    outline.add_chunk(&bytes);
+    drop(bytes);
+    let discard_body = async {
+        while let Some(Ok(frame)) = body.frame().await {
+            frame.data_ref().inspect(|chunk| outline.add_chunk(chunk));
+        }
+    };
+    let _ = timeout(DISCARD_TIMEOUT, discard_body).await;
+    let id = split_fields(&outline.bytes).ok().map(|[_, _, _, id, _]| id.and_then(parse_string));
+    Err(BodyError {
+        may_be_repeat: failure.code == ErrorCode::Overloaded && id != Some(None),
+        id: id.flatten(),
+        failure,
+    })
 }
 
-async fn read_bytes<'a>(body: &mut Body, gateway: &'a Gateway) -> Result<(Vec<u8>, SemaphorePermit<'a>), Failure> {
+/// Appends each chunk that it takes from `body` to `bytes`, also one that it refuses.
+async fn read_bytes<'a>(
+    body: &mut Body,
+    gateway: &'a Gateway,
+    bytes: &mut Vec<u8>,
+) -> Result<SemaphorePermit<'a>, Failure> {
     let acquire_bytes = |byte_count: usize| {
         gateway.body_budget.try_acquire_many(byte_count as u32).map_err(|_| {
             let message =
@@ -76,25 +111,25 @@ async fn read_bytes<'a>(body: &mut Body, gateway: &'a Gateway) -> Result<(Vec<u8
             Failure::new(ErrorCode::Overloaded, message)
         })
     };
-    let (mut bytes, mut permit) = (Vec::new(), acquire_bytes(REQUEST_OVERHEAD_BYTES)?);
+    let mut permit = acquire_bytes(REQUEST_OVERHEAD_BYTES)?;
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| refuse_request(format!("cannot read the body: {error}")))?;
         let Some(chunk) = frame.data_ref() else { continue };
-        if bytes.len() + chunk.len() > MAX_BODY_BYTES {
+        bytes.extend_from_slice(chunk);
+        if bytes.len() > MAX_BODY_BYTES {
             let message = format!("the body exceeds max_body_bytes={MAX_BODY_BYTES}");
             return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }
         // The copies of this body, and of those that are already waiting, are allocated later.
         let expected_bytes = BODY_COPY_COUNT * (MAX_TOTAL_BODY_BYTES - gateway.body_budget.available_permits());
-        if bytes.len() > MAX_INLINE_PARSE_BYTES
+        if bytes.len() - chunk.len() > MAX_INLINE_PARSE_BYTES
             && gateway.memory.predict_pressure(expected_bytes) == MemoryPressure::Exhausted
         {
             return Err(gateway.memory.describe_shortage());
         }
         permit.merge(acquire_bytes(chunk.len())?);
-        bytes.extend_from_slice(chunk);
     }
-    Ok((bytes, permit))
+    Ok(permit)
 }
 
 /// Splits a body into the text of each of [`FIELD_NAMES`]. A field that is `null` is absent.
@@ -139,8 +174,7 @@ fn parse_reference(text: &str) -> Option<String> {
     }
 }
 
-/// Builds no tree of the JSON, which would take many times the size of the body.
-fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
+fn split_fields(bytes: &[u8]) -> Result<[Option<&str>; FIELD_NAMES.len()], Failure> {
     let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
     // The parser's error would repeat a string.
     if !bytes.trim_ascii_start().starts_with(b"{") {
@@ -148,9 +182,14 @@ fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
     }
     let mut deserializer = serde_json::Deserializer::from_slice(bytes);
     let fields = deserializer.deserialize_map(FieldSplitter).and_then(|fields| deserializer.end().map(|()| fields));
-    let [target, method, arguments, id, timeout_ms] = fields.map_err(|error| {
+    fields.map_err(|error| {
         refuse_request(if error.is_data() { error.to_string() } else { format!("the body is not valid JSON: {error}") })
-    })?;
+    })
+}
+
+/// Builds no tree of the JSON, which would take many times the size of the body.
+fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
+    let [target, method, arguments, id, timeout_ms] = split_fields(bytes)?;
     check_number_literals(bytes)?;
 
     let target =

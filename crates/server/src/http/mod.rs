@@ -8,6 +8,7 @@ mod body;
 mod credential;
 mod listener;
 mod monitoring;
+mod outline;
 mod record;
 mod results;
 mod write_timeout;

@@ -253,11 +253,12 @@ impl ProtocolThread {
             Waiter::Refusal { connection, request_id, mut failure, version, is_call } => {
                 if is_call
                     && failure.code == ErrorCode::InvalidReference
-                    && self.transport.get_protocol_version(connection) == Some(MIN_PROTOCOL_VERSION)
                     && self.dispatcher.secrets.secrets().key_ring.may_refuse_issued_tokens()
                 {
-                    // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
-                    failure.code = ErrorCode::Timeout;
+                    if self.transport.get_protocol_version(connection) == Some(MIN_PROTOCOL_VERSION) {
+                        // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
+                        failure.code = ErrorCode::Timeout;
+                    }
                     failure.message += "; an earlier copy of the call may have committed";
                 }
                 let body = if version < self.dispatcher.applied_secrets_version {
