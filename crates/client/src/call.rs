@@ -18,7 +18,7 @@ use vatline_value::{SEALED_ID_PREFIX, Value, validate_transaction_id};
 
 use crate::{
     Client, Error,
-    client::{check_request_size, decode_result, encode_timeout},
+    client::{check_request_size, decode_result},
     delivery::Delivery,
     error::is_transient,
     progress::CallProgress,
@@ -46,7 +46,7 @@ impl Default for CallOptions {
 /// A call with a fixed id. However often it is sent, it takes effect at most once.
 pub struct PreparedCall {
     client: Client,
-    /// Each [`Self::send`] sets its id.
+    /// Each [`Self::send`] sets its id, and each copy gets a deadline.
     request: RequestBody,
     timeout: Duration,
     /// A number of the session is held only while it is revealed or a node may have it. Calls that wait to be sent
@@ -119,7 +119,7 @@ impl Client {
         let timeout = options.timeout.unwrap_or(self.timeout);
         Ok(PreparedCall {
             client: self.clone(),
-            request: RequestBody::TimedCall { call, timeout_ms: encode_timeout(timeout) },
+            request: RequestBody::Call(call),
             timeout,
             is_unstarted: options.id.is_none(),
             is_numbered_by_session: options.id.is_none(),
@@ -165,10 +165,6 @@ impl PreparedCall {
             self.release_unused_number();
         }
         let response = answer.map_err(|error| match error {
-            // The node has the same timeout, and can notice it first.
-            Error::Refused(failure) if failure.code == ErrorCode::Timeout => {
-                Error::Timeout { id: Some(self.id().clone()), timeout: self.timeout }
-            }
             // Another process may have sent an id that the caller chose, and its copy may be running or in transit.
             Error::Refused(failure) if is_transient(&failure) && !self.is_numbered_by_session => {
                 Error::Unresolved(failure)
@@ -198,7 +194,7 @@ impl PreparedCall {
             shared.retry_budget.acquire_token(Instant::now().into(), &key)?;
         }
         let id = self.allocate_id().clone();
-        let RequestBody::TimedCall { call, .. } = &mut self.request else { unreachable!("prepare_call creates one") };
+        let RequestBody::Call(call) = &mut self.request else { unreachable!("prepare_call creates one") };
         call.id = id;
         if self.is_numbered_by_session && !self.is_answered {
             shared.session.drain_acknowledgements(timeline, &mut call.acknowledged);

@@ -4,6 +4,7 @@
 //! packet and a system call. A request is accepted only while the connection is established and the node answers,
 //! so a request that is not accepted has provably not been sent.
 
+mod clock;
 mod datagrams;
 mod detour;
 mod pacing;
@@ -41,6 +42,7 @@ use vatline_model::{
 };
 
 use self::{
+    clock::NodeClock,
     datagrams::{DatagramSocket, DatagramSockets},
     detour::Detour,
     pacing::WritePacer,
@@ -116,6 +118,8 @@ struct State {
     status: Status,
     /// The flags of the node's welcome.
     features: u8,
+    /// `None` for a node of release 0.2.0.
+    clock: Option<NodeClock>,
     detour: Option<Detour>,
     task: Option<AbortHandle>,
     last_error: Option<(Instant, ConnectionError)>,
@@ -378,8 +382,11 @@ impl Connection {
 
     fn dispatch_input(&self, state: &mut State) -> Result<(), ConnectionError> {
         if state.status == Status::Connecting {
-            let Some((welcome, features)) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
-            state.features = features;
+            let Some((welcome, extension)) = take_frame::<Welcome>(&mut state.input)? else { return Ok(()) };
+            state.features = extension.first().copied().unwrap_or(0);
+            state.clock = postcard::from_bytes::<(u8, u64)>(&extension)
+                .ok()
+                .map(|(_, time_ms)| NodeClock::new(time_ms, Instant::now()));
             welcome.map_err(|failure| match failure.code {
                 // The node cannot check the credential, and another may.
                 ErrorCode::TimelineUnavailable => ConnectionError::Transport(failure.message),
@@ -396,6 +403,9 @@ impl Connection {
         let mut has_committed = false;
         while let Some((Response { request_id, body }, _)) = take_frame(&mut state.input)? {
             has_committed |= matches!(body, ResponseBody::Committed { .. });
+            if let Some(clock) = &mut state.clock {
+                clock.observe_response(request_id, &body);
+            }
             if request_id == NOTIFICATION_REQUEST_ID
                 && let ResponseBody::Topology(topology) = body
             {
@@ -499,6 +509,7 @@ impl Connection {
             if !is_silent() || (!needs_keepalive && self.state.lock().pending.is_empty()) {
                 continue;
             }
+            self.refresh_clock(&mut self.state.lock(), Instant::now());
             let mut pong = self.queue_request(&mut self.state.lock(), &RequestBody::Ping);
             if timeout(SUSPICION_DELAY, &mut pong).await.is_ok() || !is_silent() {
                 continue;
@@ -511,8 +522,8 @@ impl Connection {
     }
 }
 
-/// Removes and decodes the first frame of `input`, if it is complete. Also returns the byte after its body, or 0.
-fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option<(Body, u8)>> {
+/// Removes and decodes the first frame of `input`, if it is complete. Also returns the bytes after its body.
+fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option<(Body, Vec<u8>)>> {
     let Some(length) = get_frame_length(input) else { return Ok(None) };
     if length > MAX_FRAME_BYTES {
         return Err(io::Error::other(format!("frame of length={length} exceeds max_frame_bytes={MAX_FRAME_BYTES}")));
@@ -520,7 +531,7 @@ fn take_frame<Body: DeserializeOwned>(input: &mut BytesMut) -> io::Result<Option
     let Some(frame) = input[FRAME_HEADER_BYTES..].get(..length) else { return Ok(None) };
     let (body, remaining) =
         postcard::take_from_bytes(frame).map_err(|cause| io::Error::other(format!("malformed frame: {cause}")))?;
-    let flags = remaining.first().copied().unwrap_or(0);
+    let extension = remaining.to_vec();
     input.advance(FRAME_HEADER_BYTES + length);
-    Ok(Some((body, flags)))
+    Ok(Some((body, extension)))
 }

@@ -95,7 +95,7 @@ impl<'a> Delivery<'a> {
         let deadline = compute_deadline(self.start_time, timeout);
         let mut now = self.start_time;
         loop {
-            let wake_time = self.advance(now)?.map_or(deadline, |time| time.min(deadline));
+            let wake_time = self.advance(now, deadline)?.map_or(deadline, |time| time.min(deadline));
             if let Some((connection, response)) = self.wait_for_event(wake_time).await
                 && let Some(answer) = self.handle_response(connection, response)
             {
@@ -114,7 +114,7 @@ impl<'a> Delivery<'a> {
     }
 
     /// Sends a copy or joins a search, and returns when to be called again if nothing else happens.
-    fn advance(&mut self, now: Instant) -> Result<Option<Instant>, Error> {
+    fn advance(&mut self, now: Instant, deadline: Instant) -> Result<Option<Instant>, Error> {
         if self.search.is_some() {
             return Ok(None);
         }
@@ -138,7 +138,7 @@ impl<'a> Delivery<'a> {
                 }
             } else if now < self.resend_time {
                 return Ok(Some(self.resend_time));
-            } else if let Some(response) = self.send_copy(&leader) {
+            } else if let Some(response) = self.send_copy(&leader, now, deadline) {
                 self.outstanding.push((leader, response, has_detour));
                 self.copy_count += 1;
                 self.action_time = now;
@@ -154,9 +154,12 @@ impl<'a> Delivery<'a> {
         Ok(None)
     }
 
-    fn send_copy(&self, leader: &Connection) -> Option<PendingResponse> {
+    fn send_copy(&self, leader: &Connection, now: Instant, deadline: Instant) -> Option<PendingResponse> {
         self.progress.start_copy();
-        let response = leader.send_request(self.request);
+        let response = match self.request.get_call() {
+            Some(call) => leader.send_call(call.clone(), now, deadline),
+            None => leader.send_request(self.request),
+        };
         if response.is_none() {
             self.progress.finish_copy(false);
         }
@@ -201,6 +204,12 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    fn delay_resend(&mut self, refusal: &Failure) {
+        let now = Instant::now();
+        let backoff = ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
+        self.resend_time = now + backoff.max(refusal.get_retry_delay().unwrap_or_default());
+    }
+
     /// Returns the final answer, if `response` is one.
     fn handle_response(
         &mut self,
@@ -226,13 +235,18 @@ impl<'a> Delivery<'a> {
                 self.unconfirmed_refusal = Some((connection.node, failure));
                 self.search = Some(self.router.join_search(self.timeline));
             }
+            // The estimate of the node's clock may be too low, so only this client's clock ends a call.
+            Some(ResponseBody::Refused(failure))
+                if failure.code == ErrorCode::Timeout && self.request.get_call().is_some() =>
+            {
+                self.delay_resend(&failure);
+                return None;
+            }
             // The token may have been replaced since an earlier copy was accepted.
             Some(ResponseBody::Refused(failure))
                 if (is_transient(&failure) || failure.code == ErrorCode::InvalidReference) && !self.can_refuse() =>
             {
-                let now = Instant::now();
-                let backoff = ((now - self.start_time) / 2).clamp(RESEND_DELAY, MAX_OVERLOAD_DELAY);
-                self.resend_time = now + backoff.max(failure.get_retry_delay().unwrap_or_default());
+                self.delay_resend(&failure);
                 return None;
             }
             Some(ResponseBody::Refused(failure)) => {

@@ -42,7 +42,8 @@ pub struct Hello {
     pub operator_credential: Option<String>,
 }
 
-/// The id of the node, or the reason why it closes the connection. A byte of feature flags can follow it in its frame.
+/// The id of the node, or the reason why it closes the connection. A byte of feature flags can follow it in its frame,
+/// and then a reading of the node's [clock](ResponseBody::Clock).
 pub type Welcome = Result<NodeId, Failure>;
 
 /// The flag of a node that accepts [`RequestBody::Forward`].
@@ -80,6 +81,10 @@ pub enum RequestBody {
     TimedCall { call: Call, timeout_ms: u32 },
     /// Passes `request`, an encoded body of another type, to `node`, and returns its response. Needs [`FORWARDING_FEATURE`].
     Forward { node: NodeId, request: Bytes },
+    /// Answered with [`ResponseBody::Clock`]. Needs a node whose [`Welcome`] has a clock reading, as does `DeadlineCall`.
+    ReadClock,
+    /// A call that the node does not execute once its clock has passed `deadline_ms`, however long it was in transit.
+    DeadlineCall { call: Call, deadline_ms: u64 },
 }
 
 impl RequestBody {
@@ -178,6 +183,8 @@ pub enum ResponseBody {
     Done,
     /// A JSON document.
     Admin(String),
+    /// A monotonic clock of the node's process, in milliseconds.
+    Clock(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

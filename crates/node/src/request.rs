@@ -58,6 +58,9 @@ pub(crate) fn authorize_request(
             let message = format!("cannot forward to node={node}: only a server forwards a request, and only once");
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
+        RequestBody::ReadClock | RequestBody::DeadlineCall { .. } => {
+            return Err(Failure::new(ErrorCode::InvalidRequest, "only a server has a clock for deadline_ms"));
+        }
         RequestBody::Admin(json) => {
             check_operator(is_operator)?;
             let create_failure =

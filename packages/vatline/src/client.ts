@@ -3,7 +3,7 @@
 import type { CallableName, NotAMethod, Ref } from "../types/index.js";
 import { SentKeys } from "./call-progress.js";
 import { validateClientConfig, type ClientConfig } from "./config.js";
-import { convertFailedResponse, deliverRequest, type Request } from "./delivery.js";
+import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
 import { Call, type CallContext, type PreparedCall } from "./prepared-call.js";
 import {
@@ -193,7 +193,7 @@ function createInvocation(target: Token, method: string, args: unknown[]): Invoc
 }
 
 /** Sends an outcome request to each replica of its timeline. One that has the outcome needs no majority to answer. */
-function findStoredOutcome(router: Router, { timeline, body }: Request): Promise<Response | undefined> {
+function findStoredOutcome(router: Router, { timeline, body }: { timeline: number; body: Buffer }): Promise<Response | undefined> {
   const route = router.getRoute(timeline);
   router.forgetUnknownRoute(route);
   const firstAnswer = new Promise<Response | undefined>((resolve) => {

@@ -7,12 +7,15 @@ import { connect, type SecureContext, type TLSSocket } from "node:tls";
 
 import { ByteWriter } from "./bytes.js";
 import type { Failure } from "./errors.js";
+import { NodeClock } from "./node-clock.js";
 import {
   MAX_FRAME_BYTES,
   PING,
+  READ_CLOCK,
   decodeResponse,
   decodeWelcome,
   encodeForwardRequest,
+  type CallExpiry,
   type Response,
   type Topology,
 } from "./protocol.js";
@@ -91,6 +94,8 @@ export class Connection {
   #isLossProbePending = false;
   #roundTripMs = 0;
   #canForward = false;
+  /** Absent for a node of release 0.2.0. */
+  #clock: NodeClock | undefined;
   /** A path through another node. It is open while this node answers pings on it. */
   #detour: { relay: Connection; isOpen: boolean; lastRequestTime: number } | undefined;
 
@@ -127,8 +132,10 @@ export class Connection {
     if (this.#detour || this.rejection || !relay.#canForward) return;
     const detour = (this.#detour = { relay, isOpen: false as boolean, lastRequestTime: performance.now() });
     while (this.#status !== "ready" && relay.#status === "ready") {
-      const pong = await waitAtMost(DETOUR_PING_TIMEOUT_MS, relay.exchange(encodeForwardRequest(this.node, PING)));
-      if (pong?.type !== "done" || performance.now() >= detour.lastRequestTime + DETOUR_IDLE_TIMEOUT_MS) break;
+      const sendTime = performance.now();
+      const pong = await waitAtMost(DETOUR_PING_TIMEOUT_MS, relay.exchange(encodeForwardRequest(this.node, READ_CLOCK)));
+      if (pong?.type !== "clock" || performance.now() >= detour.lastRequestTime + DETOUR_IDLE_TIMEOUT_MS) break;
+      (this.#clock ??= new NodeClock()).recordReading(pong.timeMs, sendTime);
       detour.isOpen = true;
       await sleep(MONITOR_INTERVAL_MS, undefined, { ref: false });
     }
@@ -143,6 +150,12 @@ export class Connection {
     return true;
   }
 
+  /** Converts the `deadline` of a call that is about to be sent, a value of `performance.now()`. */
+  convertDeadline(deadline: number): CallExpiry {
+    this.#refreshClock();
+    return this.#clock ? { deadlineMs: this.#clock.convertTime(deadline) } : { timeoutMs: Math.max(0, deadline - performance.now()) };
+  }
+
   /** Like `sendRequest`. The result is `undefined` if the node is not ready or the connection is lost. */
   exchange(body: Buffer): Promise<Response | undefined> {
     return new Promise((resolve) => {
@@ -153,6 +166,16 @@ export class Connection {
   close(): void {
     this.#disconnect("the client is closed");
     this.#status = "closed";
+  }
+
+  /** Asks for the node's clock if a reading is due. */
+  #refreshClock(): void {
+    const [clock, sendTime] = [this.#clock, performance.now()];
+    if (this.#status !== "ready" || !clock || sendTime < clock.refreshTime) return;
+    clock.refreshTime = Infinity;
+    this.sendRequest(READ_CLOCK, (response) => {
+      if (response?.type === "clock") clock.recordReading(response.timeMs, sendTime);
+    });
   }
 
   #sendOnDetour(body: Buffer, handleResponse: ResponseHandler): boolean {
@@ -284,7 +307,9 @@ export class Connection {
 
   #handleFrame(frame: Buffer): void {
     if (this.#status === "connecting") {
-      ({ rejection: this.rejection, canForward: this.#canForward } = decodeWelcome(frame));
+      const { rejection, canForward, timeMs } = decodeWelcome(frame);
+      [this.rejection, this.#canForward] = [rejection, canForward];
+      this.#clock = timeMs === undefined ? undefined : new NodeClock().recordReading(timeMs, 0);
       if (this.rejection !== undefined) return this.#disconnect(this.rejection.message);
       [this.#status, this.error] = ["ready", undefined];
       this.#checkNode();
@@ -294,6 +319,7 @@ export class Connection {
     if (requestId === NOTIFICATION_REQUEST_ID && response.type === "topology")
       return this.#observer.handleNodes(response.topology.nodes);
     if (response.type === "committed") this.lastCommitTime = performance.now();
+    if (response.type === "refused" && response.failure.code === "timeout" && this.#clock) this.#clock.refreshTime = 0;
     const handleResponse = this.#handlers.get(requestId);
     this.#handlers.delete(requestId);
     handleResponse?.(response);
@@ -321,7 +347,10 @@ export class Connection {
 
   /** Counts checks instead of reading a clock, so that a stall of this process is not attributed to the node. */
   #checkNode(): void {
-    const ping = () => this.#queueRequest(PING, () => {});
+    const ping = () => {
+      this.#queueRequest(PING, () => {});
+      this.#refreshClock();
+    };
     this.#isMonitoring = this.#handlers.size > 0;
     if (!this.#isMonitoring) return this.#setTimer(KEEPALIVE_INTERVAL_MS, ping);
     this.#setTimer(MONITOR_INTERVAL_MS, () => this.#checkNode());

@@ -6,7 +6,7 @@
 import type { CallProgress } from "./call-progress.js";
 import type { Connection } from "./connection.js";
 import { AbortedError, RefusedError, TimeoutError, isTransient, parseRetryDelay, type Failure } from "./errors.js";
-import type { Response } from "./protocol.js";
+import type { CallExpiry, Response } from "./protocol.js";
 import type { Route, Router } from "./router.js";
 
 /** A leader that has not answered for this long may have been replaced without knowing it. */
@@ -25,7 +25,8 @@ const MAX_OVERLOAD_DELAY_MS = 1000;
 
 export interface Request {
   timeline: number;
-  body: Buffer;
+  /** Each copy of a call is encoded for its node. */
+  body: Buffer | ((expiry: CallExpiry) => Buffer);
   /** Present for a call, the only request with an effect that a refusal would deny. */
   call?: { getId(): string; progress: CallProgress };
 }
@@ -122,7 +123,7 @@ class Delivery {
       if (leader.isReady) return this.#checkSlowLeader(leader, now);
     } else if (leader && now < this.#resendTime) {
       return this.#resendTime;
-    } else if (leader?.sendRequest(this.request.body, (response) => this.#handleResponse(leader, response))) {
+    } else if (leader?.sendRequest(this.#encodeCopy(leader), (response) => this.#handleResponse(leader, response))) {
       this.#outstanding.add(leader);
       this.#addOutstandingCopies(1);
       this.#copyCount++;
@@ -135,6 +136,11 @@ class Delivery {
       this.#finish(new RefusedError(this.router.describeOutage(this.#route)));
     }
     return undefined;
+  }
+
+  #encodeCopy(leader: Connection): Buffer {
+    const { body } = this.request;
+    return typeof body === "function" ? body(leader.convertDeadline(this.#startTime + this.timeoutMs)) : body;
   }
 
   /** Searches often if the leader commits nothing, as when it is cut off, and rarely if it is only busy. */
@@ -179,9 +185,10 @@ class Delivery {
       this.#unconfirmedRefusal = { connection, failure: response.failure };
       this.#joinSearch();
     } else if (
+      // The estimate of the node's clock may be too low, so only this client's clock ends a call.
+      (response.failure.code === "timeout" && this.request.call) ||
       // The token may have been replaced since an earlier copy was accepted.
-      (isTransient(response.failure.code) || response.failure.code === "invalid_reference") &&
-      !this.#canRefuse()
+      ((isTransient(response.failure.code) || response.failure.code === "invalid_reference") && !this.#canRefuse())
     ) {
       const now = performance.now();
       const backoffMs = Math.min(Math.max((now - this.#startTime) / 2, RESEND_DELAY_MS), MAX_OVERLOAD_DELAY_MS);
@@ -189,7 +196,7 @@ class Delivery {
       isResendDelayed = false;
     } else if (response.failure.code === "timeout") {
       // The node has the same timeout, and can notice it first.
-      return this.#finish(new TimeoutError(response.failure.message, this.request.call?.getId()));
+      return this.#finish(new TimeoutError(response.failure.message));
     } else {
       this.router.forgetUnknownRoute(this.#route);
       return this.#finish(new RefusedError(response.failure));

@@ -3,7 +3,7 @@
 import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, TimeoutError, VatlineError } from "./errors.js";
-import { encodeCall, type Invocation, type Response } from "./protocol.js";
+import { encodeCall, type CallExpiry, type Invocation, type Response } from "./protocol.js";
 import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
 import type { Session } from "./session.js";
@@ -119,7 +119,8 @@ export class Call implements PreparedCall<unknown> {
     }
     const { timeline } = this.#invocation.target;
     const acknowledged = this.#callerId === undefined ? session.takeAcknowledgements(timeline) : [];
-    const body = encodeCall(this.#invocation, this.#allocateId(), this.#isRetained, acknowledged, this.#timeoutMs);
+    const id = this.#allocateId();
+    const body = (expiry: CallExpiry) => encodeCall(this.#invocation, id, this.#isRetained, acknowledged, expiry);
     let response: Response;
     progress.senderCount++;
     try {

@@ -44,7 +44,12 @@ const enum RequestType {
   Admin,
   TimedCall,
   Forward,
+  ReadClock,
+  DeadlineCall,
 }
+
+/** `deadlineMs` is in the node's clock. `timeoutMs` counts from the arrival, for a node of release 0.2.0. */
+export type CallExpiry = { deadlineMs: number } | { timeoutMs: number };
 
 export interface Invocation {
   target: Token;
@@ -68,9 +73,11 @@ export type Response =
   | { type: "not_leader" | "interrupted"; leader: number | undefined }
   | { type: "topology"; topology: Topology }
   | { type: "done" }
-  | { type: "admin"; json: string };
+  | { type: "admin"; json: string }
+  | { type: "clock"; timeMs: number };
 
 export const PING = Buffer.of(RequestType.Ping);
+export const READ_CLOCK = Buffer.of(RequestType.ReadClock);
 
 export function encodeHello(operatorCredential: string | undefined): Buffer {
   const writer = new ByteWriter().writeVarint(PROTOCOL_VERSION);
@@ -86,11 +93,13 @@ export function encodeCall(
   id: TransactionId,
   isRetained: boolean,
   acknowledged: number[],
-  timeoutMs: number,
+  expiry: CallExpiry,
 ): Buffer {
-  const writer = new ByteWriter().writeByte(RequestType.TimedCall).writeByte(Number(isRetained));
+  const [type, timeMs] =
+    "deadlineMs" in expiry ? [RequestType.DeadlineCall, expiry.deadlineMs] : [RequestType.TimedCall, expiry.timeoutMs];
+  const writer = new ByteWriter().writeByte(type).writeByte(Number(isRetained));
   writeNumbers(writeInvocation(writeId(writer, id), invocation), acknowledged);
-  return writer.writeVarint(Math.ceil(timeoutMs)).finish();
+  return writer.writeVarint(Math.ceil(timeMs)).finish();
 }
 
 export function encodeQuery(invocation: Invocation, timeoutMs: number): Buffer {
@@ -139,12 +148,14 @@ function writeNumbers(writer: ByteWriter, numbers: number[]): ByteWriter {
 }
 
 /** `rejection` is the reason why the node closes the connection, if it does. */
-export function decodeWelcome(frame: Buffer): { rejection?: Failure; canForward: boolean } {
+export function decodeWelcome(frame: Buffer): { rejection?: Failure; canForward: boolean; timeMs?: number | undefined } {
   const reader = new ByteReader(frame);
   const rejection = reader.readOption(() => readFailure(reader));
   if (rejection) return { rejection, canForward: false };
   const featuresOffset = 1 + new ByteWriter().writeVarint(reader.readVarint()).length;
-  return { canForward: ((frame[featuresOffset] ?? 0) & FORWARDING_FEATURE) !== 0 };
+  const clockBytes = frame.subarray(featuresOffset + 1);
+  const timeMs = clockBytes.length > 0 ? new ByteReader(clockBytes).readVarint() : undefined;
+  return { canForward: ((frame[featuresOffset] ?? 0) & FORWARDING_FEATURE) !== 0, timeMs };
 }
 
 export function decodeResponse(frame: Buffer): { requestId: number; response: Response } {
@@ -186,6 +197,8 @@ function readResponseBody(reader: ByteReader): Response {
       return { type: "done" };
     case 9:
       return { type: "admin", json: reader.readString() };
+    case 10:
+      return { type: "clock", timeMs: reader.readVarint() };
     default:
       throw new RangeError(`response has the unknown variant=${variant}`);
   }

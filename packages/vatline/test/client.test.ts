@@ -278,6 +278,17 @@ for (const signal of ["SIGKILL", "SIGSTOP"] as const) {
   });
 }
 
+test("a call that reaches its leader after its timeout does not run", async () => {
+  const [payer, payee] = await Promise.all([openFundedAccount(10), openFundedAccount(0)]);
+  const call = client.prepareCall(payer, { timeoutMs: 100 }).transfer(payee, 3);
+  const answer = assert.rejects(call.send(), { name: "TimeoutError" });
+  // The request is queued, and is written only after this stall.
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200);
+  await answer;
+  await payer.transfer(payee, 1);
+  assert.equal(await payee.getBalance(), 1);
+});
+
 test("a call that was refused during an outage can be sent again", async () => {
   const account = await openFundedAccount(0);
   runVatline("cluster", "stop");

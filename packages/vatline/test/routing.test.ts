@@ -89,6 +89,13 @@ for (const code of ["timeline_unavailable", "overloaded"] as const) {
   });
 }
 
+test("a call is sent again if a node takes it as expired before its timeout", async (context) => {
+  const responses: Response[] = [{ type: "refused", failure: { code: "timeout", message: "" } }];
+  const answerRequest = (_: number, body: Buffer) => (body[0] === CALL_REQUEST_TYPE && responses.pop()) || COMMITTED;
+  await createClient(context, { answerRequest }).account.deposit(1);
+  assert.deepEqual(responses, []);
+});
+
 test("a missing result is not undefined", async (context) => {
   const { account } = createClient(context, { answerRequest: () => ({ ...COMMITTED, result: undefined }) });
   await assert.rejects(account.deposit(1), { name: "ResultExpiredError" });

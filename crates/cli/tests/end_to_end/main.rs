@@ -7,6 +7,7 @@ mod bench;
 mod clock;
 mod commands;
 mod compatibility;
+mod deadlines;
 mod disk_errors;
 mod founding;
 mod harness;

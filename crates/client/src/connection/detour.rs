@@ -13,7 +13,7 @@ use vatline_model::{
     client::{FORWARDING_FEATURE, RequestBody, ResponseBody},
 };
 
-use super::{Connection, ConnectionError, PendingResponse, State, Status};
+use super::{Connection, ConnectionError, NodeClock, PendingResponse, State, Status};
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -74,11 +74,17 @@ impl Connection {
 
     async fn monitor_detour(self: Arc<Self>, relay: Arc<Self>) {
         loop {
-            let exchange_ping = async { relay.forward_request(self.node, &RequestBody::Ping)?.await.ok() };
-            let is_answered = timeout(PING_TIMEOUT, exchange_ping).await == Ok(Some(ResponseBody::Done));
+            let exchange_ping = async { relay.forward_request(self.node, &RequestBody::ReadClock)?.await.ok() };
+            let send_time = Instant::now();
+            let Ok(Some(ResponseBody::Clock(time_ms))) = timeout(PING_TIMEOUT, exchange_ping).await else {
+                self.state.lock().detour = None;
+                return;
+            };
             {
                 let state = &mut *self.state.lock();
-                let is_needed = is_answered && state.status != Status::Ready && self.router.strong_count() > 0;
+                let now = Instant::now();
+                state.clock.get_or_insert_with(|| NodeClock::new(time_ms, now)).record_reading(time_ms, send_time, now);
+                let is_needed = state.status != Status::Ready && self.router.strong_count() > 0;
                 state.detour.take_if(|detour| !is_needed || detour.last_request_time.elapsed() >= IDLE_TIMEOUT);
                 let Some(detour) = &mut state.detour else { return };
                 detour.is_open = true;

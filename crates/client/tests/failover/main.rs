@@ -460,3 +460,21 @@ async fn requests_pass_around_a_cut_link() {
     let client = cluster.create_client();
     assert_eq!(client.send_admin_json(Destination::Node(NodeId(1)), "{}".into()).await, Ok("1".into()));
 }
+
+#[tokio::test]
+async fn call_commits_after_the_clock_of_the_client_has_paused() {
+    let cluster = MockCluster::start([Leader, Follower(Some(1)), Follower(Some(1))]).await;
+    let client = cluster.create_client().with_timeout(Duration::from_secs(60));
+    send_call(&client).await.unwrap();
+    cluster.state.lock().clock_offset_ms = 3_600_000;
+    send_call(&client).await.unwrap();
+    assert_ne!(cluster.state.lock().expired_call_count, 0);
+}
+
+#[tokio::test]
+async fn key_that_an_overloaded_node_refuses_is_unresolved() {
+    let cluster = MockCluster::start([Role::Overloaded(OverloadScope::Node); 3]).await;
+    let id = Some(TransactionId::Keyed("order".into()));
+    let error = prepare_call_with_id(&cluster.create_client(), id, Duration::MAX).send().await.unwrap_err();
+    assert!(matches!(error, Error::Unresolved(_)) && error.get_retry_delay().is_some(), "{error:?}");
+}

@@ -56,8 +56,18 @@ pub struct State {
     pub admin_delay: Duration,
     pub admin_request_count: usize,
     pub leader_probe_count: usize,
+    /// Added to the clock of every node.
+    pub clock_offset_ms: u64,
+    pub expired_call_count: usize,
     /// The addresses that the nodes advertise.
     pub seeds: Vec<Seed>,
+}
+
+impl State {
+    fn read_clock(&self) -> u64 {
+        static ORIGIN: std::sync::LazyLock<std::time::Instant> = std::sync::LazyLock::new(std::time::Instant::now);
+        ORIGIN.elapsed().as_millis() as u64 + self.clock_offset_ms
+    }
 }
 
 pub struct MockCluster {
@@ -136,7 +146,8 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
         None | Some(CREDENTIAL) => Ok(NodeId(node)),
         Some(_) => Err(Failure::new(ErrorCode::PermissionDenied, "wrong credential")),
     };
-    write_frame(&mut stream, &(welcome, FORWARDING_FEATURE)).await?;
+    let time_ms = state.lock().read_clock();
+    write_frame(&mut stream, &(welcome, FORWARDING_FEATURE, time_ms)).await?;
     loop {
         let Request { request_id, body } = read_frame(&mut stream).await?;
         if state.lock().disconnecting_node.take_if(|other| *other == node).is_some() {
@@ -159,6 +170,14 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
         // `kill_node` only cuts a node off from clients, so it answers according to its role.
         return answer_request(node.0, postcard::from_bytes(&request).unwrap(), state);
     }
+    let time_ms = state.read_clock();
+    if let RequestBody::DeadlineCall { call, deadline_ms } = request {
+        let Some(timeout_ms) = deadline_ms.checked_sub(time_ms) else {
+            state.expired_call_count += 1;
+            return Some(ResponseBody::Refused(Failure::new(ErrorCode::Timeout, "expired at the mock")));
+        };
+        return answer_request(node, RequestBody::TimedCall { call, timeout_ms: timeout_ms as u32 }, state);
+    }
     if let RequestBody::TimedCall { call, .. } = &request {
         state.calls.push((node, call.clone()));
     }
@@ -170,6 +189,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
     Some(match (*role, request) {
         (Role::Paused, _) | (Role::Isolated, RequestBody::TimedCall { .. }) => return None,
         (_, RequestBody::Ping) => ResponseBody::Done,
+        (_, RequestBody::ReadClock) => ResponseBody::Clock(time_ms),
         (_, RequestBody::Topology { first_timeline, .. }) => ResponseBody::Topology(Topology {
             nodes: state.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect(),
             first_timeline,

@@ -104,7 +104,11 @@ impl Transport {
             return Ok(());
         }
         let welcome: Welcome = result.clone().map(|_| self.node);
-        connection.stream.output.push_message(&(welcome, FORWARDING_FEATURE));
+        connection.stream.output.push_message(&(
+            welcome,
+            FORWARDING_FEATURE,
+            self.deadline_clock.get_time_ms(Instant::now()),
+        ));
         (connection.role, connection.operator_digest) =
             result.map_err(|failure| StreamError::Protocol(failure.message))?;
         connection.stream.consume_frame();
@@ -175,11 +179,12 @@ impl Transport {
                         let is_quick = frame.len() <= MAX_QUICK_CALL_BYTES && request.body.get_call().is_some();
                         stream.consume_frame();
                         self.report.client_requests_total += 1;
+                        let operator = *operator_digest;
                         match request.body {
                             RequestBody::Forward { node, request: body } => {
                                 self.forward_request(id, request.request_id, node, body)
                             }
-                            _ => handler.handle_request(self.now, id, *operator_digest, request),
+                            _ => self.dispatch_request(id, operator, request, handler),
                         }
                         if is_quick {
                             continue;

@@ -119,11 +119,11 @@ impl Transport {
                     match decode_message(&request) {
                         Ok(body) => {
                             let connection = self.forwarding.register_origin((peer, operator));
-                            return handler.handle_request(
-                                self.now,
+                            return self.dispatch_request(
                                 connection,
                                 operator,
                                 Request { request_id: ticket, body },
+                                handler,
                             );
                         }
                         Err(error) => build_refusal(ErrorCode::InvalidRequest, format!("malformed request: {error}")),

@@ -14,6 +14,7 @@
 
 mod clients;
 mod datagrams;
+mod deadlines;
 mod forwarding;
 mod peers;
 mod renewal;
@@ -160,6 +161,7 @@ pub struct Transport {
     scratch: Box<[u8]>,
     /// The time at which the current phase of the iteration began.
     now: Instant,
+    deadline_clock: deadlines::DeadlineClock,
     last_sweep_at: Instant,
     last_buffer_release_at: Instant,
     report: TransportReport,
@@ -215,6 +217,7 @@ impl Transport {
             peer_events: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             now,
+            deadline_clock: deadlines::DeadlineClock::new(now),
             last_sweep_at: now,
             last_buffer_release_at: now,
             report: TransportReport::default(),
