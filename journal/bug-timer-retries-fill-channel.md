@@ -11,6 +11,6 @@ Without that, they became due behind the first executions, and the next two mess
 
 **Cost.** After the vat returns, the last timer can wait for one round of retries: 30 to 90 s for 30,000. A message still waits for the first execution of each timer before it.
 
-**Open.** A stalled message still blocks the timers behind it: `history/stalled_message_blocks_timers`.
+A stalled message still blocked the timers behind it, until [a later fix](bug-stalled-message-blocks-timers.md).
 
 **Test.** `retries_of_many_stalled_timers_leave_their_channel_free` found 1,658 of 2,000 timers in the channel before the fix, and allows 50.

@@ -9,6 +9,7 @@ use vatline_model::{
 use crate::{
     Host,
     cells::{Digest, Footprint, RowSource, Workspace, WorkspaceTurn, Write},
+    channel::ChannelId,
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
     outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
@@ -48,8 +49,15 @@ impl Claim {
     pub fn get_key(&self) -> Key {
         match self {
             Self::Outcome { id, .. } => id.get_result_key(),
-            Self::Inbox { source, .. } => get_inbox_key(*source),
+            Self::Inbox { source, position, .. } => {
+                ChannelId::from_position(*source, *position).get_key(KeySpace::Inbox)
+            }
         }
+    }
+
+    pub fn get_channel(&self) -> Option<ChannelId> {
+        let Self::Inbox { source, position, .. } = *self else { return None };
+        Some(ChannelId::from_position(source, position))
     }
 
     /// Returns true if `verdict` is stored until the client acknowledges it.
@@ -131,10 +139,6 @@ impl Claim {
             footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
         }
     }
-}
-
-pub(crate) fn get_inbox_key(source: TimelineId) -> Key {
-    Key::new(KeySpace::Inbox).with_suffix(&source.0.to_be_bytes())
 }
 
 /// Ignores the order of the members of objects, which many JSON libraries do not keep.

@@ -17,6 +17,7 @@ mod admin;
 mod admission;
 mod api;
 mod cells;
+mod channel;
 mod claim;
 mod clock;
 mod codec;
@@ -265,9 +266,9 @@ impl Transactions {
             }
             this.call_executor(host, Executor::run_transaction)
         });
-        while let Some((source, destination)) = self.services.channel_memory.pop_channel(&self.services.settings) {
+        while let Some((source, channel)) = self.services.channel_memory.pop_channel(&self.services.settings) {
             if let Some(leader) = self.leaders.get_mut(&source) {
-                leader.ship_queued_messages(&mut self.services, host, destination);
+                leader.ship_queued_messages(&mut self.services, host, channel);
             }
         }
         let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();

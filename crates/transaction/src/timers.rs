@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use vatline_commit::AttemptId;
 use vatline_model::{Epoch, TimelineId};
 
-use crate::wire::{Priority, TaskId};
+use crate::{
+    channel::ChannelId,
+    wire::{Priority, TaskId},
+};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Timer {
@@ -38,7 +41,7 @@ pub(crate) enum LeaderTimer {
         is_repeated: bool,
     },
     ExpireReservation(Priority),
-    Reship(TimelineId),
+    Reship(ChannelId),
     /// Carries the due time of the application timer that it was set for.
     FireTimers(u64),
     Purge,

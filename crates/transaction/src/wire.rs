@@ -11,6 +11,7 @@ use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddre
 
 use crate::{
     cells::Footprint,
+    channel::ChannelId,
     outcomes::Verdict,
     read_order::{Validation, ValidationRequest},
     relay::Packet,
@@ -152,11 +153,11 @@ pub(crate) enum Request {
     Witness(WitnessMessage),
     /// The oldest unacknowledged messages of a channel.
     Deliver {
-        source: TimelineId,
+        source: ChannelId,
         messages: Vec<(Position, Message)>,
     },
     Delivered {
-        destination: TimelineId,
+        destination: ChannelId,
         position: Position,
     },
     Legacy(Box<legacy::Message>),

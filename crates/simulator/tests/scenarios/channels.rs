@@ -191,3 +191,49 @@ fn messages_of_handlers_use_none_of_the_credit_of_calls() -> TestResult {
     assert!(count_undelivered(&simulation) >= 600);
     simulation.verify()
 }
+
+/// Returns a send from `source` to `B`.
+fn create_send(simulation: &mut Simulation, source: TimelineId, delay_ms: u64, steps: Vec<Step>) -> Step {
+    let handler = simulation.generator.create_program(steps);
+    Step::Send { sender: get_field(source, 0).object, destination: B, delay_ms, handler }
+}
+
+#[test]
+fn stalled_message_delays_later_messages_but_no_timer() -> TestResult {
+    for source in [A, B] {
+        let mut simulation = start_cluster()?;
+        crash_majority(&mut simulation, C)?;
+        let stalled_send = create_send(&mut simulation, source, 0, vec![append(B, 1), append(C, 1)]);
+        let (_, task) = simulation.submit_call(source, vec![stalled_send]);
+        expect_commit(&mut simulation, task)?;
+        for expected_length in 1..=3 {
+            let steps = [(0, 1), (100, 2)]
+                .map(|(delay_ms, index)| create_send(&mut simulation, source, delay_ms, vec![append(B, index)]));
+            let (_, task) = simulation.submit_call(source, steps.into());
+            expect_commit(&mut simulation, task)?;
+            simulation.run_for(Duration::from_secs(5))?;
+            assert_eq!([get_length(&mut simulation, B, 1)?, get_length(&mut simulation, B, 2)?], [0, expected_length]);
+            let leader = simulation.find_leader(source)?;
+            simulation.cluster.crash_node(leader, Crash::PowerLoss);
+            simulation.cluster.start_node(leader);
+        }
+        simulation.verify()?;
+        assert_eq!([get_length(&mut simulation, B, 1)?, get_length(&mut simulation, B, 2)?], [4, 3]);
+    }
+    Ok(())
+}
+
+#[test]
+fn timer_waits_for_earlier_messages_that_make_progress() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let mut steps: Vec<_> = (0..1000).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
+    steps.push(create_send(&mut simulation, A, 1, vec![append(B, 2)]));
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_millis(300))?;
+    assert_eq!(get_length(&mut simulation, B, 2)?, 0);
+    assert!(count_undelivered(&simulation) > 1);
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, B, 2)?, 1);
+    Ok(())
+}

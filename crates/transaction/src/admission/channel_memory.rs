@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use vatline_model::TimelineId;
 
 use super::ByteShare;
-use crate::Settings;
+use crate::{Settings, channel::ChannelId};
 
 /// Shipments up to this size may use each bound twice over, so that large messages do not delay ordinary ones.
 pub(crate) const MAX_SMALL_SHIPMENT_BYTES: usize = 16 << 10;
@@ -15,7 +15,7 @@ pub(crate) struct ChannelMemory {
     pub inboxes: ByteShare,
     pub shipments: ByteShare,
     /// The source and the destination of each channel that waits for room in `shipments`. Any item can be stale.
-    pub queued_channels: VecDeque<(TimelineId, TimelineId)>,
+    pub queued_channels: VecDeque<(TimelineId, ChannelId)>,
     /// The monotonic time of the latest step that fired timers, and the size of their messages.
     fired_at: Duration,
     fired_bytes: usize,
@@ -47,7 +47,7 @@ impl ChannelMemory {
     }
 
     /// Returns the next queued channel, if there is room for its shipment.
-    pub fn pop_channel(&mut self, settings: &Settings) -> Option<(TimelineId, TimelineId)> {
+    pub fn pop_channel(&mut self, settings: &Settings) -> Option<(TimelineId, ChannelId)> {
         self.queued_channels.pop_front_if(|_| self.shipments.get_total_bytes() < settings.max_shipped_bytes)
     }
 

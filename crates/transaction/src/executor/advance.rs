@@ -9,6 +9,7 @@ use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source:
 use crate::{
     Output,
     cells::{Footprint, Footprints, Needs, RowBase, RowFootprint, Workspace},
+    channel::ChannelId,
     claim::{Claim, Retention, execute_turn, is_same_request},
     context::Context,
     leader::Freshness,
@@ -30,6 +31,7 @@ impl Executor {
                     read_recorded_answer(leader.open_outcomes(context.host), &transaction, id, retention)
                 }
                 Claim::Inbox { source, position, .. } => {
+                    let source = ChannelId::from_position(source, position);
                     (leader.read_inbox_position(context.host, source) >= position).then_some(ResponseBody::Done)
                 }
             };

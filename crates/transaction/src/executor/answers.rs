@@ -3,7 +3,7 @@
 use vatline_model::{ErrorCode, Failure, client::ResponseBody};
 
 use super::{Executor, Origin, Phase, Transaction};
-use crate::{claim::Claim, context::Context, outcomes::Verdict, wire::Request};
+use crate::{channel::ChannelId, claim::Claim, context::Context, outcomes::Verdict, wire::Request};
 
 /// Whether an answer can leave now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,7 +136,7 @@ impl Executor {
             }
             Origin::Upgrade { query, .. } => self.finish_upgrade(context, query, body),
             Origin::Delivery { claim } => {
-                let (Some(leader), Claim::Inbox { source, .. }) = (leader, claim) else { return };
+                let (Some(leader), Some(source)) = (leader, claim.get_channel()) else { return };
                 if let Some(next) = leader.take_next_message(context.services, context.host, source) {
                     self.start_delivery(context, transaction.epoch, next);
                 }
@@ -151,6 +151,7 @@ impl Executor {
             return false;
         };
         let leader = context.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
+        let source = ChannelId::from_position(source, position);
         leader.is_some_and(|leader| {
             leader.has_inbox(source) && leader.read_inbox_position(context.host, source) < position
         })

@@ -8,7 +8,7 @@ use super::{Executor, Job, Phase, Transaction};
 use crate::{
     Output,
     cells::{Fetched, Footprints, Needs, RowSource, Workspace},
-    claim::{Claim, execute_turn, get_inbox_key},
+    claim::{Claim, execute_turn},
     context::Context,
     leader::Freshness,
     outcomes::Verdict,
@@ -157,8 +157,8 @@ impl Executor {
         }
         self.register_long_query(context, &mut transaction);
         let mut cache = transaction.cache.take_contents();
-        if let Some(Claim::Inbox { source, .. }) = claim {
-            let key = get_inbox_key(source);
+        if let Some(claim @ Claim::Inbox { .. }) = claim {
+            let key = claim.get_key();
             cache
                 .rows
                 .insert(RowAddress { timeline: root, key: key.clone() }, context.host.timelines.read_row(root, &key));

@@ -7,6 +7,7 @@ use vatline_model::{Message, RowAddress, client::ResponseBody};
 use super::{Executor, Transaction, answers::Durability};
 use crate::{
     cells::{Sending, Workspace, Write},
+    channel::ChannelId,
     claim::Claim,
     codec::encode_cell,
     context::Context,
@@ -47,7 +48,7 @@ impl Executor {
             && position.is_timer()
             && let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch)
             && !leader.is_prepared(&claim.get_key())
-            && leader.read_inbox_position(context.host, source) == previous
+            && leader.read_inbox_position(context.host, ChannelId::for_timers(source)) == previous
             && let (method, arguments) = (invocation.method.clone(), invocation.arguments.clone())
             && let message = (Message { target: invocation.target, method, arguments, deploy })
             // A deploy that searches for this message could miss it in both timelines.
@@ -57,7 +58,7 @@ impl Executor {
             let spacing = now.saturating_sub(transaction.started_at) * RETRY_SPACING_FACTOR;
             let spaced_at = leader.last_timer_retry_at + spacing.clamp(MIN_RETRY_SPACING, TIMER_RETRY_DELAY);
             // Retries that became due behind a backlog would lose their spacing.
-            let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(root);
+            let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(ChannelId::for_timers(root));
             leader.last_timer_retry_at = spaced_at.max(now + TIMER_RETRY_DELAY + backlog_time);
             let due_time = context.host.timelines.get_wall_time(context.host.now) + (leader.last_timer_retry_at - now);
             let timer = Sending { message, due_ms: Some(due_time.as_millis() as u64), is_from_call: false };
@@ -75,7 +76,7 @@ impl Executor {
     fn evict_handler(&mut self, context: &mut Context, transaction: Box<Transaction>) {
         let leader =
             context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
-        if let (Some(leader), Some(Claim::Inbox { source, .. })) = (leader, transaction.get_claim()) {
+        if let (Some(leader), Some(source)) = (leader, transaction.get_claim().and_then(|claim| claim.get_channel())) {
             leader.evict_inbox(context.services, context.host, source);
         }
         self.interrupt(context, transaction);

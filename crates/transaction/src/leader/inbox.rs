@@ -3,13 +3,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatline_model::{Message, TimelineId, Urgency};
+use vatline_model::{KeySpace, Message, Urgency};
 
 use super::{Gated, Leader};
 use crate::{
     Host,
     admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, PROGRESS_INTERVAL},
-    claim::{Claim, get_inbox_key},
+    channel::ChannelId,
+    claim::Claim,
     codec::decode_row,
     services::Services,
     wire::{Position, Request},
@@ -30,7 +31,7 @@ impl Leader {
         &mut self,
         services: &mut Services,
         host: &mut Host,
-        source: TimelineId,
+        source: ChannelId,
         messages: Vec<(Position, Message)>,
     ) -> Option<(Claim, Message)> {
         let is_idle = !self.inboxes.contains_key(&source);
@@ -60,13 +61,13 @@ impl Leader {
         &mut self,
         services: &mut Services,
         host: &mut Host,
-        source: TimelineId,
+        source: ChannelId,
     ) -> Option<(Claim, Message)> {
         let inbox = self.inboxes.get_mut(&source)?;
         let next = inbox.waiting.pop_front().map(|(position, message, share)| {
             inbox.running_share = Some(share);
             let previous = std::mem::replace(&mut inbox.running, position);
-            (Claim::Inbox { source, previous, position, deploy: message.deploy }, message)
+            (Claim::Inbox { source: source.peer, previous, position, deploy: message.deploy }, message)
         });
         if next.is_none() {
             self.inboxes.remove(&source);
@@ -79,28 +80,30 @@ impl Leader {
         next
     }
 
-    fn acknowledge_messages(&mut self, services: &mut Services, host: &mut Host, source: TimelineId) {
-        let request =
-            Request::Delivered { destination: self.timeline, position: self.read_inbox_position(host, source) };
+    fn acknowledge_messages(&mut self, services: &mut Services, host: &mut Host, source: ChannelId) {
+        let request = Request::Delivered {
+            destination: ChannelId { peer: self.timeline, ..source },
+            position: self.read_inbox_position(host, source),
+        };
         self.after_commit(
             services,
             host,
             Urgency::Immediate,
-            Gated::Send { timeline: source, request, is_deferrable: false },
+            Gated::Send { timeline: source.peer, request, is_deferrable: false },
         );
     }
 
     /// Drops the messages of `source`, which ships them again. The caller ends the running one.
-    pub fn evict_inbox(&mut self, services: &mut Services, host: &mut Host, source: TimelineId) {
+    pub fn evict_inbox(&mut self, services: &mut Services, host: &mut Host, source: ChannelId) {
         self.inboxes.remove(&source);
         self.acknowledge_messages(services, host, source);
     }
 
-    pub fn has_inbox(&self, source: TimelineId) -> bool {
+    pub fn has_inbox(&self, source: ChannelId) -> bool {
         self.inboxes.contains_key(&source)
     }
 
-    pub fn read_inbox_position(&self, host: &mut Host, source: TimelineId) -> Position {
-        decode_row(&host.timelines.read_row(self.timeline, &get_inbox_key(source))).unwrap_or_default()
+    pub fn read_inbox_position(&self, host: &mut Host, source: ChannelId) -> Position {
+        decode_row(&host.timelines.read_row(self.timeline, &source.get_key(KeySpace::Inbox))).unwrap_or_default()
     }
 }

@@ -59,7 +59,8 @@ use vatline_model::{
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
 use crate::{
     Host, Requester,
-    codec::{decode_row, decode_tagged_rows},
+    channel::ChannelId,
+    codec::decode_tagged_rows,
     outcomes::Outcomes,
     services::Services,
     timers::{LeaderTimer, Timer},
@@ -113,9 +114,9 @@ pub(crate) struct Leader {
     committed_entry: Option<LogEntryNumber>,
     pacing: pacing::Pacing,
     /// By destination, those with undelivered messages.
-    channels: BTreeMap<TimelineId, Channel>,
+    channels: BTreeMap<ChannelId, Channel>,
     /// By source, those with messages to handle.
-    inboxes: BTreeMap<TimelineId, Inbox>,
+    inboxes: BTreeMap<ChannelId, Inbox>,
     /// The due time of the application timer for which a `FireTimers` is scheduled.
     pub next_timer_ms: Option<u64>,
     /// The monotonic time of the last scheduled retry of a timer that needs a lost timeline.
@@ -186,8 +187,8 @@ impl Leader {
             leader.schedule(services, host, Duration::ZERO, LeaderTimer::Inquire(record.attempt));
         }
         leader.restore_legacy_attempts(services, host, &rows);
-        for size in select(KeySpace::Channel).filter_map(decode_row) {
-            leader.restore_channel(services, host, size);
+        for (key, row) in rows.iter().filter(|(key, _)| key.is_in(KeySpace::Channel)) {
+            leader.restore_channel(services, host, key, row);
         }
         if select(KeySpace::Purge).next().is_some() {
             leader.schedule_purge(services, host);

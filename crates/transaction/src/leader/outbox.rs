@@ -2,7 +2,8 @@
 //!
 //! A message is a row ordered by destination and [`Position`]. Each shipment starts at the oldest unacknowledged
 //! message, so the receiver sees no gap, and stops before the position of any undecided attempt that sends to the same
-//! destination. A timer is a row ordered by due time that moves to the outbox when it is due.
+//! destination. A timer is a row ordered by due time that moves to the outbox of a separate channel when it is due.
+//! There it waits for the earlier messages to the same destination, unless they are stalled.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -14,6 +15,7 @@ use crate::{
     Host,
     admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
     cells::{Footprint, Sending},
+    channel::ChannelId,
     codec::{decode_row, encode_row},
     router::Health,
     services::Services,
@@ -45,6 +47,19 @@ pub(super) struct Channel {
     flow_state: FlowState,
 }
 
+impl Channel {
+    /// Returns true if the receiver has a majority and has ignored two shipments.
+    fn is_stalled(&self) -> bool {
+        self.reship_count >= 2
+    }
+
+    /// Returns a lower bound of the undelivered messages, unless they are stalled or wait for an undecided attempt.
+    fn get_active_position(&self) -> Option<Position> {
+        let queued_position = matches!(self.flow_state, FlowState::Queued).then_some(self.acknowledged);
+        self.shipped.first().copied().or(queued_position).filter(|_| !self.is_stalled())
+    }
+}
+
 /// A channel's part in [`crate::admission::ChannelMemory`].
 #[derive(Debug, Default)]
 enum FlowState {
@@ -62,41 +77,40 @@ pub(super) fn append_position(key: Key, position: Position) -> Key {
     key.with_suffix(&position.timestamp.0.to_be_bytes()).with_suffix(&position.index.to_be_bytes())
 }
 
-fn get_channel_key(space: KeySpace, destination: TimelineId) -> Key {
-    Key::new(space).with_suffix(&destination.0.to_be_bytes())
-}
-
-fn get_outbox_key(destination: TimelineId, position: Position) -> Key {
-    append_position(get_channel_key(KeySpace::Outbox, destination), position)
+fn get_outbox_key(id: ChannelId, position: Position) -> Key {
+    append_position(id.get_key(KeySpace::Outbox), position)
 }
 
 impl Leader {
-    pub(super) fn restore_channel(&mut self, services: &mut Services, host: &mut Host, size: ChannelSize) {
-        self.channels.insert(size.destination, Channel { message_count: size.message_count, ..Channel::default() });
+    pub(super) fn restore_channel(&mut self, services: &mut Services, host: &mut Host, key: &Key, row: &Row) {
+        let Some(size) = decode_row::<ChannelSize>(row) else { return };
+        let is_for_timers = *key == ChannelId::for_timers(size.destination).get_key(KeySpace::Channel);
+        let id = ChannelId { peer: size.destination, is_for_timers };
+        self.channels.insert(id, Channel { message_count: size.message_count, ..Channel::default() });
         services.backpressure.resize_backlog(host.now.monotonic, size.destination, size.message_count);
         // Pending batches hold back messages too, and the sequencer restores their locks after the leader has started.
-        self.schedule(services, host, Duration::ZERO, LeaderTimer::Reship(size.destination));
+        self.schedule(services, host, Duration::ZERO, LeaderTimer::Reship(id));
     }
 
     pub fn get_undelivered_count(&self) -> u64 {
         self.channels.values().map(|channel| channel.message_count as u64).sum()
     }
 
-    pub fn get_channel_length(&self, destination: TimelineId) -> u32 {
-        self.channels.get(&destination).map_or(0, |channel| channel.message_count as u32)
+    pub fn get_channel_length(&self, id: ChannelId) -> u32 {
+        self.channels.get(&id).map_or(0, |channel| channel.message_count as u32)
     }
 
     /// Returns true if calls must not send to `destination` now.
     pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
         let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
-        self.channels.get(&destination).is_some_and(is_at_limit)
+        self.channels.get(&ChannelId::for_messages(destination)).is_some_and(is_at_limit)
             || (services.backpressure.check_sender(host.now.monotonic, destination).is_err()
                 && services.router.get_health(destination) != Health::Unavailable)
     }
 
     pub(super) fn close_channels(&self, services: &mut Services) {
-        for (&destination, channel) in &self.channels {
-            services.backpressure.resize_backlog(Duration::ZERO, destination, -channel.message_count);
+        for (id, channel) in &self.channels {
+            services.backpressure.resize_backlog(Duration::ZERO, id.peer, -channel.message_count);
         }
     }
 
@@ -108,19 +122,19 @@ impl Leader {
                 host.timelines.insert_row(self.timeline, key, encode_row(&(due_ms, message)));
                 self.schedule_timer(services, host, due_ms);
             } else {
-                let destination = message.target.timeline;
+                let id = ChannelId::from_position(message.target.timeline, position);
                 host.timelines.insert_row(
                     self.timeline,
-                    get_outbox_key(destination, position),
+                    get_outbox_key(id, position),
                     encode_row(&(position, message)),
                 );
-                self.resize_channel(services, host, destination, 1);
+                self.resize_channel(services, host, id, 1);
                 let origin = match is_from_call {
                     true => MessageOrigin::Call,
                     false if position.is_timer() => MessageOrigin::Timer,
                     false => MessageOrigin::Handler,
                 };
-                services.backpressure.charge_message(host.now.monotonic, destination, origin);
+                services.backpressure.charge_message(host.now.monotonic, id.peer, origin);
             }
         }
     }
@@ -144,14 +158,10 @@ impl Leader {
         }
     }
 
-    pub fn handle_delivered(
-        &mut self,
-        services: &mut Services,
-        host: &mut Host,
-        destination: TimelineId,
-        position: Position,
-    ) {
-        let Some(channel) = self.channels.get_mut(&destination) else { return };
+    pub fn handle_delivered(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, position: Position) {
+        let is_bypassing_stall =
+            id.is_for_timers && self.channels.get(&ChannelId::for_messages(id.peer)).is_some_and(Channel::is_stalled);
+        let Some(channel) = self.channels.get_mut(&id) else { return };
         let delivered_count = channel.shipped.partition_point(|&shipped| shipped <= position);
         if delivered_count == 0 {
             return;
@@ -159,24 +169,27 @@ impl Leader {
         channel.acknowledged = channel.shipped[delivered_count - 1];
         (channel.reship_count, channel.flow_state) = (0, FlowState::Idle);
         let age = Duration::from_nanos(services.clock.tick(host.now).0.saturating_sub(channel.shipped[0].timestamp.0));
-        services.backpressure.record_delivery(host.now.monotonic, destination, delivered_count, age);
+        // Backpressure applies only to a backlog that makes progress.
+        if !is_bypassing_stall {
+            services.backpressure.record_delivery(host.now.monotonic, id.peer, delivered_count, age);
+        }
         for position in channel.shipped.drain(..delivered_count) {
-            host.timelines.write_row(self.timeline, get_outbox_key(destination, position), Row::default());
+            host.timelines.write_row(self.timeline, get_outbox_key(id, position), Row::default());
         }
         if !channel.shipped.is_empty() {
             // The receiver has the rest of the shipment and is making progress.
             let timeout = get_reship_timeout(services, channel);
             channel.reship_at = host.now.monotonic + timeout;
-            self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
+            self.schedule(services, host, timeout, LeaderTimer::Reship(id));
         }
-        self.resize_channel(services, host, destination, -(delivered_count as i64));
+        self.resize_channel(services, host, id, -(delivered_count as i64));
         self.request_commit(services, host, Urgency::Deferred);
-        self.ship_messages(services, host, destination);
+        self.ship_messages(services, host, id.peer);
     }
 
-    pub(super) fn reship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
-        let Some(channel) = self.channels.get_mut(&destination).filter(|channel| !channel.shipped.is_empty()) else {
-            return self.ship_messages(services, host, destination);
+    pub(super) fn reship_messages(&mut self, services: &mut Services, host: &mut Host, id: ChannelId) {
+        let Some(channel) = self.channels.get_mut(&id).filter(|channel| !channel.shipped.is_empty()) else {
+            return self.ship_messages(services, host, id.peer);
         };
         if matches!(channel.flow_state, FlowState::InTransit { expires_at, .. } if host.now.monotonic >= expires_at) {
             channel.flow_state = FlowState::Idle;
@@ -184,27 +197,24 @@ impl Leader {
         if host.now.monotonic < channel.reship_at {
             return;
         }
-        if services.router.probe_timeline(host, destination) != Health::Healthy {
-            return self.schedule(
-                services,
-                host,
-                services.timeouts().delivery_interval,
-                LeaderTimer::Reship(destination),
-            );
+        if services.router.probe_timeline(host, id.peer) != Health::Healthy {
+            channel.reship_count = 0;
+            return self.schedule(services, host, services.timeouts().delivery_interval, LeaderTimer::Reship(id));
         }
         channel.reship_count += 1;
-        self.send_shipment(services, host, destination, services.channel_memory.can_ship(&services.settings, false));
+        self.send_shipment(services, host, id, services.channel_memory.can_ship(&services.settings, false));
+        self.ship_messages(services, host, id.peer);
     }
 
-    fn resize_channel(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId, delta: i64) {
-        services.backpressure.resize_backlog(host.now.monotonic, destination, delta);
-        let channel = self.channels.entry(destination).or_default();
+    fn resize_channel(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, delta: i64) {
+        services.backpressure.resize_backlog(host.now.monotonic, id.peer, delta);
+        let channel = self.channels.entry(id).or_default();
         let is_new = channel.message_count == 0;
         channel.message_count += delta;
-        let key = get_channel_key(KeySpace::Channel, destination);
-        let size = ChannelSize { destination, message_count: channel.message_count };
+        let key = id.get_key(KeySpace::Channel);
+        let size = ChannelSize { destination: id.peer, message_count: channel.message_count };
         if size.message_count == 0 {
-            self.channels.remove(&destination);
+            self.channels.remove(&id);
             host.timelines.write_row(self.timeline, key, Row::default());
         } else if is_new {
             host.timelines.insert_row(self.timeline, key, encode_row(&size));
@@ -214,49 +224,44 @@ impl Leader {
     }
 
     /// Ships on a channel that has left the queue of the node.
-    pub fn ship_queued_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
-        let channel = self.channels.get_mut(&destination);
+    pub fn ship_queued_messages(&mut self, services: &mut Services, host: &mut Host, id: ChannelId) {
+        let channel = self.channels.get_mut(&id);
         if let Some(channel) = channel.filter(|channel| matches!(channel.flow_state, FlowState::Queued)) {
             channel.flow_state = FlowState::Idle;
-            self.send_shipment(services, host, destination, true);
+            self.send_shipment(services, host, id, true);
+            self.ship_messages(services, host, id.peer);
         }
     }
 
     fn ship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
-        if self.channels.get(&destination).is_some_and(|channel| channel.shipped.is_empty()) {
-            self.send_shipment(
-                services,
-                host,
-                destination,
-                services.channel_memory.can_ship(&services.settings, false),
-            );
+        for id in [ChannelId::for_messages(destination), ChannelId::for_timers(destination)] {
+            if self.channels.get(&id).is_some_and(|channel| channel.shipped.is_empty()) {
+                self.send_shipment(services, host, id, services.channel_memory.can_ship(&services.settings, false));
+            }
         }
     }
 
     /// Unless the node `has_room`, the channel is queued instead, or sends only if its whole shipment is small.
-    fn send_shipment(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId, has_room: bool) {
+    fn send_shipment(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, has_room: bool) {
+        let barrier = self.find_barrier(id);
         let is_ready = |channel: &&mut Channel| !matches!(channel.flow_state, FlowState::Queued);
-        let Some(channel) = self.channels.get_mut(&destination).filter(is_ready) else { return };
-        let undecided = self.locks.iter_prepared().map(|(_, grant)| grant);
-        let senders = undecided.filter(|grant| grant.footprint.iter_destinations().any(|other| other == destination));
-        let barrier = senders.map(|grant| grant.timestamp).min().unwrap_or(Timestamp(u64::MAX));
+        let Some(channel) = self.channels.get_mut(&id).filter(is_ready) else { return };
         let range = KeyRange {
-            start: get_outbox_key(destination, channel.acknowledged).get_successor(),
-            end: get_outbox_key(destination, Position { timestamp: barrier, index: 0 }),
+            start: get_outbox_key(id, channel.acknowledged).get_successor(),
+            end: get_outbox_key(id, barrier.unwrap_or(Position { timestamp: Timestamp(u64::MAX), index: 0 })),
         };
         if range.is_empty() {
             return channel.shipped.clear();
         }
         let limit = services.settings.max_delivery_messages.min(channel.message_count.try_into().unwrap_or(u32::MAX));
-        // A receiver that has ignored two shipments is stalled, and needs only the first messages until it continues.
-        let max_bytes =
-            if has_room && channel.reship_count < 2 { MAX_DELIVERY_BYTES } else { MAX_SMALL_SHIPMENT_BYTES };
+        // A stalled receiver needs only the first messages until it continues.
+        let max_bytes = if has_room && !channel.is_stalled() { MAX_DELIVERY_BYTES } else { MAX_SMALL_SHIPMENT_BYTES };
         let page = host.timelines.scan_page(self.timeline, &Scan::forward(range, limit), max_bytes);
         if !(has_room
             || services.channel_memory.can_ship(&services.settings, page.byte_count < MAX_SMALL_SHIPMENT_BYTES))
         {
             channel.flow_state = FlowState::Queued;
-            return services.channel_memory.queued_channels.push_back((self.timeline, destination));
+            return services.channel_memory.queued_channels.push_back((self.timeline, id));
         }
         let messages: Vec<(Position, Message)> = page.rows.iter().filter_map(|(_, row)| decode_row(row)).collect();
         channel.shipped = messages.iter().map(|(position, _)| *position).collect();
@@ -269,16 +274,26 @@ impl Leader {
             (services.channel_memory.shipments.create_share(page.byte_count), services.timeouts().delivery_interval);
         channel.flow_state = FlowState::InTransit { _share: share, expires_at: host.now.monotonic + transit_time };
         if transit_time < timeout {
-            self.schedule(services, host, transit_time, LeaderTimer::Reship(destination));
+            self.schedule(services, host, transit_time, LeaderTimer::Reship(id));
         }
-        self.schedule(services, host, timeout, LeaderTimer::Reship(destination));
-        let request = Request::Deliver { source: self.timeline, messages };
+        self.schedule(services, host, timeout, LeaderTimer::Reship(id));
+        let request = Request::Deliver { source: ChannelId { peer: self.timeline, ..id }, messages };
         self.after_commit(
             services,
             host,
             Urgency::Immediate,
-            Gated::Send { timeline: destination, request, is_deferrable: false },
+            Gated::Send { timeline: id.peer, request, is_deferrable: false },
         );
+    }
+
+    /// Returns the position before which a shipment of channel `id` must end.
+    fn find_barrier(&self, id: ChannelId) -> Option<Position> {
+        if id.is_for_timers {
+            return self.channels.get(&ChannelId::for_messages(id.peer))?.get_active_position();
+        }
+        let undecided = self.locks.iter_prepared().map(|(_, grant)| grant);
+        let senders = undecided.filter(|grant| grant.footprint.iter_destinations().any(|other| other == id.peer));
+        senders.map(|grant| Position { timestamp: grant.timestamp, index: 0 }).min()
     }
 
     pub(super) fn schedule_first_timer(&mut self, services: &mut Services, host: &mut Host) {

@@ -83,7 +83,7 @@ impl Router {
                 | CommitMessage::RequestDecision { participant: sender, .. }
                 | CommitMessage::PromiseWitness { participant: sender, .. },
             ) => sender,
-            Request::Deliver { source, .. } => source,
+            Request::Deliver { source, .. } => source.peer,
             ref request => match find_stream_sender(request) {
                 Some(timeline) => timeline,
                 None => return,
