@@ -64,6 +64,7 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
                 result => result?,
             }
             page.next = turns.get(PAGE_TURN_COUNT - 1).map(|turn| turn.index + 1);
+            page.error = page.error.or(scan.outage.map(|error| error.to_string()));
             page.gaps = scan.gaps.into_iter().map(|gap| gap.into_inner()).collect();
             turns
         }

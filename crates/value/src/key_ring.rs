@@ -4,7 +4,7 @@
 //! *activated*, and finally the keys that they replace are *retired*.
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{Reference, Token};
+use vatline_model::{Reference, Token, admin::server::KeyFingerprints};
 
 use crate::{ClusterKey, ValueError};
 
@@ -61,6 +61,12 @@ impl KeyRing {
 
     pub fn iter_all_keys(&self) -> impl Iterator<Item = &ClusterKey> {
         self.iter_accepted_keys().chain(&self.retired)
+    }
+
+    pub fn compute_fingerprints(&self) -> KeyFingerprints {
+        let hash_bytes = |bytes: &[u8]| hex::encode(blake3::derive_key("vatline cluster key fingerprint 1", bytes));
+        let keys = serde_json::to_vec(&Vec::from_iter(self.iter_accepted_keys())).expect("a key has no map");
+        KeyFingerprints { current_secret: hash_bytes(&self.current.secret), accepted_keys: hash_bytes(&keys) }
     }
 
     /// Returns false if no token that the cluster has issued can be invalid.

@@ -1,5 +1,7 @@
 //! `vatline backup`.
 
+mod key;
+
 use std::time::Instant;
 
 use anyhow::Context;
@@ -42,8 +44,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         (true, true) => BackupMode::SalvageAndOmit,
     };
     let client = cluster.create_operator_client()?;
-    let key_ring = ClusterDirectory::open(&cluster.directory)?.read_key_ring()?;
+    let directory = ClusterDirectory::open(&cluster.directory)?;
     let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
+    let key_ring = key::read_latest_key(&client, &directory, is_key_stored, is_salvage).await;
+    let key_ring = key_ring.context("no backup was made")?;
     let (bar, start_time) = (create_progress_bar("timelines")?, Instant::now());
     let report_progress = |progress: BackupProgress| match progress {
         BackupProgress::Copied { timeline_count, total_count } => {

@@ -104,6 +104,9 @@ impl Printer<'_> {
         let gaps: Vec<_> = scan.gaps.iter().map(|gap| format!("{} to {}", gap.start(), gap.end())).collect();
         let message =
             format!("no reachable node or archive has the turns {} of timeline={timeline}", format_list(&gaps, 12));
+        if let Some(error) = scan.outage {
+            return Err(explain_error(error).context(format!("the list may be incomplete: {message}")));
+        }
         match &scan.gaps[..] {
             [] if self.count == 0 => eprintln!("No transaction called or changed the object in this period."),
             [] => {}

@@ -27,3 +27,23 @@ fn a_search_by_id_denies_no_call_while_a_node_is_down() {
     cluster.assert_failure(&["record", "root", "--id", "unknown"], "may be incomplete");
     cluster.assert_failure(&["record", "--id", "unknown"], "may be incomplete");
 }
+
+#[test]
+fn a_history_fails_if_a_stopped_node_may_have_its_first_turns() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["deploy", APPLICATION_PATH]);
+    let [location, key_path] = ["backup", "backup/cluster.key"]
+        .map(|name| cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned());
+    cluster.run(&["backup", &location]);
+    // A backup has no turns, so the record of these nodes starts with a gap.
+    let restored = crate::backup::restore_cluster(&location, 3, &["--cluster-key", &key_path]);
+    restored.run(&["call", "root", "openPeriod"]);
+    wait_until(|| restored.try_run(&["record", "root"]).status.success());
+    restored.run(&["cluster", "stop", "--node", "3"]);
+    wait_until(|| {
+        let output = restored.try_run(&["record", "root"]);
+        assert!(!output.status.success());
+        String::from_utf8_lossy(&output.stdout).contains("openPeriod")
+            && String::from_utf8_lossy(&output.stderr).contains("node=3 may have it")
+    });
+}

@@ -40,6 +40,8 @@ pub struct TimelineScan {
     confirms_end: bool,
     /// The turns so far that no reachable source has, and that the filter might have selected.
     pub gaps: Vec<RangeInclusive<u64>>,
+    /// Set if a node that does not answer may have turns of `gaps`.
+    pub outage: Option<Error>,
 }
 
 #[derive(Debug, Default)]
@@ -83,7 +85,7 @@ impl TimelineScan {
                 Some(node) => node,
                 None => self.client.list_replica_nodes(timeline).await?[0],
             };
-            let FoundPage { node, page, .. } = self.client.read_record_page(asked_node, &self.request).await?;
+            let FoundPage { node, page, outage } = self.client.read_record_page(asked_node, &self.request).await?;
             self.node = Some(node);
             self.known_turn_count = self.known_turn_count.or(page.replica.map(|replica| replica.turn_count));
             if page.next_index > from_index {
@@ -93,6 +95,7 @@ impl TimelineScan {
                 }
             } else if let Some(end) = page.resumes_after {
                 self.gaps.push(page.next_index..=end.turn_count);
+                self.outage = self.outage.take().or(outage);
                 self.request.from_index = end.turn_count + 1;
             } else {
                 match self.end {
@@ -127,6 +130,7 @@ impl Client {
             end: None,
             confirms_end: true,
             gaps: Vec::new(),
+            outage: None,
         }
     }
 

@@ -29,6 +29,8 @@ pub struct SecretsReport {
     pub version: u64,
     /// A hash of the secrets.
     pub fingerprint: String,
+    /// `None` from a node of release 0.2.0.
+    pub key_fingerprints: Option<KeyFingerprints>,
     /// `None` while the node writes them to its disk.
     pub write_result: Option<Result<(), String>>,
     /// Whether the newest authority has issued the node's certificate.
@@ -37,6 +39,14 @@ pub struct SecretsReport {
     pub outdated_connection_count: usize,
     /// Requests since the start of the process with a token that a rotation was about to refuse.
     pub earlier_token_requests_total: u64,
+}
+
+/// Hashes that identify a cluster key, and do not prove that one has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyFingerprints {
+    pub current_secret: String,
+    /// It differs whenever the set of valid tokens does.
+    pub accepted_keys: String,
 }
 
 /// One call of a `console` method by application code.

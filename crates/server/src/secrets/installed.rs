@@ -205,6 +205,7 @@ impl InstalledSecrets {
         SecretsReport {
             version: self.secrets.version,
             fingerprint: self.secrets.compute_fingerprint(),
+            key_fingerprints: Some(self.secrets.key_ring.compute_fingerprints()),
             write_result: self.writer.is_none().then(|| self.write_result.clone()),
             has_current_certificate: self.identity.verify_issuer(&self.secrets.authority_certificates[0]).is_ok(),
             ..SecretsReport::default()

@@ -94,7 +94,10 @@ async fn rotate_cluster_key(is_finish: bool, options: &RotationOptions) -> anyho
         return finish_command(cluster, publisher, json!({}));
     }
     if publisher.secrets().key_ring.accepts_several_secrets() {
-        eprintln!("Continuing the unfinished rotation of the cluster key.");
+        eprintln!(
+            "Continuing the unfinished rotation of the cluster key. It creates no further key: if the new one has leaked \
+             too, run --finish and then rotate again."
+        );
     } else {
         ensure!(
             publisher.secrets().authority_certificates.len() == 1,
@@ -145,8 +148,9 @@ async fn rotate_operator_credential(steps: Steps, options: &RotationOptions) -> 
             "No rotation was unfinished, so the credential is unchanged. The command without --finish replaces it."
         );
     }
-    let is_repeat = steps.keeps_old && publisher.secrets().operator_digests.len() > 1;
-    if !steps.is_finish && !is_repeat {
+    if steps.keeps_old && publisher.is_resumed {
+        eprintln!("Continuing the interrupted rotation of the credential. It creates no further one.");
+    } else if !steps.is_finish {
         publisher.change_secrets(Rotation::add_operator_credential).await?;
     }
     if steps.keeps_old {

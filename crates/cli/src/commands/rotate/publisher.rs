@@ -57,7 +57,8 @@ impl Publisher {
         let _lock = directory.lock_manifest()?;
         let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
         let (listed_nodes, mut nodes) = (directory.read_manifest()?.nodes, Vec::new());
-        for Membership { member, state } in ask_directory::<Vec<_>>(&client, DirectoryRequest::ListMembers).await? {
+        let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ListMembers).await?;
+        for Membership { member, state } in &members {
             let node = member.id;
             match state {
                 MemberState::Removed => {}
@@ -70,6 +71,10 @@ impl Publisher {
                 _ => bail!("cluster.json lacks node={node}: use the cluster directory in which that node was added"),
             }
         }
+        let node_count = nodes.len();
+        // `node add` writes a node's secrets before it announces the node, and the map that was read can be stale.
+        let listed_ids = listed_nodes.iter().map(|listed| listed.id);
+        nodes.extend(listed_ids.filter(|node| members.iter().all(|known| known.member.id != *node)));
         let mut publisher = Self {
             cluster: cluster.clone(),
             is_forced: *is_forced,
@@ -79,7 +84,7 @@ impl Publisher {
             _lock,
             rotation,
             client,
-            node_count: nodes.len(),
+            node_count,
             confirming_nodes: nodes,
             unreachable_nodes: Vec::new(),
         };

@@ -1,5 +1,7 @@
 //! A command that reports success has replaced the secret that was live.
 
+use std::fs;
+
 use super::{assert_refused, convert_tokens, restore_backup, start_market, take_backup};
 use crate::harness::{TestCluster, wait_until};
 use rustix::process::Signal;
@@ -99,4 +101,46 @@ fn a_restore_needs_an_explicit_key_so_that_it_revives_no_replaced_token() {
     let restored = restore_backup(&backup, &["--cluster-key", cluster.path.join("cluster.key").to_str().unwrap()]);
     assert_refused(&restored, &leaked_root);
     restored.run(&["query", &root, "getSaleCount"]);
+}
+
+#[test]
+fn an_unfinished_rotation_does_not_keep_the_next_from_replacing_the_credential() {
+    let cluster = TestCluster::start(1);
+    let (arguments, path) = (["rotate", "operator-credential", "--keep-old"], cluster.path.join("operator.credential"));
+    cluster.run(&arguments);
+    let leaked_credential = fs::read(&path).unwrap();
+    cluster.run(&arguments);
+    cluster.run(&["rotate", "operator-credential", "--finish"]);
+    cluster.run(&["status"]);
+    fs::write(path, leaked_credential).unwrap();
+    assert!(!cluster.try_run(&["status"]).status.success());
+}
+
+#[test]
+fn a_backup_refuses_an_outdated_key_and_that_of_another_cluster() {
+    let cluster = TestCluster::start(1);
+    cluster.run(&["deploy", super::MARKET_PATH]);
+    let (key_path, rotation_path) = (cluster.path.join("cluster.key"), cluster.path.join("rotation.json"));
+    let first_key = fs::read_to_string(&key_path).unwrap();
+    cluster.run(&["rotate", "cluster-key"]);
+    let second_key = fs::read_to_string(&key_path).unwrap();
+    cluster.run(&["rotate", "token", "root"]);
+    let latest_key = fs::read_to_string(&key_path).unwrap();
+
+    // An interrupted rotation leaves cluster.key behind rotation.json.
+    fs::write(&key_path, &second_key).unwrap();
+    assert_eq!(fs::read_to_string(take_backup(&cluster, "interrupted") + "/cluster.key").unwrap(), latest_key);
+
+    fs::remove_file(rotation_path).unwrap();
+    let location = cluster.temporary_directory.path().join("outdated");
+    let arguments = ["backup", location.to_str().unwrap(), "--omit-cluster-key"];
+    for key in [first_key, "07".repeat(32)] {
+        fs::write(&key_path, key).unwrap();
+        cluster.assert_failure(&arguments, "is not the cluster's latest key");
+    }
+    fs::write(&key_path, second_key).unwrap();
+    cluster.assert_failure(&arguments[..2], "is not the cluster's latest key");
+    cluster.run(&arguments);
+    fs::write(&key_path, latest_key).unwrap();
+    take_backup(&cluster, "latest");
 }

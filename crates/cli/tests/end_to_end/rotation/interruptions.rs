@@ -79,3 +79,14 @@ fn a_node_add_that_took_effect_after_its_timeout_blocks_no_rotation() {
     cluster.run(&["node", "add", "--id", "2", "--port", &port]);
     assert_eq!(cluster.run_json(&["status"])["nodes"][1]["state"], "active");
 }
+
+#[test]
+fn a_certificate_rotation_does_not_omit_a_node_that_is_being_added() {
+    let cluster = TestCluster::start(1);
+    let directory = vatline_server::ClusterDirectory::open(&cluster.path).unwrap();
+    let plan = vatline_server::NodePlan::new(vatline_model::NodeId(2), "127.0.0.1", reserve_ports(2).into(), "");
+    // `node add` does this before it announces the node.
+    directory.add_node(&plan.unwrap(), None).unwrap();
+    cluster.assert_failure(&["rotate", "certificates"], "these nodes do not answer: 2");
+    assert_eq!(cluster.run_json(&["rotate", "certificates", "--force"])["excluded_nodes"][0], 2);
+}
