@@ -4,6 +4,7 @@ use std::{io, mem, time::Duration};
 
 use mio::net::TcpStream;
 use socket2::{SockRef, TcpKeepalive};
+use vatline_model::client::{NOTIFICATION_REQUEST_ID, Response, ResponseBody, Topology};
 
 use super::{HANDSHAKE_TIMEOUT, Role, Transport, build_timeout_error, get_index};
 
@@ -42,11 +43,13 @@ impl Transport {
     }
 
     fn sweep_connections(&mut self) {
-        let mut expired = Vec::new();
+        let (mut expired, mut uploading) = (Vec::new(), Vec::new());
         for (_, connection) in &mut self.connections {
             let idle_time = self.now - connection.last_received_at;
             if idle_time >= BUFFER_RELEASE_INTERVAL {
                 connection.stream.release_buffers();
+            } else if matches!(connection.role, Role::Client { .. }) && connection.stream.has_partial_frame() {
+                uploading.push(connection.id);
             }
             let is_active = idle_time + BUFFER_RELEASE_INTERVAL < self.config.keepalive_interval;
             let interval = self.config.keepalive_interval * if is_active { ACTIVE_KEEPALIVE_FACTOR } else { 1 };
@@ -59,6 +62,10 @@ impl Transport {
                 expired.push(connection.id);
             }
         }
+        // A client's ping waits behind its large request, so an empty notification shows it that this node is reading.
+        let body = ResponseBody::Topology(Topology::default());
+        let notification = Response { request_id: NOTIFICATION_REQUEST_ID, body };
+        uploading.into_iter().for_each(|id| self.send_response(id, &notification));
         for id in expired {
             self.close_connection(id, &build_timeout_error("handshake_timeout", HANDSHAKE_TIMEOUT));
         }

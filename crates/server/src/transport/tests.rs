@@ -326,12 +326,18 @@ impl BlockingClient {
         self.0.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat()).unwrap();
     }
 
-    fn read_message<T: serde::de::DeserializeOwned>(&mut self) -> T {
+    fn read_frame(&mut self) -> Vec<u8> {
         let mut header = [0; 4];
         self.0.read_exact(&mut header).unwrap();
         let mut body = vec![0; u32::from_le_bytes(header) as usize];
         self.0.read_exact(&mut body).unwrap();
-        postcard::from_bytes(&body).unwrap()
+        body
+    }
+
+    /// Skips the acknowledgements of uploads.
+    fn read_message<T: serde::de::DeserializeOwned>(&mut self) -> T {
+        let mut frames = std::iter::repeat_with(|| self.read_frame());
+        postcard::from_bytes(&frames.find(|frame| *frame != encode_upload_acknowledgement()).unwrap()).unwrap()
     }
 
     fn exchange_hello(&mut self, protocol_version: u32, credential: Option<&str>) -> Welcome {
@@ -344,6 +350,10 @@ impl BlockingClient {
         assert_eq!(self.0.read(&mut [0]).unwrap(), 0, "a `close_notify` alert follows the refusal");
         failure.code
     }
+}
+
+fn encode_upload_acknowledgement() -> Vec<u8> {
+    postcard::to_stdvec(&Response { request_id: 0, body: ResponseBody::Topology(Default::default()) }).unwrap()
 }
 
 /// Connects to node 1.
@@ -458,6 +468,23 @@ fn a_client_that_reads_late_receives_every_response() {
         for request_id in 0..REQUEST_COUNT {
             assert_eq!(client.read_message::<Response>().request_id, request_id);
         }
+    });
+}
+
+#[test]
+fn acknowledges_the_progress_of_a_slow_upload() {
+    run_clients(ResponseBody::Done, |connect| {
+        let mut client = connect();
+        client.exchange_hello(PROTOCOL_VERSION, None).unwrap();
+        client.0.write_all(&1_000_000_u32.to_le_bytes()).unwrap();
+        client.0.sock.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+        let has_input = (0..1500).any(|_| {
+            client.0.write_all(&[0]).unwrap();
+            client.0.sock.peek(&mut [0]).is_ok()
+        });
+        assert!(has_input);
+        client.0.sock.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        assert_eq!(client.read_frame(), encode_upload_acknowledgement());
     });
 }
 
