@@ -348,7 +348,7 @@ export class RecordFollower {
   }
 
   async #surveyTurns(includesPending: boolean): Promise<Survey> {
-    type Membership = { member: { id: number }; state: string };
+    type Membership = { member: { id: number; client_address: string }; state: string };
     const [mapNode, listRequest] = [this.#mapNode, { directory: "list_members" }];
     const listMembers = () => this.#askAnyNode<Membership[]>(listRequest);
     const members = await (mapNode === undefined
@@ -356,6 +356,11 @@ export class RecordFollower {
       : this.#askNode<Membership[]>(mapNode, listRequest, COUNT_TIMEOUT_MS).catch(listMembers));
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
     if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
+    for (const { member } of members) {
+      // A seed may have moved before this client started. Its configured address is tried too.
+      const connection = this.#router.getConnection(member.id);
+      if (connection && !connection.isReady) connection.address = member.client_address;
+    }
 
     const backlogs = new Map<number, Backlog>();
     const replies: TurnCounts[] = [];

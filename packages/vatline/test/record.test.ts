@@ -51,6 +51,18 @@ after(async () => {
   rmSync(clusterDirectory, { recursive: true });
 });
 
+test("a follower reaches a node whose seed has an outdated address", async (context) => {
+  const config = await loadClientConfig(clusterDirectory);
+  // The certificate at that address is not the node's.
+  config.seeds[2]!.address = config.seeds[0]!.address;
+  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8");
+  const follower = new Client(config, { operatorCredential });
+  context.after(() => follower.close());
+  for (const deadline = Date.now() + 20_000; ; await sleep(100)) {
+    if (await follower.findRecordEnd().catch((error) => assert.ok(Date.now() < deadline, error))) break;
+  }
+});
+
 test("the example pays once and indexes every title while it and a leader are killed", async (context) => {
   const [provider, lines] = [startExample("provider.ts"), [] as string[]];
   createInterface(provider.stdout).on("line", (line) => lines.push(line));
