@@ -104,16 +104,35 @@ impl Client {
 
     /// Installs `application` on every reachable node, and creates the root object unless it exists. An unavailable
     /// timeline, as in a cluster that has just started, is retried until the client's timeout.
+    ///
+    /// After [`Error::Unresolved`] the code is installed or may be, as its message says. [`Error::Aborted`] is from the
+    /// creation of the root, which follows the installation.
     pub async fn deploy(&self, application: Application) -> Result<DeployReply, Error> {
-        let id = getrandom::u64().expect("the operating system provides random bytes");
-        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id, application });
+        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id: generate_request_id(), application });
         let start_time = Instant::now();
-        loop {
-            match self.attempt_deploy(&request).await {
-                Err(error) if error.is_retryable() && start_time.elapsed() < self.timeout => {
-                    sleep(DEPLOY_RETRY_DELAY).await;
+        let is_retried = |error: &Error| error.is_retryable() && start_time.elapsed() < self.timeout;
+        let reply: DeployReply = loop {
+            match self.send_admin_request(Destination::AnyNode, &request).await {
+                Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
+                // It describes only the last copy of the request.
+                Err(error) if error.is_retryable() => {
+                    return Err(qualify_deploy_error("the deploy may still take effect", error));
                 }
-                result => return result,
+                result => break result?,
+            }
+        };
+        loop {
+            let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
+            match self.prepare_call(reply.root, "", &[], options)?.send().await {
+                Ok(Some(vatline_value::Value::Token(root))) => return Ok(DeployReply { root, ..reply }),
+                Ok(_) => return Ok(reply),
+                Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
+                Err(error @ Error::Aborted(_)) => return Err(error),
+                Err(error) => {
+                    let effect =
+                        format!("version={} is installed, but the root object is not confirmed", reply.version);
+                    return Err(qualify_deploy_error(&effect, error));
+                }
             }
         }
     }
@@ -123,13 +142,14 @@ impl Client {
         let request = AdminRequest::Directory(DirectoryRequest::CheckDeploy { application });
         self.send_admin_request(Destination::AnyNode, &request).await
     }
+}
 
-    async fn attempt_deploy(&self, request: &AdminRequest) -> Result<DeployReply, Error> {
-        let reply: DeployReply = self.send_admin_request(Destination::AnyNode, request).await?;
-        let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
-        Ok(match self.prepare_call(reply.root, "", &[], options)?.send().await? {
-            Some(vatline_value::Value::Token(root)) => DeployReply { root, ..reply },
-            _ => reply,
-        })
-    }
+/// Returns an `id` for [`DirectoryRequest::Deploy`] or [`DirectoryRequest::StartMove`].
+pub fn generate_request_id() -> u64 {
+    getrandom::u64().expect("the operating system provides random bytes")
+}
+
+fn qualify_deploy_error(effect: &str, error: Error) -> Error {
+    let cause = if let Error::Refused(failure) = &error { failure.message.clone() } else { error.to_string() };
+    Error::Unresolved(Failure::new(error.code(), format!("{effect}: {cause}")))
 }

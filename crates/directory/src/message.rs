@@ -141,8 +141,10 @@ pub enum Command {
     FinishRecovery(Incarnation),
     /// Replaces that of the sender.
     SetProfile(NodeProfile),
-    /// Like `Synchronize`, with the reply [`Reply::SearchEpoch`].
-    GetSearchEpoch,
+    /// Like `Synchronize`, with the result of the deploy with `nonce` if it has one, and otherwise [`Reply::SearchEpoch`].
+    GetSearchEpoch {
+        nonce: Option<u64>,
+    },
     /// Like `Synchronize`, and no deploy is stored afterwards that relies on an earlier search.
     AdvanceSearchEpoch,
     CheckMove {
@@ -151,6 +153,16 @@ pub enum Command {
     },
     /// Adds free spares, a limited number at a time, until the map has this timeline.
     AddSparesThrough(TimelineId),
+    /// No copy of the deploy with this nonce is stored afterwards. The reply is [`Reply::DeployStored`] if one was before.
+    RefuseDeploy(u64),
+    /// `MoveTimeline` for the first command with `id`, and `CheckMove` for the others.
+    StartMove {
+        id: u64,
+        timeline: TimelineId,
+        replicas: Vec<NodeId>,
+    },
+    /// Like `DrainNode`, but the node stays a member until that command.
+    StartDrain(NodeId),
 }
 
 /// A search that found nothing that the code of a deploy cannot read.
@@ -170,6 +182,8 @@ pub enum Reply {
     /// Another deploy came first, or timelines were added or a retirement has ended after the search.
     DeployConflict,
     SearchEpoch(i64),
+    /// This or another copy of the deploy has been stored.
+    DeployStored(DeployNumber),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -61,6 +61,7 @@ pub(crate) struct Session<'a, 'b> {
     invocations: BTreeMap<RequestId, CommandId>,
     next_numbers: BTreeMap<TimelineId, u64>,
     has_listed_dead_letters: bool,
+    deploy_count: u64,
 }
 
 impl<'a, 'b> Session<'a, 'b> {
@@ -78,14 +79,16 @@ impl<'a, 'b> Session<'a, 'b> {
             invocations: BTreeMap::new(),
             next_numbers: BTreeMap::new(),
             has_listed_dead_letters: false,
+            deploy_count: 0,
         }
     }
 
     /// Deploys the application at `entry_path`, and returns its root.
     pub fn deploy_application(&mut self, entry_path: &Path) -> anyhow::Result<Token> {
         let application: Application = (self.load_application)(entry_path)?;
-        // Each deploy needs an id that differs from that of the one before.
-        let id = self.ask_directory::<ClusterStatus>(DirectoryRequest::GetStatus)?.deploy.0.into();
+        // Each deploy needs a new id, also after a refusal.
+        self.deploy_count += 1;
+        let id = self.deploy_count;
         let DeployReply { root, .. } = self.ask_directory(DirectoryRequest::Deploy { id, application })?;
         let call = self.create_call(CallKind::CreateRoot, root, String::new(), Value::Array(Vec::new()).encode()?);
         convert_response(self.requests.perform_request(None, call)?)?;

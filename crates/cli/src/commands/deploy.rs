@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
-use vatline_client::{Client, Token, format_token};
+use vatline_client::{Client, Error, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
     DeployNumber, Engine, Lane,
@@ -106,7 +106,13 @@ pub async fn deploy_application(
 ) -> anyhow::Result<DeployReply> {
     check_earlier_deploy_exists(client, &application, cluster_directory).await?;
     let earlier_token = read_root_token(cluster_directory);
-    let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(explain_error)?;
+    let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(|error| match error {
+        Error::Unresolved(failure) => anyhow!(
+            "{failure}\nRun `vatline status`, and then deploy again. `vatline cluster start` restarts the stopped nodes of a \
+             local cluster."
+        ),
+        error => explain_error(error),
+    })?;
     if !reply.unreachable_nodes.is_empty() {
         eprintln!("warning: these nodes install it when they return: {}", format_list(&reply.unreachable_nodes, 20));
     }

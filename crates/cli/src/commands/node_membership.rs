@@ -201,15 +201,7 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
-    // Readers ignore a removed node, and the drain continues if this command is interrupted. A failure shows again below.
-    let _ = record_transfer::copy_missing_segments(&client, node, &other_nodes).await;
-    let request = AdminRequest::Directory(DirectoryRequest::DrainNode { node });
-    let is_awaited = |location: &Location| location.replicas.contains(&node) || location.moving_to.is_some();
-    wait_for_moves(&client, &format!("draining node {node}"), is_awaited, async || {
-        let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
-        Ok(reply.inspect_err(|_| other_nodes.rotate_left(1))?.remaining_timeline_count)
-    })
-    .await?;
+    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { node }).await?;
 
     // A full spool stops checkpoints, and the last checkpoint fills it again.
     let is_reachable = empty_archive_spool(&client, node, other_nodes[0]).await?;
@@ -219,6 +211,8 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     };
     let copy_error = copy_record.await.err();
     let is_spool_empty = is_reachable && empty_archive_spool(&client, node, other_nodes[0]).await?;
+    // Readers ignore a removed node, so this follows the copy.
+    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::DrainNode { node }).await?;
     let mut is_stopped = false;
     if ClusterDirectory::exists(&cluster.directory) {
         let directory = ClusterDirectory::open(&cluster.directory)?;
@@ -247,6 +241,22 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     }
 }
 
+/// Repeats `request` until `node` has no replicas. Afterwards the first of `other_nodes` is one that has answered.
+async fn wait_for_drain(
+    client: &Client,
+    node: NodeId,
+    other_nodes: &mut [NodeId],
+    request: DirectoryRequest,
+) -> anyhow::Result<()> {
+    let request = AdminRequest::Directory(request);
+    let is_awaited = |location: &Location| location.replicas.contains(&node) || location.moving_to.is_some();
+    wait_for_moves(client, &format!("draining node {node}"), is_awaited, async || {
+        let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
+        Ok(reply.inspect_err(|_| other_nodes.rotate_left(1))?.remaining_timeline_count)
+    })
+    .await
+}
+
 /// Has the drained `node` upload its turns. Returns false if it does not answer, and `other_node` may have an archive.
 async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) -> anyhow::Result<bool> {
     let request_upload = async |node| {
@@ -266,8 +276,8 @@ async fn empty_archive_spool(client: &Client, node: NodeId, other_node: NodeId) 
         }
         ensure!(
             Instant::now() < deadline,
-            "node={node} is drained and removed, but cannot upload spooled_bytes={spooled_bytes} to {location}; keep \
-             it running until its vatline_archive_spooled_bytes is 0"
+            "node={node} has no replicas left, but cannot upload spooled_bytes={spooled_bytes} to {location}; keep \
+             it running, and repeat this command when its vatline_archive_spooled_bytes is 0"
         );
         tokio::time::sleep(UPLOAD_POLL_INTERVAL).await;
     }

@@ -30,7 +30,8 @@ pub async fn run(Arguments { timeline, nodes, cluster }: Arguments) -> anyhow::R
     let client = cluster.create_operator_client()?;
     let timeline = TimelineId(timeline);
     let replicas: Vec<_> = nodes.iter().copied().map(NodeId).collect();
-    let mut request = AdminRequest::Directory(DirectoryRequest::MoveTimeline { timeline, replicas: replicas.clone() });
+    let id = vatline_client::generate_request_id();
+    let mut request = AdminRequest::Directory(DirectoryRequest::StartMove { id, timeline, replicas: replicas.clone() });
     let is_awaited = |location: &Location| location.timeline == timeline;
     wait_for_moves(&client, &format!("moving timeline {timeline}"), is_awaited, async || {
         let progress: Progress = client.send_admin_request(Destination::AnyNode, &request).await?;

@@ -170,6 +170,27 @@ fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
 }
 
 #[test]
+fn a_drained_node_stays_a_member_until_its_turns_are_elsewhere() {
+    let (cluster, archive_path) = start_archiving_cluster(4, "upload_interval = '24h'");
+    let (account, timeline) = open_account(&cluster);
+    fs::create_dir_all(&archive_path).unwrap();
+    fs::write(archive_path.join(&timeline), "not a directory").unwrap();
+    let node = cluster.find_leader(&account);
+    cluster.run(&["call", &account, "credit", "1"]);
+    let drain_node = ["node", "drain", &node.to_string()];
+    let get_state = || {
+        let nodes = cluster.run_json(&["status"])["nodes"].take();
+        nodes.as_array().unwrap().iter().find(|listed| listed["id"] == node).map(|listed| listed["state"].clone())
+    };
+    cluster.assert_failure(&drain_node, "cannot upload");
+    wait_until(|| get_state() == Some("draining".into()));
+    fs::remove_file(archive_path.join(&timeline)).unwrap();
+    wait_until(|| cluster.try_run(&drain_node).status.success());
+    wait_until(|| get_state().is_none());
+    assert!(archive_path.join(timeline).is_dir());
+}
+
+#[test]
 fn an_added_node_archives_after_the_configured_node_has_left() {
     let (cluster, archive_path) = start_archiving_cluster(1, "upload_interval = '100ms'");
     let (account, timeline) = open_account(&cluster);

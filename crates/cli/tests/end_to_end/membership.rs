@@ -1,10 +1,12 @@
 //! `timeline move`, `node add`, `node drain` and `node set-address`.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use serde_json::json;
-use vatline_client::{Client, ClientConfig, parse_token};
+use vatline_client::{Client, ClientConfig, Error, parse_token};
 
-use crate::harness::{TestCluster, reserve_ports, wait_until};
+use crate::harness::{BANK_PATH, TestCluster, reserve_ports, wait_until};
 
 fn add_node(cluster: &TestCluster) -> u64 {
     cluster.run_json(&["node", "add", "--port", &reserve_ports(2).to_string()])["id"].as_u64().unwrap()
@@ -129,4 +131,22 @@ fn an_idle_client_outlives_all_nodes_that_it_has_used() {
         cluster.run(&["node", "drain", node]);
     }
     assert_eq!(runtime.block_on(client.query(account, "getBalance", &[])), Ok(balance));
+}
+
+#[test]
+fn a_deploy_without_the_majority_of_the_root_is_not_reported_as_refused() {
+    let cluster = TestCluster::start(2);
+    cluster.deploy_bank();
+    cluster.run(&["timeline", "move", "0", "--to", "1"]);
+    cluster.run(&["timeline", "move", "2", "--to", "1"]);
+    cluster.run(&["timeline", "move", "1", "--to", "2"]);
+    cluster.signal_node(2, Signal::KILL);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap().with_timeout(Duration::from_secs(4));
+    let bundle = vatline_compiler::compile_file_with_details(BANK_PATH.as_ref()).result.unwrap();
+    wait_until(|| match runtime.block_on(client.deploy(bundle.to_application())) {
+        Err(Error::Unresolved(failure)) => failure.message.contains("is installed, but the root object"),
+        result => panic!("{result:?}"),
+    });
+    assert!(cluster.run_json(&["status"])["deploy"].as_u64() > Some(1));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, Row, TimelineId, Timelines,
+    DeployNumber, ErrorCode, Failure, Key, NodeId, ObjectId, Reference, Row, TimelineId, Timelines,
     admin::directory::{Application, Member, MemberState, Membership, Progress},
     decode_counter, encode_counter,
 };
@@ -11,6 +11,7 @@ use vatline_model::{
 use super::{
     Leader,
     disks::{finish_recovery, register_disk},
+    repeats::{find_deploy_result, register_move, write_deploy_result},
 };
 use crate::{
     config::check_node_id,
@@ -32,11 +33,21 @@ const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
 /// That of the row with the counter that [`Command::AdvanceSearchEpoch`] raises.
 const SEARCH_EPOCH_KEY: &[u8] = b"e";
+/// A row with this byte and the big-endian node id as its key marks a node that only [`Command::DrainNode`] removes.
+const RETAINED_NODE_KEY_PREFIX: u8 = b'h';
 pub(super) const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack \
     replicas; repeat this when `vatline status` lists no lost or under-replicated timelines";
 
 fn read_search_epoch(timelines: &mut impl Timelines) -> i64 {
     decode_counter(timelines.read_row(TimelineId::DIRECTORY, &SEARCH_EPOCH_KEY.into()).get_value())
+}
+
+fn encode_retained_node_key(node: NodeId) -> Key {
+    Key::from(&[RETAINED_NODE_KEY_PREFIX][..]).with_suffix(&node.0.to_be_bytes())
+}
+
+pub(super) fn is_node_retained(timelines: &mut impl Timelines, node: NodeId) -> bool {
+    !timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node)).is_empty()
 }
 
 impl Leader {
@@ -47,6 +58,13 @@ impl Leader {
         sender: NodeId,
         command: Command,
     ) -> Result<Reply, Failure> {
+        if let Command::GetSearchEpoch { nonce: Some(nonce) }
+        | Command::Deploy { nonce, .. }
+        | Command::RefuseDeploy(nonce) = command
+            && let Some(result) = find_deploy_result(timelines, nonce)
+        {
+            return result;
+        }
         match command {
             Command::Synchronize => {}
             Command::RegisterDisk { incarnation, stored_first_covered_vat, has_kept_replicas } => {
@@ -64,7 +82,7 @@ impl Leader {
                 return self.grant_spares(context, requested_replica_count, count as usize);
             }
             Command::AddSparesThrough(timeline) => self.add_spares_through(timeline),
-            Command::GetSearchEpoch => return Ok(Reply::SearchEpoch(read_search_epoch(timelines))),
+            Command::GetSearchEpoch { .. } => return Ok(Reply::SearchEpoch(read_search_epoch(timelines))),
             Command::AdvanceSearchEpoch => {
                 let row = Row::from_value(&encode_counter(read_search_epoch(timelines) + 1));
                 timelines.write_row(TimelineId::DIRECTORY, SEARCH_EPOCH_KEY.into(), row);
@@ -73,7 +91,18 @@ impl Leader {
                 return Ok(Reply::DeployConflict);
             }
             Command::Deploy { previous, search, nonce, root_object, application } => {
-                return self.store_deploy(context, previous, search, nonce, root_object, application);
+                let reply = self.store_deploy(context, previous, search, nonce, root_object, application)?;
+                if let Reply::DeployStored(number) = reply {
+                    write_deploy_result(timelines, nonce, Some(number));
+                }
+                return Ok(reply);
+            }
+            Command::RefuseDeploy(nonce) => write_deploy_result(timelines, nonce, None),
+            Command::StartMove { id, timeline, replicas } => {
+                return match register_move(timelines, id) {
+                    true => self.move_timeline(timelines, timeline, &replicas),
+                    false => self.check_move(timeline, &replicas),
+                };
             }
             Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timelines, timeline, &replicas),
             Command::CheckMove { timeline, replicas } => return self.check_move(timeline, &replicas),
@@ -104,7 +133,17 @@ impl Leader {
             }
             Command::SetProfile(profile) => write_profile(&mut self.map, sender, profile),
             Command::AddNode(member) => return self.add_node(member),
-            Command::DrainNode(node) => return self.drain_node(context, node),
+            Command::StartDrain(node) => {
+                self.drain_node(context, node)?;
+                timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::from_value(&[]));
+                let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
+                return Ok(report_progress(if is_draining { self.map.count_hosted_timelines(node) } else { 0 }));
+            }
+            Command::DrainNode(node) => {
+                self.drain_node(context, node)?;
+                let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
+                return Ok(report_progress(if is_draining { self.remove_if_drained(node) } else { 0 }));
+            }
             Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, &suspects),
             Command::Activate => {
                 if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
@@ -161,9 +200,6 @@ impl Leader {
         root_object: ObjectId,
         application: Application,
     ) -> Result<Reply, Failure> {
-        if self.map.deploy().is_some_and(|deploy| deploy.nonce == nonce) {
-            return Ok(Reply::Done);
-        }
         if self.map.deploy_number() != previous {
             return Ok(Reply::DeployConflict);
         }
@@ -175,8 +211,9 @@ impl Leader {
         let class = check_application(&application, self.map.deploy())?;
         let first_root = Reference { timeline: ROOT_TIMELINE, object: root_object, class, facet: None };
         let root = self.map.deploy().map_or(first_root, |deploy| deploy.root);
-        self.map.set_deploy(Deploy { number: DeployNumber(previous.0 + 1), nonce, root, application });
-        Ok(Reply::Done)
+        let number = DeployNumber(previous.0 + 1);
+        self.map.set_deploy(Deploy { number, nonce, root, application });
+        Ok(Reply::DeployStored(number))
     }
 
     /// Returns the number of timelines that `node` still hosts.
@@ -209,10 +246,10 @@ impl Leader {
         Ok(report_progress(0))
     }
 
-    fn drain_node(&mut self, context: &Context, node: NodeId) -> Result<Reply, Failure> {
+    fn drain_node(&mut self, context: &Context, node: NodeId) -> Result<(), Failure> {
         match self.map.get_state(node) {
             None => return refuse_request(format!("node={node} is not a member")),
-            Some(MemberState::Removed) => return Ok(report_progress(0)),
+            Some(MemberState::Removed) => {}
             // Other nodes can have died since the drain began.
             Some(MemberState::Draining) => {
                 self.check_capacity_without(node)?;
@@ -225,7 +262,7 @@ impl Leader {
                 plan_moves(&mut self.map, Balancing::Level);
             }
         }
-        Ok(report_progress(self.remove_if_drained(node)))
+        Ok(())
     }
 
     /// Fails if recovering disks leave a timeline of the draining `node` without a destination.

@@ -12,6 +12,7 @@ mod commands;
 mod disks;
 mod health;
 mod moves;
+mod repeats;
 mod spares;
 
 use std::{collections::BTreeMap, time::Duration};

@@ -4,7 +4,7 @@ use vatline_model::{Failure, Key, NodeId, Row, TimelineId, Timelines, admin::dir
 
 use super::{
     Leader,
-    commands::{RECOVERING_MAJORITY_MESSAGE, report_progress},
+    commands::{RECOVERING_MAJORITY_MESSAGE, is_node_retained, report_progress},
 };
 use crate::{
     map::{Assignment, Generation, is_same_set},
@@ -68,7 +68,9 @@ impl Leader {
             plan_moves(&mut self.map, Balancing::RepairOnly);
         }
         for node in self.map.get_nodes_in(&[MemberState::Draining]) {
-            self.remove_if_drained(node);
+            if !is_node_retained(timelines, node) {
+                self.remove_if_drained(node);
+            }
         }
     }
 

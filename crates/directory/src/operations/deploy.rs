@@ -61,6 +61,11 @@ enum Step {
         survey: ExchangeId,
         failure: Failure,
     },
+    /// Makes a refusal hold for the copies of the request on other nodes.
+    Refuse {
+        call: ExchangeId,
+        failure: Failure,
+    },
     /// Verifies that the retirement has held.
     RecheckClasses {
         survey: ExchangeId,
@@ -114,7 +119,7 @@ impl Deployment {
         application: Application,
         root_object: ObjectId,
     ) -> Self {
-        let call = exchanges.start_call(context, Command::GetSearchEpoch, CALL_TIMEOUT);
+        let call = exchanges.start_call(context, Command::GetSearchEpoch { nonce }, CALL_TIMEOUT);
         Self {
             plan: DeployPlan {
                 application: application.clone(),
@@ -151,7 +156,14 @@ impl Deployment {
                 self.step = Step::Reinstate { survey, failure };
                 return None;
             }
-            Err(failure) => return Some(Err(failure)),
+            Err(failure) => {
+                let is_final = !matches!(failure.code, ErrorCode::Timeout | ErrorCode::TimelineUnavailable);
+                let has_result = matches!(self.step, Step::Synchronize(_) | Step::Install(_) | Step::Refuse { .. });
+                let Some(nonce) = self.nonce.filter(|_| is_final && !has_result) else { return Some(Err(failure)) };
+                let call = exchanges.start_call(context, Command::RefuseDeploy(nonce), CALL_TIMEOUT);
+                self.step = Step::Refuse { call, failure };
+                return None;
+            }
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
         let rollbacks = std::mem::take(&mut self.plan.rollbacks);
@@ -184,12 +196,14 @@ impl Deployment {
         timelines: &impl Timelines,
     ) -> Result<Option<(Vec<NodeId>, Vec<String>)>, Failure> {
         match &mut self.step {
-            Step::Synchronize(id) => {
-                if let Some(Reply::SearchEpoch(epoch)) = exchanges.take_reply(context, *id).transpose()? {
+            Step::Synchronize(id) => match exchanges.take_reply(context, *id).transpose()? {
+                Some(Reply::SearchEpoch(epoch)) => {
                     self.search_epoch = epoch;
-                    self.compare_with_previous(context, exchanges);
+                    self.compare_with_previous(context);
                 }
-            }
+                Some(Reply::DeployStored(number)) => self.start_installation(context, exchanges, number),
+                _ => {}
+            },
             Step::Plan(receiver) => match receiver.try_recv() {
                 Ok(plan) => {
                     self.plan = plan.or_else(|error| refuse_request(error.to_string()))?;
@@ -266,14 +280,16 @@ impl Deployment {
             Step::Accepted => return Ok(Some(Default::default())),
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
+                Some(Ok(Reply::DeployStored(number))) => self.start_installation(context, exchanges, number),
                 Some(Ok(Reply::DeployConflict)) => {
-                    self.step = Step::Synchronize(exchanges.start_call(context, Command::GetSearchEpoch, CALL_TIMEOUT));
+                    let command = Command::GetSearchEpoch { nonce: self.nonce };
+                    self.step = Step::Synchronize(exchanges.start_call(context, command, CALL_TIMEOUT));
                 }
-                Some(Ok(_)) => self.start_installation(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
                     return Err(Failure::new(ErrorCode::Timeout, message));
                 }
+                Some(Ok(reply)) => return refuse_request(format!("the directory sent an unexpected reply={reply:?}")),
                 Some(Err(failure)) => return Err(failure),
             },
             Step::Install(id) => {
@@ -291,6 +307,12 @@ impl Deployment {
             Step::Reinstate { survey, failure } => {
                 return exchanges.take_answers(context, timelines, *survey).map_or(Ok(None), |_| Err(failure.clone()));
             }
+            Step::Refuse { call, failure } => match exchanges.take_reply(context, *call) {
+                None => {}
+                Some(Ok(Reply::DeployStored(number))) => self.start_installation(context, exchanges, number),
+                Some(Err(outage @ Failure { code: ErrorCode::TimelineUnavailable, .. })) => return Err(outage),
+                Some(_) => return Err(failure.clone()),
+            },
             Step::RecheckClasses { survey, unreachable_nodes } => {
                 return Ok(exchanges.take_answers(context, timelines, *survey).map(|answers| {
                     let orphans = find_stored_generations(&self.plan, answers, &mut BTreeSet::new());
@@ -301,10 +323,7 @@ impl Deployment {
         Ok(None)
     }
 
-    fn compare_with_previous(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
-        if context.map.deploy().is_some_and(|deploy| Some(deploy.nonce) == self.nonce) {
-            return self.start_installation(context, exchanges);
-        }
+    fn compare_with_previous(&mut self, context: &mut Context) {
         self.previous = context.map.deploy_number();
         let deployed = context.map.deploy().map(|deploy| deploy.application.clone());
         let (application, number, (sender, receiver)) = (self.application.clone(), self.get_number(), mpsc::channel());
@@ -343,11 +362,9 @@ impl Deployment {
         }
     }
 
-    fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges) {
+    fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges, number: DeployNumber) {
         // A copy of this request on another node may have been the one that was stored.
-        if let Some(deploy) = context.map.deploy().filter(|deploy| Some(deploy.nonce) == self.nonce) {
-            self.previous = DeployNumber(deploy.number.0 - 1);
-        }
+        self.previous = DeployNumber(number.0 - 1);
         let nodes = context.map.get_nodes();
         let timeout = SURVEY_TIMEOUT + self.get_transfer_time() + TIMEOUT_PER_NODE * nodes.len() as u32;
         self.step =

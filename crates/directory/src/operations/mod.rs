@@ -80,11 +80,15 @@ impl Operations {
             DirectoryRequest::MoveTimeline { timeline, replicas } => {
                 start_command(Command::MoveTimeline { timeline, replicas })
             }
+            DirectoryRequest::StartMove { id, timeline, replicas } => {
+                start_command(Command::StartMove { id, timeline, replicas })
+            }
             DirectoryRequest::CheckMove { timeline, replicas } => {
                 start_command(Command::CheckMove { timeline, replicas })
             }
             DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
             DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
+            DirectoryRequest::StartDrain { node } => start_command(Command::StartDrain(node)),
             DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
             DirectoryRequest::GetStatus => {
                 let nodes =

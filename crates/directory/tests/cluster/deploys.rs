@@ -415,3 +415,34 @@ fn the_leader_ignores_the_commands_of_a_credential_that_it_has_retired() {
     assert_installed(&mut cluster, 1, "one");
     assert_eq!(cluster.get_status().nodes.len(), 3);
 }
+
+#[test]
+fn a_paused_node_does_not_repeat_a_deploy_on_top_of_a_later_one() {
+    for delay_ms in 0..12 {
+        let mut cluster = Cluster::start(5, 7);
+        let request = build_request(1, "one", &["Root"]);
+        let request_id = cluster.send_request(NodeId(5), request.clone());
+        cluster.run_for(SECOND / 1000 * delay_ms);
+        cluster.get_process(NodeId(5)).is_paused = true;
+        assert_eq!(cluster.ask::<DeployReply>(request).unwrap().version, DeployNumber(1));
+        deploy(&mut cluster, "two", &["Root"]).unwrap();
+        cluster.get_process(NodeId(5)).is_paused = false;
+        let reply = cluster.wait_for_reply::<DeployReply>(request_id).unwrap();
+        assert_eq!(reply.version, DeployNumber(1), "delay_ms={delay_ms}");
+        cluster.run_for(10 * SECOND);
+        assert_installed(&mut cluster, 2, "two");
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_refused_deploy_is_refused() {
+    let mut cluster = Cluster::start(3, 7);
+    deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+    for (object_count, expected) in [(1, "the deploy drops class Account"), (0, "an earlier copy of this deploy")] {
+        set_class_count(&mut cluster, TimelineId(1), "Account", object_count);
+        let failure = cluster.ask::<DeployReply>(build_request(1, "two", &["Root"])).unwrap_err();
+        assert!(failure.message.starts_with(expected), "{failure}");
+    }
+    assert_installed(&mut cluster, 1, "one");
+    deploy(&mut cluster, "two", &["Root"]).unwrap();
+}

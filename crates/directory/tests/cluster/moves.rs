@@ -270,3 +270,32 @@ fn random_moves_under_faults_lose_no_vat() {
         cluster.check_vats(&vats);
     }
 }
+
+#[test]
+fn a_late_copy_of_a_move_does_not_replace_a_later_move() {
+    let (mut cluster, timeline) = (Cluster::start(5, 1), TimelineId(1));
+    let build_request =
+        |id, node_count| DirectoryRequest::StartMove { id, timeline, replicas: (1..=node_count).map(NodeId).collect() };
+    wait_for_completion(&mut cluster, build_request(1, 3));
+    wait_for_completion(&mut cluster, build_request(2, 5));
+    let leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    cluster.crash_node(leader);
+    cluster.start_node(leader);
+    cluster.wait_until_healthy(20 * SECOND);
+    let failure = cluster.ask::<Progress>(build_request(1, 3)).unwrap_err();
+    assert!(failure.message.contains("replaced by a later move"), "{failure}");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_replicas(timeline).len(), 5);
+}
+
+#[test]
+fn a_started_drain_removes_its_node_only_on_request() {
+    let (mut cluster, node) = (Cluster::start(4, 1), NodeId(4));
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { node });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { node });
+    cluster.run_for(10 * SECOND);
+    let status = cluster.get_status().nodes.pop().unwrap();
+    assert_eq!((status.member.id, status.state, status.replica_count), (node, MemberState::Draining, 0));
+    wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node });
+    assert_eq!(cluster.get_status().nodes.len(), 3);
+}

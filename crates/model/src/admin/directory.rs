@@ -24,14 +24,16 @@ pub enum DirectoryRequest {
     Locate { timeline: TimelineId },
     /// Answered with a [`ClusterStatus`].
     GetStatus,
-    /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of the latest
-    /// deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
+    /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of a stored or
+    /// finally refused deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
     Deploy { id: u64, application: Application },
     /// Refused as `Deploy` would be, or else answered with the [`DeployNumber`] that it would get. It changes nothing.
     CheckDeploy { application: Application },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]. A repetition replaces any later move, so poll with `CheckMove`.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
+    /// Like `MoveTimeline`, but a further request with `id` is a `CheckMove`. So a late copy replaces no later move.
+    StartMove { id: u64, timeline: TimelineId, replicas: Vec<NodeId> },
     /// Answered with the [`Progress`] of a `MoveTimeline`, or refused if that was replaced or cannot finish. It changes nothing.
     CheckMove { timeline: TimelineId, replicas: Vec<NodeId> },
     /// Adds a member, which receives replicas once it runs. Answered with a [`Progress`], which is complete.
@@ -39,6 +41,8 @@ pub enum DirectoryRequest {
     /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
     /// [`Progress`]; repeat the request until that is complete.
     DrainNode { node: NodeId },
+    /// Like `DrainNode`, but `node` stays a member until that request, so that its record is read until it has been copied.
+    StartDrain { node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
     /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.
