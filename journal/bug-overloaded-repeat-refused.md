@@ -12,7 +12,7 @@ gateways. Only a stored outcome proves anything about a key.
 
 **Fix.** One rule in both clients: every temporary refusal of a caller's key is unresolved. It keeps its code, its hint and its promptness, and is a 504 with
 the `id`, a `TimeoutError` or `Error::Unresolved`. The retry budget already answered most such calls in that way. A gateway that discards a body keeps its top-level
-fields (`http/outline.rs`), so that it can name the `id`, and still gives 429 to a call without one. If those fields do not arrive in the 2 s of the discard, the 504 has no `id`.
+fields (`http/outline.rs`), so that it can name the `id`, and still gives 429 to a call without one. If those fields do not arrive within 60 s, the 504 has no `id`. A first version waited 2 s, which gave that 504 to slow uploads without an id.
 
 **A 403** cannot follow that rule: a caller repeats a 504, and would do so forever with a replaced token. Looking up the key for an invalid token would tell
 its holder which ids exist. A first copy can have been accepted only if the cluster has replaced a token or retired a key. On such a cluster the 403 of a call

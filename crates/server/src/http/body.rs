@@ -89,13 +89,11 @@ pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, Se
             frame.data_ref().inspect(|chunk| outline.add_chunk(chunk));
         }
     };
-    let _ = timeout(DISCARD_TIMEOUT, discard_body).await;
+    // The answer to an overload depends on the `id`, which can be the last field of a slow upload.
+    let is_overloaded = failure.code == ErrorCode::Overloaded;
+    let _ = timeout(if is_overloaded { BODY_TIMEOUT } else { DISCARD_TIMEOUT }, discard_body).await;
     let id = split_fields(&outline.bytes).ok().map(|[_, _, _, id, _]| id.and_then(parse_string));
-    Err(BodyError {
-        may_be_repeat: failure.code == ErrorCode::Overloaded && id != Some(None),
-        id: id.flatten(),
-        failure,
-    })
+    Err(BodyError { may_be_repeat: is_overloaded && id != Some(None), id: id.flatten(), failure })
 }
 
 /// Appends each chunk that it takes from `body` to `bytes`, also one that it refuses.
