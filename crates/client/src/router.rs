@@ -387,6 +387,8 @@ impl Router {
         });
         if is_unresolved == Some(true) {
             self.avoid_node(connection.node);
+            // The node may reach replicas that this client does not.
+            self.list_replicas(timeline).iter().for_each(|replica| replica.start_detour(connection.clone()));
         }
         Ok(timeline_count)
     }

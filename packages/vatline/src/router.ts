@@ -288,6 +288,8 @@ export class Router {
         this.#fetches.delete(firstTimeline);
         if (route.replicas.length > 0 && route.outage === undefined) return;
         this.#avoidanceDeadlines.set(connection.node, performance.now() + AVOIDANCE_DURATION_MS);
+        // The node may reach replicas that this client does not.
+        for (const replica of route.replicas) void replica.runDetour(connection);
       });
       this.#fetches.set(firstTimeline, fetch);
     }

@@ -198,6 +198,25 @@ test("a request passes around a cut link", async (context) => {
   }
 });
 
+test("a request passes through a node that is no replica", async (context) => {
+  const [account, config] = [await openFundedAccount(0), await loadClientConfig(clusterDirectory)];
+  const target = parseToken(getToken(account));
+  const request = { timeline: target.timeline, body: encodeOutcomeRequest(target, { key: "unsent" }) };
+  let response;
+  for (let attemptCount = 0; response === undefined && attemptCount < 10; attemptCount++) {
+    const [router, leader] = [new Router(config, Buffer.alloc(16), undefined), findLeader(account)];
+    context.after(() => router.close());
+    // The certificate at that address is not the leader's.
+    const { address } = config.seeds.find(({ id }) => id !== leader)!;
+    const connection = Object.assign(router.getConnection(leader)!, { seedAddress: address });
+    Object.defineProperty(connection, "address", { get: () => address, set() {} });
+    Object.defineProperty(router.getRoute(target.timeline), "replicas", { get: () => [connection], set() {} });
+    const sendRequest = () => deliverRequest(router, request, 10_000);
+    response = await sendRequest().catch(() => sleep(1000).then(sendRequest)).catch(() => undefined);
+  }
+  assert.deepEqual(response, { type: "outcome", isCommitted: false });
+});
+
 test("an argument with a property that would be lost is refused", async () => {
   const values = [[1], new Map(), new Set(), new Date(0), Uint8Array.of(1)].map((value) => Object.assign(value, { unit: 1 }));
   for (const value of [...values, Object.defineProperty({}, "unit", { get: () => 1, enumerable: true })]) {

@@ -452,6 +452,15 @@ async fn idle_client_notices_the_end_of_an_outage() {
 }
 
 #[tokio::test]
+async fn requests_pass_through_a_node_that_is_no_replica() {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.state.lock().seeds[0].address = silent_listener.local_addr().unwrap().to_string();
+    cluster.state.lock().replica_count = Some(1);
+    wait_for_commit(&cluster.create_client()).await;
+}
+
+#[tokio::test]
 async fn requests_pass_around_a_cut_link() {
     let cluster = MockCluster::start(LED_BY_1).await;
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

@@ -56,6 +56,8 @@ pub struct State {
     pub admin_delay: Duration,
     pub admin_request_count: usize,
     pub leader_probe_count: usize,
+    /// The default is all nodes.
+    pub replica_count: Option<u32>,
     /// Added to the clock of every node.
     pub clock_offset_ms: u64,
     pub expired_call_count: usize,
@@ -194,7 +196,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
             nodes: state.seeds.iter().map(|seed| (seed.id, seed.address.clone())).collect(),
             first_timeline,
             replicas: vec![
-                (1..=3).map(NodeId).collect();
+                (1..=state.replica_count.unwrap_or(3)).map(NodeId).collect();
                 if first_timeline.0 == 0 && *role != Role::Outdated { 8 } else { 0 }
             ],
         }),
