@@ -6,6 +6,7 @@
 //! - [`client`] and [`admin`] are the messages of the binary protocol.
 
 pub mod admin;
+mod byte_reserve;
 pub mod client;
 mod encoding;
 mod execution;
@@ -24,6 +25,7 @@ mod timelines;
 mod turn;
 mod worker;
 
+pub use byte_reserve::ByteReserve;
 pub use encoding::*;
 pub use execution::*;
 pub use failure::*;

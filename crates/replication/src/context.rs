@@ -10,7 +10,9 @@ use std::{
 use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use vatline_model::{MemoryPressure, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport};
+use vatline_model::{
+    ByteReserve, MemoryPressure, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport,
+};
 use vatline_storage::{LogSequence, StateStore};
 
 use crate::{
@@ -45,6 +47,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub peers: Peers,
     pub followers: Followers,
+    /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
+    overrun_reserve: ByteReserve,
     pub fence_ceiling: FenceCeiling,
     /// The delivery of the message that is being handled, which its acceptance takes too.
     pub reply_delivery: Delivery,
@@ -129,6 +133,7 @@ impl Context {
             outbox,
             peers,
             followers: Followers::default(),
+            overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             fence_ceiling,
             reply_delivery: Delivery::Immediate,
             events: VecDeque::new(),
@@ -216,8 +221,18 @@ impl Context {
             || self.cache_account.pinned_bytes >= self.config.memory.get_limit_bytes() / 12
     }
 
+    /// Returns whether the disk has room for `byte_count` of entries from the leader of `timeline`.
+    pub fn admit_entries(&mut self, timeline: TimelineId, byte_count: usize) -> bool {
+        if self.is_disk_overrun() {
+            // Each message can cause a sync, whose frame is padded.
+            return self.overrun_reserve.take_bytes(timeline, byte_count.max(vatline_storage::MIN_FRAME_BYTES));
+        }
+        self.overrun_reserve.refill_shares(|_| true);
+        true
+    }
+
     /// Returns true if the disk is too far behind even for the entries of other leaders, whose work has been admitted.
-    pub fn is_disk_overrun(&self) -> bool {
+    fn is_disk_overrun(&self) -> bool {
         self.outbox.get_unsynced_bytes() / 2 > self.config.max_unsynced_bytes
             || self.outbox.bytes_since_checkpoint
                 > self.get_max_bytes_since_checkpoint() + self.config.checkpoint_bytes / 2

@@ -202,3 +202,18 @@ fn many_deletions_start_a_compaction_that_discards_them() {
     open_store(directory.path()).visit_rows(TimelineId(1), &range, false, &mut count_row).unwrap();
     assert_eq!(row_count, 0);
 }
+
+#[test]
+fn estimate_of_a_seek_grows_with_the_rows() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    for (row_bytes, expected_range) in [(100, 1..4096), (1 << 20, 1 << 20..2 << 20)] {
+        let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+        for timeline in TIMELINES {
+            checkpoint.write_row(timeline, Key::from(&[1][..]), Row::from_value(&vec![1; row_bytes]));
+        }
+        store.apply_checkpoint(checkpoint).unwrap();
+        let seek_bytes = store.estimate_seek_bytes();
+        assert!(expected_range.contains(&seek_bytes), "seek_bytes={seek_bytes}");
+    }
+}

@@ -230,9 +230,10 @@ impl Replica {
                 let lacks_memory = entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES)
                     && context.outbox.get_unsynced_bytes() as u64 > MAX_APPEND_BYTES
                     && context.config.memory.is_overdrawn();
+                let byte_count = entries.iter().map(|entry| entry.data.len()).sum();
                 if !self.has_rows() {
                     self.send_message(context, sender, ReplicaMessage::Missing { is_hosted: true });
-                } else if entries.is_empty() || !(lacks_memory || context.is_disk_overrun()) {
+                } else if entries.is_empty() || (!lacks_memory && context.admit_entries(self.timeline, byte_count)) {
                     if !self.try_accept_append(context, sender, &message) {
                         self.step_message(context, sender, message);
                     }

@@ -15,6 +15,8 @@ use crate::{
 
 /// A large write counts once more for each multiple of this size.
 const BYTES_PER_WRITE: usize = 512;
+/// A leader begins to serve with a few scans, which count as a write for each multiple of this size that one reads.
+const SEEK_BYTES_PER_WRITE: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct ReplayCursor {
@@ -26,8 +28,21 @@ pub(super) struct ReplayCursor {
     is_queued: bool,
 }
 
+impl ReplayCursor {
+    /// Returns false, and queues the leader for a later flush, if this one has used its budget.
+    fn take_budget(&mut self, context: &mut Context, timeline: TimelineId, write_count: usize) -> bool {
+        if context.replayed_write_count >= context.config.max_replayed_write_count {
+            context.queues.replaying_leaders.extend((!self.is_queued).then_some(timeline));
+            self.is_queued = true;
+            return false;
+        }
+        context.replayed_write_count += write_count;
+        true
+    }
+}
+
 impl Leader {
-    /// Returns true if the cache has all applied entries. Otherwise a later flush continues.
+    /// Returns true if the cache has all applied entries and the leader may serve. Otherwise a later flush continues.
     pub(super) fn replay_entries(&mut self, context: &mut Context, timeline: TimelineId, log: &EntryLog) -> bool {
         let cursor = &mut self.replay;
         if cursor.index < log.checkpointed_index {
@@ -41,18 +56,16 @@ impl Leader {
             let writes = get_encoded_writes(payload.data);
             let mut remaining = &writes[cursor.write_offset..];
             while let Some((kind, key, value)) = split_write(&mut remaining) {
-                if context.replayed_write_count >= context.config.max_replayed_write_count {
-                    context.queues.replaying_leaders.extend((!cursor.is_queued).then_some(timeline));
-                    cursor.is_queued = true;
+                if !cursor.take_budget(context, timeline, 1 + value.len() / BYTES_PER_WRITE) {
                     return false;
                 }
-                context.replayed_write_count += 1 + value.len() / BYTES_PER_WRITE;
                 self.rows.replay_write(&mut context.cache_account, payload.last_index, kind, key, value);
                 cursor.write_offset = writes.len() - remaining.len();
             }
             (cursor.index, cursor.write_offset) = (payload.last_index, 0);
         }
-        true
+        let write_count = context.store.estimate_seek_bytes() / SEEK_BYTES_PER_WRITE;
+        write_count == 0 || cursor.take_budget(context, timeline, write_count)
     }
 }
 

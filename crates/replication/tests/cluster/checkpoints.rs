@@ -49,6 +49,29 @@ fn limit_on_uncheckpointed_bytes_includes_the_running_checkpoint() {
 }
 
 #[test]
+fn overrun_followers_accept_a_few_small_entries_of_a_quiet_timeline() {
+    let mut cluster = start_cluster(3, 2, |config| {
+        (config.checkpoint_bytes, config.max_uncheckpointed_bytes) = (2 << 20, 4 << 20);
+    });
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(2_000));
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.get_machine(node).is_checkpoint_stalled = true);
+    let mut count_commits = |timeline, byte_count| {
+        let is_committed = |&value: &u8| {
+            let replicator = cluster.get_replicator(NODE_1);
+            replicator.write_row(timeline, Key::from(&[9][..]), Row::from_value(&vec![value; byte_count]));
+            let entry = replicator.request_commit(timeline, Timestamp(0), Urgency::Immediate);
+            cluster.run_for(ms(20));
+            cluster.describe_replica(NODE_1, timeline).applied_index >= entry.0
+        };
+        (0..100).take_while(is_committed).count()
+    };
+    assert!(count_commits(TIMELINE, 400_000) < 100);
+    let used_bytes = count_commits(TimelineId(1), 100) * vatline_storage::MIN_FRAME_BYTES;
+    assert!((150_000..200_000).contains(&used_bytes), "used_bytes={used_bytes}");
+}
+
+#[test]
 fn restarted_node_takes_work_before_its_first_checkpoint_has_finished() {
     let mut cluster = start_idle_cluster();
     overload_node(&mut cluster, NODE_1, 1_000);
@@ -93,4 +116,27 @@ fn node_with_a_stalled_checkpoint_hands_over_its_leadership_unless_all_have_one(
         assert_eq!(cluster.get_replicator(NODE_1).get_degradation().is_some(), is_alone);
         assert_eq!(cluster.find_leader(TIMELINE), Some(if is_alone { NODE_2 } else { NODE_1 }));
     }
+}
+
+#[test]
+fn few_leaders_begin_to_serve_in_one_flush_if_the_stored_rows_are_large() {
+    let mut cluster = start_cluster(3, 60, |_| {});
+    cluster.step_probability = 0.0;
+    // The workload's model lacks this row, so it is deleted again. The store's estimate remains.
+    for row in [Row::from_value(&vec![1; 4_000_000]), Row::default()] {
+        let replicator = cluster.get_replicator(NODE_1);
+        replicator.write_row(TIMELINE, Key::from(&[9][..]), row);
+        replicator.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
+        cluster.run_for(ms(4_000));
+    }
+    cluster.kill_node(NODE_1);
+    let mut previous_count = 0;
+    cluster.run_until(ms(5_000), |cluster| {
+        let leader_count = (0..60).filter_map(|id| cluster.find_leader(TimelineId(id))).count();
+        assert!(
+            leader_count <= std::mem::replace(&mut previous_count, leader_count) + 20,
+            "leader_count={leader_count}"
+        );
+        leader_count == 60
+    });
 }

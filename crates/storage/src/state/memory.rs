@@ -23,6 +23,8 @@ struct Contents {
     replica_metadata: BTreeMap<TimelineId, Bytes>,
     node_metadata: Option<Bytes>,
     log_start: Option<LogSequence>,
+    /// The largest update so far.
+    max_row_bytes: usize,
 }
 
 impl MemoryStore {
@@ -82,12 +84,17 @@ impl StateStore for MemoryStore {
         Box::new(self.duplicate())
     }
 
+    fn estimate_seek_bytes(&self) -> usize {
+        self.lock_contents().max_row_bytes
+    }
+
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
         let mut contents = self.lock_contents();
         for timeline in &checkpoint.wiped_timelines {
             contents.rows.remove(timeline);
         }
         for (timeline, key, update) in checkpoint.rows {
+            contents.max_row_bytes = contents.max_row_bytes.max(update.get_byte_count());
             let rows = Arc::make_mut(contents.rows.entry(timeline).or_default());
             let row = update.into_row(|| Ok::<_, StorageError>(rows.get(&key).cloned().unwrap_or_default()))?;
             if row.is_empty() {

@@ -61,6 +61,9 @@ pub trait StateStore: StateReader {
     /// and must be dropped before the store is opened again.
     fn open_view(&self) -> Box<dyn StateReader>;
 
+    /// Returns about how much any scan reads, even of an empty range, because it loads the rows next to that range.
+    fn estimate_seek_bytes(&self) -> usize;
+
     /// Applies `checkpoint` atomically. Readers can see it before the call returns; it is durable when it returns.
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError>;
 }

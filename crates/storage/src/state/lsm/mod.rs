@@ -172,6 +172,10 @@ impl StateStore for LsmStore {
         Box::new(self.lock_view().clone())
     }
 
+    fn estimate_seek_bytes(&self) -> usize {
+        self.lock_view().get_seek_bytes()
+    }
+
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
         let shared = &*self.shared;
         let mut has_failed = self.has_failed.lock().expect(NOT_POISONED);

@@ -26,6 +26,8 @@ type ScanFunction = dyn Fn(Range<Slice>) -> Entries + Send + Sync;
 pub(super) struct TableSet {
     get_entry: Box<GetFunction>,
     scan_entries: Box<ScanFunction>,
+    /// The sum of the mean block sizes of all runs. A scan reads a block of each, and a block holds whole rows.
+    pub(super) seek_bytes: usize,
 }
 
 impl TableSet {
@@ -33,6 +35,11 @@ impl TableSet {
     pub(super) fn capture(tree: &AnyTree) -> Self {
         let version = tree.current_version();
         let runs: Vec<_> = version.iter_levels().flat_map(|level| level.iter()).cloned().collect();
+        let block_sizes = runs.iter().map(|run| {
+            let block_count: u64 = run.iter().map(|table| table.metadata.data_block_count).sum();
+            run.iter().map(|table| table.metadata.file_size).sum::<u64>() / block_count.max(1)
+        });
+        let seek_bytes = block_sizes.sum::<u64>() as usize;
         let get_entry = move |key: &[u8]| {
             let key_hash = standard_bloom::Builder::get_hash(key);
             let runs_newest_first = version.iter_levels().flat_map(|level| level.iter());
@@ -47,7 +54,7 @@ impl TableSet {
             });
             Box::new(MvccStream::new(Merger::new(readers.collect())))
         };
-        Self { get_entry: Box::new(get_entry), scan_entries: Box::new(scan_entries) }
+        Self { get_entry: Box::new(get_entry), scan_entries: Box::new(scan_entries), seek_bytes }
     }
 
     pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Slice>> {

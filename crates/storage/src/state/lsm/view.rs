@@ -29,6 +29,10 @@ impl View {
         self.tables.scan_range(keys::get_row_range(timeline)).map(|entry| entry.map(|(key, _)| key))
     }
 
+    pub(super) fn get_seek_bytes(&self) -> usize {
+        self.tables.seek_bytes
+    }
+
     fn get_value(&self, key: &[u8]) -> Result<Option<Slice>, StorageError> {
         self.tables.get_value(key).map_err(convert_error("read", &self.directory))
     }
