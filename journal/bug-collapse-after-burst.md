@@ -56,3 +56,21 @@ and not the lasting collapse, because the simulator charges nothing for a lock. 
 `promises_hold_without_any_one_role_of_a_stream` failed on a saturated machine, with `overloaded` for a lost timeline that the call did not use. By reading, an
 outdated hint let a call enter that sequencer's window before its fetches. It now does so only if the sequencer is healthy.
 `call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer` fails without that.
+
+## Calls in flight when a burst begins (open)
+
+`known_issue_calls_before_a_burst_end_within_250_ms` fails on 9 of seeds 1 to 20, by up to 366 ms. Without a burst, the slowest call of a seed takes 121 to 216 ms.
+In a trace, the late calls waited for no window. Their messages queued behind those of the admitted part of the burst, and the slowest had a conflict, and so a second attempt.
+Only admitting less helps them, and the test of the same scenario requires 4,000 commits of the burst.
+
+| Initial window of a node; of a vat | Growth | Seeds above 250 ms, of 20 | Commits of the burst, seeds 1 to 3 |
+|---|---|---|---|
+| 100; 25 (kept) | 1 | 9 | 4,830 to 5,449 |
+| 100; 25 | 1/4 | 5 | Not run |
+| 100; 12 | 1/4 | 2 | 3,208 to 3,972 |
+| 100; 6 | 1/4 | 3 | 3,849 to 4,338 |
+| 25; 25 | 1/8 | 5 | Not run |
+| 25; 12 | 1/16 | 0 | 2,106 to 2,472 |
+| 25; 25 | None | 6 | Not run |
+
+No setting meets both limits. Priority for the messages of older attempts is untried. They share their frames and log entries with the others.

@@ -121,7 +121,9 @@ impl Interpreter<'_> {
 
     fn prefetch_step(&mut self, step: &Step) {
         let fields = match step {
-            Step::Read(field) | Step::Append(field) | Step::ReadBits(field) => std::slice::from_ref(field),
+            Step::Read(field) | Step::Append(field) | Step::ReadBits(field) | Step::Prefetch(field) => {
+                std::slice::from_ref(field)
+            }
             Step::TakeSerial { source, .. } | Step::Select { source, .. } => std::slice::from_ref(source),
             Step::Transfer { from, to, .. } | Step::TransferCounters { from, to, .. } => &[*from, *to],
             Step::Audit(fields) => fields,
@@ -270,7 +272,7 @@ impl Interpreter<'_> {
             Step::CallMethodOf(deploy) if deploy > self.engine.deploy => {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
-            Step::CallMethodOf(_) | Step::CopyRecord(_) => {}
+            Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }
         Ok(())

@@ -159,6 +159,8 @@ pub enum Step {
     },
     /// Scans the elements below the milliseconds from [`crate::cluster::WALL_CLOCK_ORIGIN`] to the time of the invocation.
     ScanUntilNow(TimelineId),
+    /// Prefetches an object without using it.
+    Prefetch(Field),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -163,7 +163,10 @@ fn backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns() -> TestResult 
     };
     assert_eq!([count_commits(1, vec![append(A, 0)])?, count_commits(1, vec![append(A, 0)])?], [1, 1]);
     assert_eq!(count_commits(1, (0..5000).map(|element| Step::Insert { set: Set::Rows(A), element }).collect())?, 0);
-    assert!(count_commits(200, vec![append(A, 0)])? < 64);
+    // Turns that move to the background lane take nothing. A vat alone gets a third of 4 MiB, and a turn takes over 1 KiB.
+    assert_eq!(count_commits(300, vec![Step::ExceedBudget])?, 0);
+    let commit_count = count_commits(1400, vec![read(A, 1)])?;
+    assert!((1200..1366).contains(&commit_count), "commit_count={commit_count}");
     simulation.cluster.set_disk_stalled(leader, false);
     simulation.verify()
 }

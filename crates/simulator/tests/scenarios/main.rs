@@ -31,3 +31,4 @@ mod stream_faults;
 mod stream_losses;
 mod streams;
 mod support;
+mod windows;

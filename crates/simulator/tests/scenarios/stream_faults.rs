@@ -503,7 +503,7 @@ fn no_mirror_hears_of_a_batch_whose_entry_is_not_committed() -> TestResult {
     verify_purchases(&mut simulation)
 }
 
-fn set_hot_disks_stalled(simulation: &mut Simulation, is_stalled: bool) {
+pub fn set_hot_disks_stalled(simulation: &mut Simulation, is_stalled: bool) {
     get_replicas(simulation, HOT).into_iter().for_each(|node| simulation.cluster.set_disk_stalled(node, is_stalled));
 }
 

@@ -19,7 +19,6 @@ mod backpressure;
 mod byte_share;
 mod channel_memory;
 mod fair_queue;
-mod log_reserve;
 mod rule;
 #[cfg(test)]
 mod tests;
@@ -29,6 +28,5 @@ pub(crate) use backpressure::{Backpressure, MessageOrigin, PROGRESS_INTERVAL};
 pub(crate) use byte_share::ByteShare;
 pub(crate) use channel_memory::{ChannelMemory, MAX_SMALL_SHIPMENT_BYTES};
 pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
-pub(crate) use log_reserve::LogReserve;
 pub(crate) use rule::{AdmissionRule, Overload};
 pub(crate) use window::CongestionWindow;

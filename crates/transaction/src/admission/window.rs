@@ -35,7 +35,17 @@ pub(crate) struct CongestionWindow {
     required_queue: VecDeque<QueuedTransaction>,
     is_required_next: bool,
     rule: AdmissionRule,
+    /// When `queue` was last empty.
     queued_since: Duration,
+    /// The start of the waiting time that `rule` counts.
+    measured_since: Duration,
+    /// The last commit, or the last start in an empty window.
+    progressed_at: Duration,
+    size_at_progress: f64,
+    /// See [`Self::allow_stall`].
+    is_stall_allowed: bool,
+    min_stall_time: Duration,
+    max_excluded_time: Duration,
     served_at: Duration,
     used_at: Duration,
 }
@@ -53,6 +63,12 @@ impl CongestionWindow {
             is_required_next: false,
             rule: AdmissionRule::new(settings.max_queue_delay, 4).with_burst_allowance(settings.recovery_timeout * 2),
             queued_since: Duration::ZERO,
+            measured_since: Duration::ZERO,
+            progressed_at: Duration::ZERO,
+            size_at_progress: 0.0,
+            is_stall_allowed: false,
+            min_stall_time: settings.suspicion_timeout,
+            max_excluded_time: settings.unavailability_timeout,
             served_at: Duration::ZERO,
             used_at: Duration::ZERO,
         }
@@ -69,6 +85,9 @@ impl CongestionWindow {
 
     /// Starts a transaction whether or not there is room.
     pub fn start_transaction(&mut self, now: Duration, width: u32) {
+        if self.used_size == 0 && self.queue.is_empty() {
+            (self.progressed_at, self.size_at_progress) = (now, self.size);
+        }
         (self.used_size, self.used_at) = (self.used_size + width, now);
     }
 
@@ -85,11 +104,12 @@ impl CongestionWindow {
             self.required_queue.push_back(transaction);
             return Ok(());
         }
+        self.exclude_stall(now);
         match self.queue.front() {
             None => self.start_queue(now),
             Some(oldest) => {
-                let delay = self.rule.estimate_delay(self.queue.len() as f64).max(now - oldest.arrived_at);
-                self.rule.check_delay(delay, self.queue.len(), now - self.queued_since)?;
+                let delay = self.rule.estimate_delay(self.queue.len() as f64).max(self.get_waiting_time(now, oldest));
+                self.rule.check_delay(delay, self.queue.len(), now - self.measured_since)?;
             }
         }
         self.queue.push_back(transaction);
@@ -112,8 +132,57 @@ impl CongestionWindow {
     }
 
     fn start_queue(&mut self, now: Duration) {
-        (self.queued_since, self.served_at) = (now, now);
+        self.queued_since = now;
+        self.restart_measurement(now);
+    }
+
+    fn restart_measurement(&mut self, now: Duration) {
+        (self.measured_since, self.served_at) = (now, now);
         self.rule.reset_rate();
+    }
+
+    /// Records that the transactions in flight wait for a timeline that the queued ones may not use.
+    ///
+    /// A time without any commit can then be a failure that is not detected yet, which says nothing about the load. So the current
+    /// queue is measured from the end of such a stall, but at the latest from `max_excluded_time` after its start.
+    pub fn allow_stall(&mut self) {
+        self.is_stall_allowed = true;
+    }
+
+    fn exclude_stall(&mut self, now: Duration) {
+        let stall_end = now.min(self.queued_since + self.max_excluded_time);
+        if self.is_stall_allowed && stall_end > self.measured_since.max(self.progressed_at + self.min_stall_time) {
+            self.restart_measurement(stall_end);
+        }
+    }
+
+    fn get_waiting_time(&self, now: Duration, transaction: &QueuedTransaction) -> Duration {
+        now - transaction.arrived_at.max(self.measured_since)
+    }
+
+    pub fn record_commit(&mut self, now: Duration) {
+        self.exclude_stall(now);
+        self.is_stall_allowed &= !self.queue.is_empty();
+        (self.progressed_at, self.size_at_progress) = (now, self.size);
+    }
+
+    /// Records that a transaction leaves because of a failed timeline. That explains a stall, so its shrinking is undone.
+    pub fn record_failure(&mut self, now: Duration) {
+        if now > self.progressed_at + self.min_stall_time {
+            self.size = self.size.max(self.size_at_progress);
+        }
+    }
+
+    /// Removes the queued transactions that are `is_selected`, and returns them.
+    pub fn remove_transactions(&mut self, is_selected: impl Fn(TaskId) -> bool) -> Vec<TaskId> {
+        let mut tasks = Vec::new();
+        for queue in [&mut self.required_queue, &mut self.queue] {
+            tasks.extend(queue.iter().map(|queued| queued.task).filter(|&task| is_selected(task)));
+            if !tasks.is_empty() {
+                queue.retain(|queued| !is_selected(queued.task));
+            }
+        }
+        tasks
     }
 
     pub fn record_late_attempt(&mut self, width: u32) {
@@ -143,7 +212,8 @@ impl CongestionWindow {
     /// Removes a call that has waited for longer than any estimate would have admitted. After a stall, serving such calls
     /// would keep all later ones waiting too.
     pub fn pop_overdue_transaction(&mut self, now: Duration) -> Option<(TaskId, Overload)> {
-        let delay = now - self.queue.front().filter(|oldest| oldest.is_refusable)?.arrived_at;
+        self.exclude_stall(now);
+        let delay = self.get_waiting_time(now, self.queue.front().filter(|oldest| oldest.is_refusable)?);
         let overload = self.rule.check_delay(delay, self.queue.len() - 1, Duration::ZERO).err()?;
         Some((self.queue.pop_front()?.task, overload))
     }
@@ -195,6 +265,21 @@ mod tests {
         let count_overdue =
             |second| std::iter::from_fn(|| window.pop_overdue_transaction(Duration::from_secs(second))).count();
         assert_eq!([1, 2].map(count_overdue), [0, 96]);
+    }
+
+    #[test]
+    fn allowed_stall_delays_refusals_for_a_bounded_time() {
+        for (has_commits, expected_time_ms) in [(true, 1300), (false, 2900)] {
+            let mut window = CongestionWindow::new(&Settings::default(), 1.0, 1.0);
+            (0..100).for_each(|task| window.queue_transaction(Duration::ZERO, TaskId(task), 1, true).unwrap());
+            window.allow_stall();
+            for time_ms in (100..4000).step_by(100) {
+                let now = Duration::from_millis(time_ms);
+                has_commits.then(|| window.record_commit(now));
+                let overdue_count = std::iter::from_fn(|| window.pop_overdue_transaction(now)).count();
+                assert_eq!(overdue_count, if time_ms == expected_time_ms { 96 } else { 0 }, "time_ms={time_ms}");
+            }
+        }
     }
 
     #[test]

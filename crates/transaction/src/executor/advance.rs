@@ -116,7 +116,7 @@ impl Executor {
             self.pin_hot_rows(context, &mut transaction, &workspace);
         }
         // A call that its stream would refuse must not cost a round of fetches first.
-        if let Some(sequencer) =
+        if let Some((sequencer, is_sequencer_read)) =
             sequencer.filter(|_| execution == Execution::Incomplete && transaction.window.is_none())
             // The hint may name a lost sequencer that the call does not use.
             && context.services.router.get_health(sequencer) == Health::Healthy
@@ -124,9 +124,10 @@ impl Executor {
             && transaction.can_join_stream()
         {
             let mut timelines = BTreeSet::from_iter(workspace.list_timelines());
-            timelines.extend(workspace.needs.rows.keys().map(|address| address.timeline).chain([sequencer]));
+            timelines.extend(workspace.needs.rows.keys().map(|address| address.timeline));
+            let uses_sequencer = !timelines.insert(sequencer) || is_sequencer_read;
             let share = WindowShare { sequencer, width: timelines.len() as u32 };
-            let Some(admitted) = self.enter_window(context, transaction, share) else { return };
+            let Some(admitted) = self.enter_window(context, transaction, share, uses_sequencer) else { return };
             transaction = admitted;
         }
         self.handle_execution(context, transaction, execution, workspace, freshness);
@@ -163,7 +164,7 @@ impl Executor {
         match execution {
             Execution::Returned(result) => {
                 let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
-                if transaction.is_on_log_reserve
+                if std::mem::take(&mut transaction.is_on_log_reserve)
                     && transaction.lane == Lane::Inline
                     && context.host.timelines.is_log_backlogged(root)
                     && !self.log_reserve.take_bytes(root, written_bytes)
@@ -188,8 +189,14 @@ impl Executor {
             Execution::Incomplete => {
                 // A call that its windows would refuse must not cost a round of fetches first. One with hot rows will join a stream.
                 let is_streamed = !transaction.pinned_rows.is_empty();
-                let timelines = workspace.needs.rows.keys().map(|address| address.timeline);
-                let timelines = timelines.chain(workspace.list_timelines()).filter(|_| !is_streamed);
+                let rows = workspace.needs.rows.iter();
+                let rows = rows.filter(|(address, is_needed)| {
+                    **is_needed
+                        || self.attempt_windows.is_prefetch_counted(&transaction.invocation.method, address.timeline)
+                });
+                let mut timelines = workspace.list_timelines();
+                timelines.extend(rows.map(|(address, _)| address.timeline));
+                let timelines = timelines.into_iter().filter(|_| !is_streamed);
                 let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
                 transaction.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
@@ -204,6 +211,10 @@ impl Executor {
             }
             Execution::UpgradesRequired(arguments) => self.commit_upgrades(context, transaction, arguments),
             Execution::OverBudget => {
+                // Repeats of large calls would otherwise use the reserve up without writing anything.
+                if std::mem::take(&mut transaction.is_on_log_reserve) {
+                    self.log_reserve.return_bytes(transaction.get_root(), transaction.get_min_log_bytes());
+                }
                 transaction.lane = Lane::Background;
                 self.resume(context, transaction);
             }
@@ -250,6 +261,9 @@ impl Executor {
             return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
+        if verdict.is_ok() {
+            self.attempt_windows.record_used_timelines(&transaction, &workspace);
+        }
         claim.record_verdict(&mut workspace, &transaction.invocation, &transaction.idempotency_key, &verdict);
         let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
             return self.interrupt(context, transaction);

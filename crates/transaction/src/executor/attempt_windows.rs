@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use vatline_model::{Lane, TimelineId};
 
 use super::{Executor, Origin, Phase, Transaction};
 use crate::{
     admission::{CongestionWindow, Overload},
+    cells::Workspace,
     context::Context,
     router::Health,
     timers::Timers,
@@ -84,13 +85,22 @@ pub(super) struct AttemptWindows {
     counts_by_root: FxHashMap<TimelineId, usize>,
     total_count: usize,
     swept_at: Duration,
+    /// The methods that have returned without using a timeline from which they had fetched.
+    overfetching_methods: FxHashSet<String>,
     pub timers: Timers<TaskId>,
 }
 
 impl AttemptWindows {
     pub fn new() -> Self {
-        let (windows, counts_by_root) = Default::default();
-        Self { windows, counts_by_root, total_count: 0, swept_at: Duration::ZERO, timers: Timers::new() }
+        let (windows, counts_by_root, overfetching_methods) = Default::default();
+        Self {
+            windows,
+            counts_by_root,
+            overfetching_methods,
+            total_count: 0,
+            swept_at: Duration::ZERO,
+            timers: Timers::new(),
+        }
     }
 
     fn get_window(&mut self, context: &Context, key: WindowKey) -> &mut CongestionWindow {
@@ -100,6 +110,23 @@ impl AttemptWindows {
             let size = if key.is_some() { node_size * INITIAL_TIMELINE_FRACTION } else { node_size };
             CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION)
         })
+    }
+
+    /// Returns false if a call of `method` need not wait for the window of `timeline` only because it prefetches from there.
+    pub fn is_prefetch_counted(&self, method: &str, timeline: TimelineId) -> bool {
+        !self.overfetching_methods.contains(method)
+            || self.windows.get(&Some(timeline)).is_none_or(CongestionWindow::has_room)
+    }
+
+    /// `workspace` is that of a complete execution.
+    pub fn record_used_timelines(&mut self, transaction: &Transaction, workspace: &Workspace) {
+        let Some(share) = &transaction.attempt_share else { return };
+        let (used, method) = (workspace.list_timelines(), &transaction.invocation.method);
+        let is_used =
+            |timeline: &TimelineId| *timeline == transaction.get_root() || used.binary_search(timeline).is_ok();
+        if !share.timelines.iter().all(is_used) && !self.overfetching_methods.contains(method) {
+            self.overfetching_methods.insert(method.clone());
+        }
     }
 
     fn remove_idle_windows(&mut self, now: Duration) {
@@ -199,7 +226,7 @@ impl Executor {
             return None;
         }
         let held = transaction.attempt_share.replace(share);
-        self.suspend(context, transaction, Phase::AwaitingWindow);
+        self.suspend(context, transaction, Phase::AwaitingWindow { has_foreign_sequencer: false });
         held.into_iter().for_each(|held| self.release_share(context, root, &held, 0.0));
         None
     }

@@ -44,7 +44,8 @@ pub(crate) use requests::{Target, describe_unavailable};
 use rustc_hash::FxHashMap;
 use vatline_commit::AttemptId;
 use vatline_model::{
-    Epoch, Failure, Invocation, Lane, Reference, Row, RowAddress, TimelineId, prefetch::PREFETCH_GROUP_SIZE,
+    ByteReserve, Epoch, Failure, Invocation, Lane, Reference, Row, RowAddress, TimelineId,
+    prefetch::PREFETCH_GROUP_SIZE,
 };
 
 use self::{
@@ -58,7 +59,7 @@ use self::{
 };
 use crate::{
     Requester, Settings,
-    admission::{CongestionWindow, FairQueue, LogReserve},
+    admission::{CongestionWindow, FairQueue},
     cells::{Fetched, Footprints},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
@@ -106,7 +107,10 @@ enum Phase {
     },
     Streaming(Box<streaming::StreamedAttempt>),
     /// Until a congestion window has room.
-    AwaitingWindow,
+    AwaitingWindow {
+        /// It is the window of a sequencer whose timeline the transaction does not use.
+        has_foreign_sequencer: bool,
+    },
     CheckingDeploy,
     /// A query waits for the upgrades of outdated objects.
     Upgrading(Box<upgrades::Upgrades>),
@@ -183,7 +187,7 @@ struct Transaction {
     has_checked_deploy: bool,
     /// It has waited in vain for spare vats, so the execution that confirms the failure does not wait again.
     has_vat_timeout: bool,
-    /// It has started on the [`LogReserve`].
+    /// It has started on [`Executor::log_reserve`].
     is_on_log_reserve: bool,
     has_timer: bool,
     has_renewal_timer: bool,
@@ -268,7 +272,8 @@ pub(crate) struct Executor {
     attempt_windows: attempt_windows::AttemptWindows,
     large_commits: LargeCommits,
     backlog: Backlog,
-    log_reserve: LogReserve,
+    /// For small turns while the log is backlogged, so that large writers do not starve quiet vats.
+    log_reserve: ByteReserve,
     long_queries: long_queries::LongQueries,
     slow_calls: slow_calls::SlowCallLog,
 }
@@ -296,7 +301,7 @@ impl Executor {
             attempt_windows: attempt_windows::AttemptWindows::new(),
             large_commits: LargeCommits::default(),
             backlog: Backlog::default(),
-            log_reserve: LogReserve::default(),
+            log_reserve: ByteReserve::new(scheduling::LOG_RESERVE_BYTES),
             long_queries: Default::default(),
         }
     }

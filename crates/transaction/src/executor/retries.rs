@@ -123,6 +123,7 @@ impl Executor {
     ) {
         self.release_reservations(context, &mut transaction);
         if transaction.window.is_some_and(|share| share.sequencer != timeline) {
+            self.update_window(&transaction, |window, _| window.record_failure(context.host.now.monotonic));
             self.leave_window(context, &mut transaction, false);
         }
         let vat_count = transaction.cache.vats.len();

@@ -20,6 +20,9 @@ const TURN_OVERHEAD: Duration = Duration::from_micros(10);
 /// The resumed turns of a vat that has exceeded its share by this much no longer go before the turns of other vats.
 const MAX_RESUMED_DEBT: Duration = Duration::from_millis(5);
 const MAX_SMALL_ARGUMENT_BYTES: usize = 4096;
+pub(super) const LOG_RESERVE_BYTES: usize = 4 << 20;
+/// For the outcome and the record.
+const TURN_LOG_BYTES: usize = 1 << 10;
 
 pub(super) enum QueuedTurn {
     New(Box<Transaction>),
@@ -33,6 +36,11 @@ pub(super) fn create_turn_queue(settings: &Settings) -> FairQueue<QueuedTurn> {
 impl Transaction {
     pub(super) fn get_flow(&self) -> FlowId {
         FlowId { timeline: self.get_root(), is_message: matches!(self.origin, Origin::Delivery { .. }) }
+    }
+
+    /// Returns what it takes from the log's reserve at its start, which also bounds the turns in progress.
+    pub(super) fn get_min_log_bytes(&self) -> usize {
+        TURN_LOG_BYTES + self.invocation.arguments.len()
     }
 
     /// Fails once the client has stopped waiting.
@@ -70,9 +78,10 @@ impl Executor {
         for (turn, overload) in self.turns.begin_review(context.host.now.monotonic) {
             self.refuse_turn(context, turn, overload);
         }
-        self.log_reserve.refill_shares(context.host.timelines);
+        self.log_reserve.refill_shares(|timeline| !context.host.timelines.is_log_backlogged(timeline));
         self.review_jobs(context);
         self.review_attempt_windows(context);
+        self.review_stream_windows(context);
     }
 
     fn refuse_turn(&mut self, context: &mut Context, turn: QueuedTurn, overload: Overload) {
@@ -131,7 +140,7 @@ impl Executor {
             QueuedTurn::New(new) => {
                 !is_paused(flow)
                     || (!services.settings.memory.is_exhausted()
-                        && self.log_reserve.can_start_turn(flow.timeline, new.invocation.arguments.len()))
+                        && self.log_reserve.has_room(flow.timeline, new.get_min_log_bytes()))
             }
         };
         let Some((flow, mut turn)) = self.turns.pop(can_start) else {
@@ -142,7 +151,7 @@ impl Executor {
             && is_paused(flow)
         {
             transaction.is_on_log_reserve = true;
-            self.log_reserve.start_turn(flow.timeline, transaction.invocation.arguments.len());
+            self.log_reserve.take_bytes(flow.timeline, transaction.get_min_log_bytes());
         }
         if let QueuedTurn::New(handler) = &turn
             && can_drain

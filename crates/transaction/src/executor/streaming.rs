@@ -150,7 +150,10 @@ impl Executor {
         }
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
         let share = WindowShare { sequencer, width: footprints.len() as u32 };
-        let Some(mut transaction) = self.enter_window(context, transaction, share) else { return };
+        let Some(mut transaction) = self.enter_window(context, transaction, share, footprints.contains_key(&sequencer))
+        else {
+            return;
+        };
         self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
@@ -350,6 +353,7 @@ impl Executor {
         StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, late_count, .. }: StreamedAttempt,
         commit: &Commit,
     ) {
+        self.update_window(&transaction, |window, _| window.record_commit(context.host.now.monotonic));
         self.leave_window(context, &mut transaction, late_count == 0);
         for address in hot_rows.iter().filter(|address| address.timeline == submission.stream.sequencer) {
             if commit.is_contended {
@@ -405,9 +409,12 @@ impl Executor {
         let age = context.host.now.monotonic - streamed.started_at;
         if age >= services.timeouts().stream_latency * (streamed.late_count + 1) {
             streamed.late_count += 1;
-            self.shrink_window(&transaction);
+            self.update_window(&transaction, |window, width| window.record_late_attempt(width));
         }
         let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
+        if !is_submitted && streamed.late_count > 0 {
+            self.update_window(&transaction, |window, _| window.allow_stall());
+        }
         let has_failed = context.host.now.monotonic >= streamed.sent_at + services.timeouts().poll_interval
             && if is_submitted {
                 // A deposed leader that is cut off must not keep the client from its successor.

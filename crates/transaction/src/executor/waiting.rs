@@ -39,7 +39,7 @@ impl Executor {
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
             Phase::Ready => self.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow => {}
+            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow { .. } => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;

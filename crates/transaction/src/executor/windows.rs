@@ -8,6 +8,7 @@ use super::{Executor, Phase, Transaction};
 use crate::{
     admission::{CongestionWindow, Overload},
     context::Context,
+    router::Health,
 };
 
 /// The sum of the initial windows of all nodes. Small machines commit about this much within the target latency.
@@ -29,6 +30,7 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
         share @ WindowShare { sequencer, width }: WindowShare,
+        uses_sequencer: bool,
     ) -> Option<Box<Transaction>> {
         let now = context.host.now.monotonic;
         if transaction.window.is_some_and(|held| held.sequencer != sequencer) {
@@ -44,10 +46,13 @@ impl Executor {
         let can_wait = transaction.reserved.is_empty();
         let held = transaction.window.take();
         let is_within_window = window.has_room();
+        if !uses_sequencer {
+            window.allow_stall();
+        }
         let admission = match held {
             Some(held) => Ok(!(can_wait && window.defer_retry(now, transaction.id, held.width))),
             None if can_wait && transaction.refusal_score == 0 && !window.has_room() => {
-                window.queue_transaction(now, transaction.id, width, true).map(|()| false)
+                window.queue_transaction(now, transaction.id, width, !transaction.get_flow().is_message).map(|()| false)
             }
             None => {
                 window.start_transaction(now, width);
@@ -63,10 +68,31 @@ impl Executor {
                 transaction.window = held.or(Some(share));
                 return Some(transaction);
             }
-            Ok(false) => self.suspend(context, transaction, Phase::AwaitingWindow),
+            Ok(false) => {
+                self.suspend(context, transaction, Phase::AwaitingWindow { has_foreign_sequencer: !uses_sequencer })
+            }
             Err(overload) => self.refuse_for_stream(context, transaction, sequencer, overload),
         }
         None
+    }
+
+    /// Resumes the transactions that wait for the window of a suspected sequencer without using its timeline, because their hot
+    /// rows will name another. If it is unavailable, the others follow, and fail.
+    pub(super) fn review_stream_windows(&mut self, context: &Context) {
+        for (&sequencer, window) in self.windows.iter_mut().filter(|(_, window)| !window.has_room()) {
+            let tasks = match context.services.router.get_health(sequencer) {
+                Health::Healthy => continue,
+                Health::Suspected => window.remove_transactions(|task| {
+                    matches!(self.waiting[&task].phase, Phase::AwaitingWindow { has_foreign_sequencer: true })
+                }),
+                Health::Unavailable => window.remove_transactions(|_| true),
+            };
+            for task in tasks {
+                self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed").phase =
+                    Phase::Ready;
+                self.resumed.push_back(task);
+            }
+        }
     }
 
     /// Ends the transaction's use of its window, and resumes those for which that makes room.
@@ -104,9 +130,10 @@ impl Executor {
         self.refuse(context, transaction, failure);
     }
 
-    pub(super) fn shrink_window(&mut self, transaction: &Transaction) {
+    /// Calls `update` with the window in which the transaction has a share, if any, and with the width of that share.
+    pub(super) fn update_window(&mut self, transaction: &Transaction, update: impl FnOnce(&mut CongestionWindow, u32)) {
         if let Some(WindowShare { sequencer, width }) = transaction.window {
-            self.windows.get_mut(&sequencer).expect("a window with transactions is kept").record_late_attempt(width);
+            update(self.windows.get_mut(&sequencer).expect("a window with transactions is kept"), width);
         }
     }
 }

@@ -31,6 +31,7 @@ const MAX_COPIED_ROW_BYTES: usize = 2048;
 
 #[derive(Debug, Default)]
 struct RowState {
+    /// Sorted. The lock of a channel has one for each destination.
     columns: Vec<Key>,
     /// The number of conflicts since the last pause.
     recent_conflict_count: u32,
@@ -71,7 +72,7 @@ fn describe_column(column: &[u8]) -> String {
 
 impl Contention {
     /// Returns true if the row is now hot.
-    pub fn record_conflict(&mut self, settings: &Settings, now: Now, key: &Key, columns: Vec<Key>) -> bool {
+    pub fn record_conflict(&mut self, settings: &Settings, now: Now, key: &Key, mut columns: Vec<Key>) -> bool {
         if key[0] < KeySpace::Object as u8 || columns.is_empty() {
             return self.get_hot_state(now, key).is_some();
         }
@@ -83,10 +84,11 @@ impl Contention {
         if now.monotonic > state.updated_at + if state.is_hot { HOT_TIMEOUT } else { CONFLICT_WINDOW } {
             *state = RowState { total_count: state.total_count, ..RowState::default() };
         }
-        for column in columns {
-            if !state.columns.contains(&column) {
-                state.columns.push(column);
-            }
+        columns.retain(|column| state.columns.binary_search(column).is_err());
+        if !columns.is_empty() {
+            state.columns.append(&mut columns);
+            state.columns.sort();
+            state.columns.dedup();
         }
         state.recent_conflict_count = state.recent_conflict_count.saturating_add(1);
         state.is_hot = state.recent_conflict_count >= settings.hot_conflict_count;
@@ -190,6 +192,17 @@ impl Contention {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn conflicts_on_many_channels_record_each_column_once_and_in_order() {
+        let (mut contention, now) = (Contention::default(), Now { monotonic: Duration::ZERO, wall: Duration::ZERO });
+        let key = Key::new(KeySpace::Object);
+        let columns: Vec<_> = (0..20_000_u32).map(|destination| Key::from(&destination.to_be_bytes()[..])).collect();
+        for range in [10_000..20_000, 0..15_000] {
+            contention.record_conflict(&Settings::default(), now, &key, columns[range].to_vec());
+        }
+        assert!(contention.rows[&key].columns == columns);
+    }
 
     #[test]
     fn rows_and_columns_with_the_same_description_are_one_cell() {
