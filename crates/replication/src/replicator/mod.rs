@@ -400,11 +400,16 @@ impl Replicator {
     }
 
     /// Starts a transfer and returns true, if this node leads and `node` is a healthy voter that is caught up. It refuses
-    /// while it sends a snapshot of `timeline`, which the next leader would start again.
+    /// while it sends a snapshot of `timeline`, which the next leader would start again, and after the transfers that a tick has time for.
     pub fn transfer_leadership(&mut self, timeline: TimelineId, node: NodeId) -> bool {
         let replica = self.replicas.get_mut(&timeline).filter(|_| !self.snapshots.outgoing.has_session(timeline));
-        !self.context.peers.is_degraded(node)
-            && replica.is_some_and(|replica| replica.request_transfer(&mut self.context, node))
+        let is_started = !self.context.peers.is_degraded(node)
+            && self.measurements.transferred_seek_bytes < self_assessment::MAX_TRANSFERRED_SEEK_BYTES
+            && replica.is_some_and(|replica| replica.request_transfer(&mut self.context, node));
+        if is_started {
+            self.measurements.transferred_seek_bytes += self.context.store.estimate_seek_bytes();
+        }
+        is_started
     }
 
     /// Hands over all leaderships and takes no new ones.

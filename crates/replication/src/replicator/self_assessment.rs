@@ -11,6 +11,8 @@ use crate::degradation::{Scores, is_outlier};
 /// A sync with more bytes before it measures the load, not the disk's latency.
 const MAX_SAMPLED_SYNC_BYTES: usize = 256 << 10;
 const MAX_TRANSFERS_PER_TICK: usize = 256;
+/// Per tick. Successors with large rows start slowly, and a timeline that waited for the others would have no leader meanwhile.
+pub(super) const MAX_TRANSFERRED_SEEK_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Measurements {
@@ -21,6 +23,8 @@ pub(super) struct Measurements {
     sync_time: Duration,
     pub checkpoint_wait_time: Duration,
     operation_count: u64,
+    /// The store's estimate of a seek, for each transfer in this tick.
+    pub transferred_seek_bytes: usize,
 }
 
 impl Measurements {
@@ -44,6 +48,7 @@ impl Replicator {
     /// Call it once per tick, with the time by which the tick is late.
     pub(super) fn assess_own_health(&mut self, stall_time: Duration) {
         let Self { context, measurements, .. } = self;
+        measurements.transferred_seek_bytes = 0;
         let heard_peers =
             context.peers.iter().filter(|(node, peer)| peer.is_watched && !context.peers.is_suspected(*node));
         let (mut round_trips, reports): (Vec<_>, Vec<_>) =

@@ -118,8 +118,7 @@ fn node_with_a_stalled_checkpoint_hands_over_its_leadership_unless_all_have_one(
     }
 }
 
-#[test]
-fn few_leaders_begin_to_serve_in_one_flush_if_the_stored_rows_are_large() {
+fn start_cluster_with_large_row() -> Cluster {
     let mut cluster = start_cluster(3, 60, |_| {});
     cluster.step_probability = 0.0;
     // The workload's model lacks this row, so it is deleted again. The store's estimate remains.
@@ -129,6 +128,22 @@ fn few_leaders_begin_to_serve_in_one_flush_if_the_stored_rows_are_large() {
         replicator.request_commit(TIMELINE, Timestamp(0), Urgency::Immediate);
         cluster.run_for(ms(4_000));
     }
+    cluster
+}
+
+#[test]
+fn few_transfers_start_in_one_tick_if_the_stored_rows_are_large() {
+    let mut cluster = start_cluster_with_large_row();
+    for _ in 0..2 {
+        let replicator = cluster.get_replicator(NODE_1);
+        assert_eq!((0..60).filter(|&id| replicator.transfer_leadership(TimelineId(id), NODE_2)).count(), 9);
+        cluster.run_for(ms(300));
+    }
+}
+
+#[test]
+fn few_leaders_begin_to_serve_in_one_flush_if_the_stored_rows_are_large() {
+    let mut cluster = start_cluster_with_large_row();
     cluster.kill_node(NODE_1);
     let mut previous_count = 0;
     cluster.run_until(ms(5_000), |cluster| {
