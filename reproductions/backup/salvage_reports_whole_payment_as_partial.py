@@ -32,6 +32,7 @@ async def check_product():
         source.stop_nodes([2], signal.SIGTERM)
     shutil.rmtree(data_directory)
     copy_directory.rename(data_directory)
+    shutil.rmtree(source.get_node_directory(2) / "log-witness", ignore_errors=True)
     source.start_node(2)
     await asyncio.sleep(4)
     assert IS_CONTROL or any("lost synced records" in line for line in source.list_log_lines()), "node=1 did not refute the copy"

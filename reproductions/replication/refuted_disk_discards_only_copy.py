@@ -32,6 +32,7 @@ async def check_product():
         source.stop_nodes([2], signal.SIGTERM)
     shutil.rmtree(data_directory)
     copy_directory.rename(data_directory)
+    shutil.rmtree(source.get_node_directory(2) / "log-witness", ignore_errors=True)
     for _ in range(2):
         source.stop_nodes([2])
         source.start_node(2)

@@ -121,6 +121,7 @@ fn a_refuted_disk_keeps_its_only_copy_for_a_salvage() {
     run_on_node("stop");
     fs::remove_dir_all(&data_path).unwrap();
     fs::rename(copy_path, data_path).unwrap();
+    fs::remove_dir_all(cluster.path.join("nodes/2/log-witness")).unwrap();
 
     // The command starts the node, and can then fail because of the lost timelines.
     cluster.try_run(&["cluster", "start", "--node", "2"]);
@@ -176,6 +177,7 @@ fn a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk() {
     cluster.run(&["cluster", "stop", "--node", "2"]);
     fs::remove_dir_all(&data_path).unwrap();
     fs::rename(copy_path, data_path).unwrap();
+    fs::remove_dir_all(cluster.path.join("nodes/2/log-witness")).unwrap();
     cluster.try_run(&["cluster", "start", "--node", "2"]);
     wait_until(|| cluster.run_json(&["status"])["lost_timelines"].as_array().unwrap().contains(&json!(timeline)));
 

@@ -23,8 +23,17 @@ const MARKER_PREFIX: &str = "boot-";
 struct BootRecord {
     marker_name: String,
     fingerprint: Fingerprint,
+    #[serde(flatten)]
+    state: BootState,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BootState {
     /// Set when a start finds a copy, and kept until replication has taken note.
-    is_copy: bool,
+    pub is_copy: bool,
+    /// It changes when a start finds the log rolled back.
+    #[serde(default)]
+    pub branch_id: u64,
 }
 
 /// Leaves out the device number, which can change at a reboot.
@@ -36,25 +45,26 @@ struct Fingerprint {
     state_inode: u64,
 }
 
-/// Returns true if `directory` is a copy, or was found to be one since the flag was last cleared.
-pub(super) fn detect_copy(directory: &Path) -> Result<bool, StorageError> {
+/// The result has `is_copy` if `directory` is a copy, or was found to be one since the flag was last cleared.
+pub(super) fn read_boot_state(directory: &Path) -> Result<BootState, StorageError> {
     let record = files::read_optional(&directory.join(RECORD_NAME))?;
     let Some(record) = record.and_then(|json| serde_json::from_slice::<BootRecord>(&json).ok()) else {
-        return Ok(true);
+        return Ok(BootState { is_copy: true, branch_id: 0 });
     };
     let fingerprint = read_fingerprint(directory, &record.marker_name);
-    Ok(record.is_copy || !fingerprint.is_ok_and(|fingerprint| fingerprint == record.fingerprint))
+    let is_copy = record.state.is_copy || !fingerprint.is_ok_and(|fingerprint| fingerprint == record.fingerprint);
+    Ok(BootState { is_copy, ..record.state })
 }
 
 /// Replaces the marker. The previous one stays valid until the new record is durable.
-pub(super) fn record_boot(directory: &Path, is_copy: bool) -> Result<(), StorageError> {
+pub(super) fn record_boot(directory: &Path, state: BootState) -> Result<(), StorageError> {
     let marker_name = format!("{MARKER_PREFIX}{:016x}", super::generate_id(directory)?);
     let fingerprint = File::create_new(directory.join(&marker_name))
         .and_then(|marker| marker.sync_all())
         .and_then(|()| read_fingerprint(directory, &marker_name))
         .map_err(StorageError::wrap_io("create a boot marker in", directory))?;
     files::sync_directory(directory)?;
-    let record = BootRecord { marker_name, fingerprint, is_copy };
+    let record = BootRecord { marker_name, fingerprint, state };
     let json = serde_json::to_vec(&record).expect("a boot record is serializable");
     files::write_durably(&directory.join(RECORD_NAME), &json)?;
     remove_other_markers(directory, &record.marker_name).map_err(StorageError::wrap_io("remove markers in", directory))

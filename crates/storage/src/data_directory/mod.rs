@@ -22,6 +22,7 @@ use std::{
     sync::Arc,
 };
 
+use boot::BootState;
 use vatline_model::NodeId;
 
 use crate::{
@@ -58,7 +59,7 @@ pub struct DataDirectoryOptions {
     pub node: NodeId,
     /// The capacity of the state store's block cache.
     pub cache_bytes: u64,
-    /// Whether other nodes have the data too. If not, damaged files are the only copy, and are not moved aside.
+    /// Whether other nodes have the data too. If not, damaged or rolled-back files are refused, and stay in place.
     pub is_replicated: bool,
     /// Where the log's durable sequence is noted, outside the data directory and preferably on another device.
     pub witness_directory: Option<PathBuf>,
@@ -105,7 +106,8 @@ impl DataDirectory {
     /// Ends the reports of [`DiskCondition::Copied`] for the open directory at `path`. Call it once replication has
     /// made the condition durable in its own records, or has resolved it.
     pub fn clear_copy_flag(path: &Path) -> Result<(), StorageError> {
-        boot::record_boot(&path.join(ACTIVE_NAME), false)
+        let active_path = path.join(ACTIVE_NAME);
+        boot::record_boot(&active_path, BootState { is_copy: false, ..boot::read_boot_state(&active_path)? })
     }
 
     /// Durably records whether the open directory at `path` has data that no other node has. That overrides
@@ -143,7 +145,7 @@ impl DataDirectory {
         }
         files::sync_directory(path)?;
         identity::check_and_upgrade_identity(&active_path, options)?;
-        let is_copy = boot::detect_copy(&active_path)?;
+        let BootState { is_copy, branch_id } = boot::read_boot_state(&active_path)?;
 
         move_unknown_files(path)?;
         let lock = lock.try_clone().map_err(StorageError::wrap_io("duplicate the lock of", path))?;
@@ -153,37 +155,49 @@ impl DataDirectory {
         if log.had_corrupt_tail {
             tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
         }
-        let is_rolled_back =
-            options.witness_directory.as_ref().is_some_and(|directory| detect_rollback(directory, &mut log));
+        let new_branch_id = detect_rollback(path, options, &mut log, branch_id)?;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
             DiskCondition::Fresh
-        } else if is_copy || is_rolled_back || log.had_corrupt_tail {
+        } else if is_copy || new_branch_id.is_some() || log.had_corrupt_tail {
             DiskCondition::Copied
         } else {
             DiskCondition::Intact
         };
-        boot::record_boot(&active_path, condition == DiskCondition::Copied)?;
+        let branch_id = new_branch_id.unwrap_or(branch_id);
+        boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, branch_id })?;
         Ok(Self { condition, log, store: Arc::new(store) })
     }
 }
 
-/// Attaches the witness in `directory` to `log`, and returns true if it has seen records that `log` lacks.
-fn detect_rollback(directory: &Path, log: &mut LogWriter) -> bool {
-    let (witness, witnessed_sequence) = match LogWitness::open(directory, log.log_id()) {
+/// Attaches the witness to `log`. If it has seen records that `log` lacks, returns the id of the branch that begins.
+fn detect_rollback(
+    path: &Path,
+    options: &DataDirectoryOptions,
+    log: &mut LogWriter,
+    branch_id: u64,
+) -> Result<Option<u64>, StorageError> {
+    let Some(directory) = &options.witness_directory else { return Ok(None) };
+    let (witness, witnessed_sequence) = match LogWitness::open(directory, log.log_id(), branch_id) {
         Ok(opened) => opened,
         Err(error) => {
             tracing::error!(%error, ?directory, "cannot open the log's witness, so only peers can detect a rollback");
-            return false;
+            return Ok(None);
         }
     };
-    log.witness = Some(witness);
     let durable_sequence = log.get_handle().get_durable_sequence();
-    if durable_sequence < witnessed_sequence {
-        tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+    let witness = log.witness.insert(witness);
+    if durable_sequence >= witnessed_sequence {
+        return Ok(None);
     }
-    durable_sequence < witnessed_sequence
+    if !options.is_replicated {
+        let (path, witness_path) = (path.to_owned(), witness.path.clone());
+        return Err(StorageError::RolledBack { path, witness_path, durable_sequence, witnessed_sequence });
+    }
+    tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+    witness.branch_id = generate_id(path)?;
+    Ok(Some(witness.branch_id))
 }
 
 /// Durably creates the directory `path` if necessary, and locks it.
