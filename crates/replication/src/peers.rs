@@ -13,7 +13,8 @@ use std::{
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use vatline_model::{FailureDetector, NodeId};
+use serde::{Deserialize, Serialize};
+use vatline_model::{FailureDetector, NodeId, TimelineId};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -88,13 +89,22 @@ impl Peer {
     }
 }
 
+/// What a disk has learned since it was found to be a copy.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CopyCheck {
+    /// The nodes that have had the chance to object.
+    pub met_nodes: BTreeSet<NodeId>,
+    /// See [`crate::Replicator::set_first_vat_after_copy`].
+    pub first_later_vat: Option<TimelineId>,
+}
+
 pub(crate) struct Peers {
     own_node: NodeId,
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
     awaited_count: usize,
     /// `None` unless this incarnation has ever been found to be a copy. See `replicator/copied_disk.rs`.
-    pub nodes_met_since_copy: Option<BTreeSet<NodeId>>,
+    pub copy_check: Option<CopyCheck>,
     /// See [`crate::Replicator::set_registered_disk`].
     pub registered_disks: FxHashMap<NodeId, Incarnation>,
     pub detector: FailureDetector,
@@ -112,7 +122,7 @@ impl Peers {
             suspicion_tick_count,
             awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
-            nodes_met_since_copy: None,
+            copy_check: None,
             registered_disks: FxHashMap::default(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
@@ -220,9 +230,11 @@ impl Peers {
         self.get(member.id.node).and_then(|peer| peer.boot).is_some_and(|boot| boot.incarnation != member.incarnation)
     }
 
-    /// Returns true if this node's disk is a copy, and `node` has not had the chance to object to it.
-    pub fn can_refute_copy(&self, node: NodeId) -> bool {
-        node != self.own_node && self.nodes_met_since_copy.as_ref().is_some_and(|nodes| !nodes.contains(&node))
+    /// Returns true if this node's disk is a copy, its original can have known `timeline`, and `node` has not had the
+    /// chance to object to it.
+    pub fn can_refute_copy(&self, node: NodeId, timeline: TimelineId) -> bool {
+        let Some(check) = self.copy_check.as_ref().filter(|_| node != self.own_node) else { return false };
+        !check.met_nodes.contains(&node) && check.first_later_vat.is_none_or(|first_vat| timeline < first_vat)
     }
 
     pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {

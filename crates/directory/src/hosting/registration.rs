@@ -26,6 +26,8 @@ pub struct Registration {
     stored_coverage: (Incarnation, Option<TimelineId>),
     next_recovery_check: Duration,
     call: Option<ExchangeId>,
+    /// Fetches the current map for [`Replicator::set_first_vat_after_copy`].
+    synchronization: Option<ExchangeId>,
 }
 
 impl Registration {
@@ -39,7 +41,7 @@ impl Registration {
         };
         let encoded = postcard::to_stdvec(&stored_coverage).expect("ids are serializable");
         replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
-        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None })
+        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None, synchronization: None })
     }
 
     /// Follows every change of the map.
@@ -55,9 +57,14 @@ impl Registration {
         &mut self,
         context: &mut Context,
         exchanges: &mut Exchanges,
-        replicator: &Replicator,
+        replicator: &mut Replicator,
         is_map_verified: bool,
     ) {
+        if exchanges.poll_call(context, &mut self.synchronization).is_some_and(|reply| reply.is_ok()) {
+            replicator.set_first_vat_after_copy(TimelineId(context.map.timeline_count()));
+        } else if self.synchronization.is_none() && replicator.needs_first_vat_after_copy() {
+            self.synchronization = Some(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
+        }
         exchanges.poll_call(context, &mut self.call);
         if self.call.is_some() {
             return;

@@ -185,3 +185,25 @@ fn drain_fails_while_every_destination_has_a_recovering_majority() {
     cluster.wait_until(60 * SECOND, |cluster| drain_node(cluster, 2).is_ok_and(|progress| progress.is_complete));
     cluster.check_vats(&vats);
 }
+
+#[test]
+fn former_copy_votes_in_a_later_vat_whose_founder_it_has_never_met() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.crash_node(NodeId(3));
+    cluster.start_node_on_copy(NodeId(3));
+    cluster.run_for(5 * SECOND);
+    cluster.crash_node(NodeId(3));
+    cluster.ask::<Progress>(DirectoryRequest::AddNode(build_member(4))).unwrap();
+    cluster.start_node(NodeId(4));
+    cluster.run_for(5 * SECOND);
+    cluster.ask::<Progress>(DirectoryRequest::DrainNode { node: NodeId(2) }).unwrap();
+    cluster.run_for(5 * SECOND);
+    let vats = cluster.create_vats(NodeId(1), 20, None);
+
+    cluster.crash_node(NodeId(4));
+    cluster.start_node(NodeId(3));
+    cluster.run_for(5 * SECOND);
+    for vat in vats {
+        assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
+    }
+}

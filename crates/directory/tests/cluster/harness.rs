@@ -102,6 +102,14 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, node: NodeId) {
+        self.start_process(node, false);
+    }
+
+    pub fn start_node_on_copy(&mut self, node: NodeId) {
+        self.start_process(node, true);
+    }
+
+    fn start_process(&mut self, node: NodeId, is_disk_copied: bool) {
         let now = self.now();
         let machine = self.machines.entry(node).or_insert_with(|| Machine {
             disk: SimulatedDisk::new(self.rng.random()),
@@ -111,7 +119,8 @@ impl Cluster {
         });
         let options = LogOptions::for_simulation(node.0.into());
         let writer = open_log(machine.disk.share(), options, machine.store.get_log_start().unwrap()).unwrap();
-        let config = vatline_replication::Config::new(node, self.rng.random());
+        let config =
+            vatline_replication::Config { is_disk_copied, ..vatline_replication::Config::new(node, self.rng.random()) };
         let mut replicator = Replicator::open(now, config, machine.store.clone(), &writer.get_handle()).unwrap();
         if self.permit_holders.contains(&node) {
             replicator.cover_directory();

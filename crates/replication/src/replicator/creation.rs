@@ -50,16 +50,16 @@ struct Creation {
 
 impl Creation {
     /// Returns true if enough `members` have confirmed that they have no replica.
-    fn is_confirmed(&self, context: &Context) -> bool {
+    fn is_confirmed(&self, context: &Context, timeline: TimelineId) -> bool {
         let mut unconfirmed = self.members.iter().filter(|member| self.unconfirmed_nodes.contains(&member.id.node));
         2 * self.unconfirmed_nodes.len() < self.nodes.len()
             && unconfirmed.all(|member| self.founding_disks.is_some() && !context.is_available(member))
-            && !self.awaits_copy_check(context)
+            && !self.awaits_copy_check(context, timeline)
     }
 
     /// Returns true if this disk is a copy, and a founder may know that its original has had the replica.
-    fn awaits_copy_check(&self, context: &Context) -> bool {
-        self.nodes.iter().any(|&node| context.peers.can_refute_copy(node))
+    fn awaits_copy_check(&self, context: &Context, timeline: TimelineId) -> bool {
+        self.nodes.iter().any(|&node| context.peers.can_refute_copy(node, timeline))
     }
 }
 
@@ -172,7 +172,11 @@ impl Replicator {
     pub fn is_uncreated(&self, timeline: TimelineId) -> bool {
         self.context.is_ready
             && !self.context.is_disk_copied
-            && !self.creations.pending.get(&timeline).is_some_and(|creation| creation.awaits_copy_check(&self.context))
+            && !self
+                .creations
+                .pending
+                .get(&timeline)
+                .is_some_and(|creation| creation.awaits_copy_check(&self.context, timeline))
             && !self.has_hosted(timeline)
             && self.creations.coverage.covers_timeline(timeline) == Some(true)
     }
@@ -248,7 +252,7 @@ impl Replicator {
             }
             creation.delay_tick_count = 1;
             creation.unconfirmed_nodes.iter().for_each(|node| probed.entry(*node).or_default().push(timeline));
-            confirmed.extend(creation.is_confirmed(&self.context).then_some(timeline));
+            confirmed.extend(creation.is_confirmed(&self.context, timeline).then_some(timeline));
         }
         for (node, timelines) in probed {
             self.context.outbox.send_message(node, NodeMessage::CreationProbe { probe, timelines });
@@ -300,7 +304,7 @@ impl Replicator {
             {
                 creation.covering_count += usize::from(is_covered);
                 creation.unconfirmed_nodes.retain(|node| *node != sender);
-                if creation.is_confirmed(&self.context) {
+                if creation.is_confirmed(&self.context, timeline) {
                     self.complete_creation(timeline);
                 }
             }

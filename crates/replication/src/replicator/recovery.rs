@@ -197,7 +197,7 @@ impl Replicator {
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
         let mut peers = Peers::new(config.node, config.suspicion_tick_count, peers);
-        peers.nodes_met_since_copy = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
+        peers.copy_check = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
         let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {
