@@ -13,6 +13,6 @@ snapshot, only if all voters are among them, and calls a pending vat uncreated o
 
 **Rejected.** Awaiting all members as the copy awaits its peers would stop an existing replica whenever its timeline gains a node that is down.
 
-**Cost.** A node value of a few bytes per peer. A former copy founds no vat with a node that is down and that it has not met since.
+**Cost.** A node value of a few bytes per peer. A former copy founds no vat with a node that is down and that it has not met since, [unless the vat is newer than the copy](bug-former-copy-refuses-new-vat.md).
 
 **Test.** `copy_from_before_a_creation_does_not_found_the_timeline_again` in `crates/replication/tests/cluster/disks.rs` failed before.

@@ -15,7 +15,7 @@ synced writes while its machine runs.
 
 | Other option | Verdict |
 |---|---|
-| Let the witness refute the disk, as a peer does | A single node, or a whole cluster, could no longer return to a copy on purpose |
+| Let the witness refute the disk, as a peer does | A single node, or a whole cluster, could no longer return to a copy on purpose. [One or two nodes now refuse, with a remedy](bug-single-node-serves-rolled-back-data.md) |
 | Peers of other timelines as witnesses | They are already: the count of records is per node, and a start waits for every reachable peer of any replica |
 | The directory, or all members, as witnesses | It adds nothing to the script, where nodes 1 to 3 are the cluster. Elsewhere it matters only if every peer of the node is down or has been since the snapshot. Not built |
 | Wait for every voter after every restart | Safe, but a timeline with a majority would refuse work; see below |

@@ -106,6 +106,11 @@ The script `clients/command_line_changes_arguments` expects the same object in i
 
 The fault `rolled-back-disk` also deletes the node's [`log-witness`](bug-rolled-back-device.md), so that a peer must still detect the rollback.
 The ignored `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed` runs 36 seeds, since its first 12 [now pass](bug-hub-hides-cut-links.md).
+A tester compared both by reading. The fault is as strict: it leaves the node with exactly the evidence that it had before. The partition test has the same scenario and limits,
+and CI gained seed 4. Like its original, it stops at the first failing seed, so it does not show that the other seeds still pass.
+
+Two nodes now [refuse a rolled-back log](bug-single-node-serves-rolled-back-data.md). So `a_refuted_disk_keeps_its_only_copy_for_a_salvage`, `a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk`,
+`replication/refuted_disk_discards_only_copy` and `backup/salvage_reports_whole_payment_as_partial` delete the witness, as the refusal says. Their assertions are unchanged.
 
 ## With [the first upload to the archive](bug-first-upload-to-mount-point.md)
 
