@@ -13,13 +13,12 @@ Every deploy creates the root unless its row exists, and a destroyed object has 
 
 ## Fix
 
-Destroying an object of the root class raises a counter in its timeline. No such object precedes the root, so a missing root with that
-counter has been destroyed, and stays so.
+No object precedes the root, and a class count keeps its cell at 0. So a missing root whose timeline has any such cell has been destroyed, and stays so.
 
-## Test
+The first fix wrote a counter of its own at the destruction. Earlier releases had left none, so the deploy that follows an upgrade still revived the root.
+The `review3` reviewer, a model, showed that with `applications/upgrade_revives_destroyed_root`, which now passes three times with each release.
 
-`a_deploy_leaves_a_destroyed_root_destroyed` in `crates/script/tests/engine/deploys.rs`, seen to fail before the fix.
+## Tests
 
-## Costs, limits and rejected options
-
-A root that an earlier release destroyed has left no counter, so the next deploy still creates it once.
+`a_deploy_leaves_a_destroyed_root_destroyed` and `a_deploy_leaves_a_root_destroyed_that_an_earlier_release_has_destroyed` in
+`crates/script/tests/engine/deploys.rs`, each seen to fail without its fix.

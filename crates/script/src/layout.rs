@@ -8,8 +8,7 @@
 //! | | field name, 0xfe | [`TOMBSTONE`]: the object had deleted the field when the class lost its initializer |
 //! | `Entry`, object id, collection id, entry key | empty | An encoded value |
 //! | `Facet`, object id, facet id | empty | [`FacetRecord`] |
-//! | `ClassCount` | [`GenerationId::format_count_column`] | A counter cell: the number of such objects in the timeline |
-//! | | [`ROOT_DESTRUCTION_COLUMN`] | A counter cell: the number of destroyed objects of the root class |
+//! | `ClassCount` | [`GenerationId::format_count_column`] | A counter cell: the number of such objects in the timeline. It is never removed |
 //!
 //! A declared field that has no initializer and is `undefined` has no column.
 
@@ -28,8 +27,6 @@ const GENERATION_HEADER_TAG: u8 = 2;
 /// The first byte of a header that ends in its generation and its [`Revisions`].
 const REVISION_HEADER_TAG: u8 = 3;
 pub const HEADER_COLUMN: &[u8] = b"";
-/// No class has this name. It keeps a deploy from creating a destroyed root again.
-pub const ROOT_DESTRUCTION_COLUMN: &[u8] = b"#destroyed";
 /// The only column of an entry or a facet.
 pub const VALUE_COLUMN: &[u8] = b"";
 /// Never occurs in UTF-8.

@@ -16,7 +16,7 @@ use super::{
     tables::Handle,
 };
 use crate::{
-    layout::{self, Descriptor, HEADER_COLUMN, Header, ROOT_DESTRUCTION_COLUMN},
+    layout::{self, Descriptor, HEADER_COLUMN, Header},
     quickjs::{JsResult, Kind, Thrown, Value},
 };
 
@@ -188,8 +188,8 @@ impl Runner<'_> {
                 }
                 return Ok(None);
             }
-            // No other object of its class can exist before the root does.
-            if self.turn().read_cell(&get_class_count_row(timeline), ROOT_DESTRUCTION_COLUMN)?.is_some() {
+            // No object precedes the root and a count of 0 keeps its cell, so any cell means that the root was destroyed.
+            if !self.turn().read_row(&get_class_count_row(timeline))?.is_empty() {
                 return Ok(None);
             }
         } else {
@@ -278,20 +278,13 @@ impl Runner<'_> {
         self.turn().delete_row(&instance.row);
         self.record_effect(|| Effect::Removal(instance.reference));
         self.add_to_class_count(instance, -1);
-        if instance.reference.class == self.application.bundle.root_class {
-            self.add_to_count_column(instance, ROOT_DESTRUCTION_COLUMN, 1);
-        }
         self.charge_write(3 * instance.row.key.len())
     }
 
     pub(super) fn add_to_class_count(&self, instance: &Instance, delta: i64) {
         let column = instance.header.get().generation.format_count_column(&self.get_class(instance).name);
-        self.add_to_count_column(instance, column.as_bytes(), delta);
-    }
-
-    fn add_to_count_column(&self, instance: &Instance, column: &[u8], delta: i64) {
         let row = get_class_count_row(instance.row.timeline);
-        self.turn().add_to_cell(&row, column, delta, None).expect("an addition without bounds cannot fail");
+        self.turn().add_to_cell(&row, column.as_bytes(), delta, None).expect("an addition without bounds cannot fail");
     }
 }
 

@@ -314,6 +314,18 @@ fn a_deploy_leaves_a_destroyed_root_destroyed() {
 }
 
 #[test]
+fn a_deploy_leaves_a_root_destroyed_that_an_earlier_release_has_destroyed() {
+    let mut harness = Harness::new("export default class Root extends Persistent { reset() { destroy(this); } }");
+    harness.expect_success("reset");
+    // Releases 0.1.0 and 0.2.0 left only the count of 0.
+    let mut rows = harness.store.rows.iter_mut();
+    let (_, counts) = rows.find(|(address, _)| address.key.is_in(vatline_model::KeySpace::ClassCount)).unwrap();
+    *counts = vatline_model::Row::default().with_changes([(&b"Root"[..], Some(&vatline_model::encode_counter(0)[..]))]);
+    decode_execution(harness.execute(vatline_model::InvocationKind::CreateRoot, harness.root, "", &[])).unwrap();
+    harness.expect_failure("reset", ErrorCode::ObjectDestroyed, "destroyed");
+}
+
+#[test]
 fn previous_code_runs_until_a_prepared_deploy_is_installed() {
     let format_source =
         |value| format!("export default class Root extends Persistent {{ get() {{ return {value}; }} }}");
