@@ -1,6 +1,6 @@
 //! Client connections: the server side of [`vatline_model::client`].
 
-use std::time::Instant;
+use std::{io, time::Instant};
 
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
@@ -23,6 +23,8 @@ pub const CONNECTION_ERROR_REQUEST_ID: u64 = u64::MAX;
 const BACKLOG_BYTES: usize = 4 << 20;
 /// A client with this many unread response bytes is disconnected.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// What a connection occupies before its first byte, rounded up.
+const SILENT_CONNECTION_BYTES: usize = 4096;
 /// The most requests of one client before the next client is served.
 const REQUEST_QUANTUM: usize = 64;
 /// A call of this size is checked and queued within microseconds, so the clock is not read after it.
@@ -212,9 +214,28 @@ impl Transport {
         Ok(())
     }
 
+    /// Closes the oldest connections that have sent nothing, until the others fit in half of `max_client_buffer_bytes`.
+    fn limit_silent_connections(&mut self) {
+        let max_count = self.config.max_client_buffer_bytes / 2 / SILENT_CONNECTION_BYTES;
+        let is_silent = |connection: &&Connection| {
+            connection.role == Role::Accepted
+                && connection.stream.tls.is_handshaking()
+                && connection.stream.get_buffered_bytes() == 0
+                && !connection.is_queued_for_read
+        };
+        let connections = self.connections.iter().map(|(_, connection)| connection);
+        let mut ids: Vec<_> = connections.filter(is_silent).map(|connection| connection.id).collect();
+        ids.sort_unstable();
+        for &id in &ids[..ids.len().saturating_sub(max_count)] {
+            // Like a handshake timeout, an I/O error is not logged.
+            self.close_connection(id, &io::Error::from(io::ErrorKind::OutOfMemory).into());
+        }
+    }
+
     /// Shrinks the buffers of clients and of unfinished handshakes, and then closes the connections with the largest ones,
     /// until all together fit in `max_client_buffer_bytes`.
     pub(super) fn enforce_client_memory_limit(&mut self) {
+        self.limit_silent_connections();
         let max_bytes = self.config.max_client_buffer_bytes;
         let is_counted = |connection: &Connection| matches!(connection.role, Role::Client { .. } | Role::Accepted);
         let counted = self.connections.iter().filter(|(_, connection)| is_counted(connection));

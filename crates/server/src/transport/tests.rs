@@ -513,6 +513,22 @@ fn answers_a_close_notify_alert_and_closes_the_connection() {
 }
 
 #[test]
+fn silent_connections_count_toward_the_client_buffer_limit() {
+    let authority = CertificateAuthority::generate().unwrap();
+    let config = NetworkConfig { max_client_buffer_bytes: 32 << 10, ..build_on_demand_config() };
+    let mut endpoints = [Endpoint::new(&authority, 1, config)];
+    let sockets = [(); 10].map(|()| std::net::TcpStream::connect(&endpoints[0].address).unwrap());
+    // The handshake timeout would close all of them.
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].transport.connection_sequence == 10 && endpoints[0].transport.connections.len() <= 4
+    });
+    let connections = &endpoints[0].transport.connections;
+    for socket in &sockets[6..] {
+        assert!(connections.iter().any(|(_, connection)| connection.remote_address == socket.local_addr().unwrap()));
+    }
+}
+
+#[test]
 fn unfinished_handshakes_count_toward_the_client_buffer_limit() {
     let config = NetworkConfig { max_client_buffer_bytes: 10_000, ..build_on_demand_config() };
     let endpoint = run_clients_with_config(config, ResponseBody::Done, |connect| {
