@@ -25,7 +25,9 @@ pub(crate) trait StepCost {
 
 impl StepCost for RowFootprint {
     fn get_step_cost(&self) -> usize {
-        self.get_commit_cost() + self.cells.iter().map(CellFootprint::get_written_bytes).sum::<usize>() / BYTES_PER_COST
+        let name_bytes: usize = self.cells.iter().map(|cell| cell.column.len()).sum();
+        let written_bytes: usize = self.cells.iter().map(CellFootprint::get_written_bytes).sum();
+        self.get_commit_cost() + name_bytes / BYTES_PER_COST + written_bytes / BYTES_PER_COST
     }
 }
 
@@ -86,5 +88,18 @@ impl Footprint {
     pub fn compute_commit_cost(&self) -> usize {
         let row_costs = self.rows.iter().map(|(_, row)| row.get_commit_cost());
         row_costs.sum::<usize>() + self.scans.get_step_cost() + self.sends.len() * WRITE_COST
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn column_names_count_toward_the_step_cost_and_not_the_commit_cost() {
+        let cell =
+            CellFootprint { column: Key::from(&[b'x'; 100 * BYTES_PER_COST][..]), is_read: true, write: Write::None };
+        let row = RowFootprint { cells: vec![cell], ..RowFootprint::default() };
+        assert_eq!((row.get_commit_cost(), row.get_step_cost()), (1, 101));
     }
 }
