@@ -85,6 +85,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             .context("the data is restored; start the nodes with `vatline cluster start`")?;
         eprintln!("{} node(s) are serving; {path}/cluster.json lists them.", arguments.node_count);
     }
+    if !arguments.is_verification {
+        eprintln!(
+            "warning: references that `replaceRef`, `revoke` or `rotate token --revoke-stored` revoked after the backup \
+             work again; repeat those revocations before clients connect"
+        );
+    }
     print_summary(cluster, location, backup.manifest(), None)
 }
 
