@@ -195,7 +195,7 @@ fn query_of_a_hot_row_has_bounded_trips() {
 
 #[test]
 fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 16.0, frame_count: 18.0, entry_count: 3.9 });
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.9 });
 }
 
 #[test]

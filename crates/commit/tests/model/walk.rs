@@ -164,5 +164,5 @@ fn walks_are_safe_and_end_under_every_tolerated_fault_set() {
 #[test]
 #[ignore = "takes minutes"]
 fn many_walks_are_safe_and_end_under_every_tolerated_fault_set() {
-    check_walks(5000..100_000);
+    check_walks(5000..500_000);
 }
