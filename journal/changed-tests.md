@@ -120,3 +120,21 @@ after, since a node now creates the directory at its start. Their assertions are
 ## With the [memory of large handlers](bug-shortage-fails-handler.md)
 
 `an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted` is now `an_execution_beyond_half_of_the_limit_fails_...`. Its execution is one byte larger, since the threshold has moved to its former size.
+
+## A comparison of all fault tests, models and checkers
+
+The `review3` reviewer, a model, read every file of `crates/faults`, `crates/simulator` and `crates/commit/tests` that had lost lines since 08092b6.
+
+| Change | Verdict |
+|---|---|
+| The ignored long walks of the commit model ended at seed 100,000 instead of 500,000 | Weaker without need. Restored |
+| `root-forgets-early.patch` was deleted, although its rule remains | Weaker without need. Restored as `record-forgotten-early.patch` |
+| A hot purchase on 9 nodes had 16 trips instead of 15 | Weaker without need. Restored; it takes 14 |
+| `delivery-acknowledged-early`, `message-overtakes-undecided` and `outbox-ships-before-batches` no longer applied | Updated, with the same bugs |
+| The other limits of `costs.rs`, among them a median of 15 trips for a hot query; the mirror's leader; the excuse in `availability` | Weaker, and kept as above |
+| No model has the ballots for attempts of 0.2.0 any more | Weaker. `legacy_polling.rs` and `killed_cluster.rs` test them |
+| The injected bugs of the commit model must violate `TRUE_CONCLUSION` instead of `AGREEMENT` | As strict: it now includes agreement, and `search_finds_a_bug` still violates the latter |
+| `peak.rs` takes a seed | Stricter: seed 0 keeps its limits, and seed 4 is added |
+| `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
+| `rolled-back-disk` deletes the witness; `lose-mirrors`; the proxies; `holders.rs`, now in `recovery.rs` with a longer sweep | As strict |
+| The checkers of order, counters, messages, revocation and backups; the searches of both models; all other scenarios | As strict or stricter |

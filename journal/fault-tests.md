@@ -346,7 +346,7 @@ Its message was sent as the cluster was split in halves. The list read the leade
 the history: a leader without a majority listed the letter, its successor ran the handler again, and by then the handler could succeed.
 We found this by reading, and have not reproduced it. The list of one timeline now waits for the commit, as `retry` and `discard` did.
 
-**Open:** the list of all timelines and the count still read uncommitted rows.
+The list of all timelines and the count were [fixed later](bug-dead-letter-answers.md).
 
 ## A live vat that was marked as abandoned
 
@@ -354,7 +354,7 @@ Three of the seeds 2,000,000 to 2,049,999 failed `Progress`: 2012978, 2013955 an
 spare as abandoned while two of its hosts were unreachable, which suspends its moves. The next directory leader checked it only after
 60 s, and asked only the preferred leader. A new leader now asks all hosts of an abandoned spare at once, and the three seeds pass.
 
-**Open:** until that check is answered, status and a deploy's check of stored classes leave the vat out.
+Until that check was answered, status and a deploy's check of stored classes left the vat out. The mark itself was [fixed later](bug-abandoned-live-vat.md).
 
 ## Changed tests and their second reader
 
@@ -362,8 +362,8 @@ A second reader checked ten changes to existing tests. Two are weaker, both beca
 seen a loss. The first loss on a link may take 50 ms instead of 16, and an established link that loses UDP 160 ms instead of 100.
 A link without UDP from its start has its bound of 100 ms again.
 
-`failed_relay_is_replaced` took 893 ms instead of at most 100 at 8b60785, when its client drew a stale route to the paused node. It
-passes now, but that cause remains.
+`failed_relay_is_replaced` took 893 ms instead of at most 100 at 8b60785, when its client drew a stale route to the paused node. That
+cause was [removed later](bug-relay-with-cut-link.md).
 
 ## The repeat at 07a9d7e: one blocked account
 

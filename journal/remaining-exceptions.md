@@ -1,0 +1,45 @@
+# Exceptions and leads that remain
+
+The `review3` reviewer, a model, compared the promises and the testers' leads with the code, the tests and this journal.
+
+## Exceptions that only the documents or this journal had admitted
+
+Each is now a known issue. Its script shows it, and passes without the trigger. No fix was built.
+
+| Script | Why it remains |
+|---|---|
+| `applications/unverifiable_change_is_misread` | The entry 1 has the new type whether or not it was converted. Requiring a write of every entry would abort a correct migration that skips those whose number stays, and a write still proves no conversion |
+| `applications/discarded_execution_logs_torn_read` | Only validation shows that reads were inconsistent, and it follows the execution. A fix exists: publish the lines of the validated execution only. It would have to carry them through sequencers and recoveries, and would hide those of a call that never finishes |
+| `applications/no_outcome_without_majority` | [The lost majority may have either outcome](bug-outcome-without-majority.md) |
+| `history/stalled_message_blocks_channel` | Send order is promised for each pair of vats. Running the later message breaks it, and so does a dead letter that is retried. So order and progress exclude each other here |
+| `applications/overloaded_node_refuses_quiet_vats` | [Fairness was traded for throughput under overload](admission.md). Quiet vats committed 223 of 371 and 273 of 360 calls, on a saturated machine |
+
+## Leads
+
+| Lead | Result |
+|---|---|
+| Silent sockets before a handshake | [Reproduced and fixed](bug-silent-connections.md) |
+| Column names have no cost | True, and fixed: they count toward the cost of a step. Test: `column_names_count_toward_the_step_cost_and_not_the_commit_cost`. The effect on real steps was not measured |
+| A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now warns |
+| Waiting repeats of one id have no bound | By reading, each holds one of `max_running_transactions`. They have no bound in bytes of their own |
+| Uploads of parts have no bound | By reading, only their timeout and the budgets of their senders bound them. Not reproduced |
+
+## Gaps without a script
+
+Each was found by reading, and nobody has reproduced it.
+
+- A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk, and [list too few dead letters](bug-dead-letter-answers.md).
+- A deploy misses [exchanged labels of a tuple](bug-first-deploy-after-upgrade.md) just after an upgrade, [a stale collection that a step only uses](bug-step-reads-stale-field.md), and [a step that returns in another class](bug-moved-migration-runs-twice.md).
+- [Some requests take no detour](bug-client-cut-off-from-leader.md) around a cut link.
+- A move to [a node that is cut off from all voters](bug-move-waits-for-cut-link.md) neither ends nor fails.
+
+## The testers' loads
+
+One run each, on a release build of 71c9438 at a load average near 100. None had a violation.
+
+| Load | Arguments | Work |
+|---|---|---|
+| `storage_faults_load.py` | Seed 8301, 120 s, 5 nodes, no loop devices | 2,923 writes, 66 faults of 13 kinds |
+| `backup_load.py` | The defaults | 16,279 calls, 10 restores |
+| `rotation_load.py` | Seed 8302, 60 s, `--faults` | 5,540 commits, 43 interruptions |
+| `revocation_load.py` | Seed 8303, 60 s, `--faults` | 12,613 commits, 19 faults |
