@@ -1,6 +1,6 @@
 # A salvage halves payments between two healthy vats
 
-**Found by** the `operator3` tester, a model: `backup/salvage_loses_payment_between_healthy_vats`. It is open.
+**Found by** the `operator3` tester, a model: `backup/salvage_loses_payment_between_healthy_vats`. It is fixed unless the mirror's entries are lost too.
 
 **Symptom.** A hot object in a healthy vat had joined the stream of another vat. The sequencer and the mirror lost their majorities. After a salvage, 39, 30 and 7
 payments in three runs were in only one of their two healthy vats. 60 of those had been acknowledged, and the salvage had listed none.
@@ -8,10 +8,15 @@ payments in three runs were in only one of their two healthy vats. 60 of those h
 **Cause.** A branch stores only its predicted writes. The decision and the amendment with the true writes are in the logs of the sequencer and the mirror. The salvaged
 sequencer lacks the batch, and so aborts every branch that has not yet applied it. The list considered only participants, and a sequencer need not be one.
 
-**What changed.** The salvage lists these transactions as uncertain, and `docs/backup.md` no longer says that other timelines lose nothing.
+**Fix.** A salvage also reads the mirrors' copies. It gives a salvaged sequencer the batches that it lacks, from the directory's closure or else from the copy
+(`transaction/src/stream/salvage.rs`). They are pending and have no writes in the sequencer's vat, so the ordinary recovery chooses them. The copy itself is still not restored,
+since a short one would abort commits. A call that also wrote the sequencer's vat thus keeps its other parts, as it would have after a live recovery, and is listed.
+
+**Test.** `a_salvaged_sequencer_recovers_its_lost_batches_from_the_mirror` requires halved payments without the added rows, and none with them. It does not cover a closure as
+the source. With `--current-mirror` the script failed before the fix, and then passed three times, with four salvages each.
 
 **No general fix exists while two timelines acknowledge a streamed call.** Take two runs whose sequencers order two calls differently, so that their amendments differ.
 If the sequencer's and the mirror's disks are lost before a branch has logged its commit, that branch's rows are the same in both. Waiting for every participant
 [was rejected](bug-hot-object-blocks-without-directory.md).
 
-**Not built.** A surviving replica of the mirror often has the batches, and a salvage omits its copy. It could put them into the salvaged sequencer as chosen batches.
+So the script still fails if the mirror's survivor lags too. The salvage listed every partial payment of those runs as uncertain.

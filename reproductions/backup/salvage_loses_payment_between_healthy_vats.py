@@ -1,6 +1,7 @@
 """Loses a hot object's vat with the mirror of its stream, and salvages. Checks the payments that touched only healthy vats.
 
 Expects each to be whole, and present if it was acknowledged. With --accept-listed, it suffices that the salvage lists it.
+With --current-mirror, the surviving replica of the mirror has all its committed entries.
 """
 import asyncio
 import itertools
@@ -30,6 +31,7 @@ export default class Root extends Persistent {
 }
 """
 MAX_ROUND_COUNT = 4
+BUYER_LEADER, BUYER_NODES = (5, "5,6,1") if "--current-mirror" in sys.argv or IS_CONTROL else (6, "6,4,5")
 
 
 async def run_round(number):
@@ -37,7 +39,7 @@ async def run_round(number):
     hot_vat, buyer_vat, *healthy_vats = [await cluster.fetch_result(cluster.root, "openAccounts") for _ in range(5)]
     # A mirror shares no node with the sequencer, so it is one of the timelines on the nodes 4 to 6.
     placements = {0: "7,8,9,3,6"}
-    for vat, node_ids in zip([hot_vat, buyer_vat, *healthy_vats], ["1,2,3", "5,6,1", "7,8,3", "8,9,3", "9,7,3"]):
+    for vat, node_ids in zip([hot_vat, buyer_vat, *healthy_vats], ["1,2,3", BUYER_NODES, "7,8,3", "8,9,3", "9,7,3"]):
         placements[(await cluster.locate_object(vat[0]))["timeline"]] = node_ids
     await asyncio.gather(*(cluster.run_command("timeline", "move", timeline, "--to", placements.get(timeline, "4,5,6"))
                            for timeline in range((await cluster.read_json("status"))["timeline_count"])))
@@ -60,13 +62,14 @@ async def run_round(number):
         await asyncio.sleep(0.1)
     cluster.processes[3].send_signal(signal.SIGSTOP)
     await asyncio.sleep(2)
-    # Node 5 passes on no further decisions, so later commits wait for their predecessors in the healthy vats.
-    cluster.processes[5].send_signal(signal.SIGSTOP)
+    # The buyers' leader passes on no further decisions, so later commits wait for their predecessors in the healthy vats.
+    cluster.processes[BUYER_LEADER].send_signal(signal.SIGSTOP)
     await asyncio.sleep(random.uniform(0.01, 0.06))
-    cluster.stop_nodes([1, 2, 3, 5] + [4] * (not IS_CONTROL))
+    cluster.stop_nodes([1, 2, 3, 5, BUYER_LEADER] + [4] * (not IS_CONTROL))
     for client in clients:
         client.cancel()
-    cluster.start_node(3)
+    for node_id in {3, 6} - set(cluster.list_running_ids()):
+        cluster.start_node(node_id)
     await asyncio.sleep(6)
     summary = await cluster.read_json("backup", WORK_DIRECTORY / f"backup-{number}", "--salvage")
     assert set(summary["salvaged_timelines"]) & set(placements) == set(list(placements)[1:3]), summary["salvaged_timelines"]

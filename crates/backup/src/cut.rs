@@ -90,7 +90,7 @@ impl Pins {
             Some(CutStatus::Undecided) | None => timeline.source.has_rows() && is_complete,
         });
         let find_prepared = async |id: TimelineId| {
-            let page = self.read_page(id, &cut.timelines[id.0 as usize], &Key::new(KeySpace::Prepared)).await?;
+            let page = self.read_page(id, &cut.timelines[id.0 as usize], &Key::new(KeySpace::Prepared), false).await?;
             let rows: Vec<(Key, Row)> = postcard::from_bytes(&page.rows)?;
             anyhow::Ok(rows.first().is_some_and(|(key, _)| key.is_in(KeySpace::Prepared)).then_some(id))
         };

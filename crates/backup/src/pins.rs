@@ -173,11 +173,23 @@ impl Pins {
     }
 
     /// All sealed replicas have the same rows, so any can continue where another has failed.
-    pub async fn read_page(&self, id: TimelineId, timeline: &CutTimeline, start: &Key) -> Result<RowPage> {
+    pub async fn read_page(
+        &self,
+        id: TimelineId,
+        timeline: &CutTimeline,
+        start: &Key,
+        includes_mirror: bool,
+    ) -> Result<RowPage> {
         let is_salvage = matches!(timeline.source, Source::Salvaged { .. });
         let start = Bytes::copy_from_slice(start);
-        let build_request =
-            |offset| BackupRequest::ReadRows { id: self.id, timeline: id, start: start.clone(), is_salvage, offset };
+        let build_request = |offset| BackupRequest::ReadRows {
+            id: self.id,
+            timeline: id,
+            start: start.clone(),
+            is_salvage,
+            includes_mirror,
+            offset,
+        };
         self.read_from_sources(id, timeline, build_request).await
     }
 

@@ -182,21 +182,24 @@ async fn attempt_backup(
         salvage_report = Some(search.await);
         let (sender, receiver) = mpsc::channel(1);
         tokio::try_join!(
-            send_acceptor_rows(commit_rows, &mut manifest.timelines, sender),
+            send_resolved_rows(commit_rows, &manifest.salvaged_timelines, &mut manifest.timelines, sender),
             writer.write_pages(receiver)
         )?;
     }
     Ok(TakenBackup { manifest: Manifest { chunks: writer.chunks, ..manifest }, salvage_report })
 }
 
-/// Sends and counts the rows that [`RowReader::read_timeline`] has withheld.
-async fn send_acceptor_rows(
+/// Sends and counts the acceptor rows that [`RowReader::read_timeline`] has withheld, and the recovered batches.
+async fn send_resolved_rows(
     commit_rows: Vec<Vec<(Key, Row)>>,
+    salvaged_timelines: &[TimelineId],
     records: &mut [TimelineRecord],
     sender: mpsc::Sender<Page>,
 ) -> Result<()> {
+    let mut batch_rows = vatline_transaction::recover_lost_batches(&commit_rows, salvaged_timelines);
     for (timeline, mut rows) in (0..).map(TimelineId).zip(commit_rows) {
         rows.retain(|(key, _)| key.is_in(KeySpace::Acceptor));
+        rows.extend(batch_rows.remove(&timeline).unwrap_or_default());
         records[timeline.0 as usize].row_count += rows.len() as u64;
         if !rows.is_empty() {
             sender.send((timeline, postcard::to_stdvec(&rows)?.into())).await?;
@@ -231,14 +234,14 @@ struct RowReader<'a> {
 }
 
 impl RowReader<'_> {
-    /// For a salvage, it also returns the rows of the commit protocol, and withholds those of acceptors from the backup.
+    /// For a salvage, it also returns the rows of the commit protocol, and withholds those of acceptors and mirrors.
     async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<(TimelineRecord, Vec<(Key, Row)>)> {
         let requested_replica_count = timeline.entry.requested_replica_count;
         let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
         let mut next_start = timeline.source.has_rows().then(Key::default);
         let mut commit_rows = Vec::new();
         while let Some(start) = next_start {
-            let mut page = self.pins.read_page(id, timeline, &start).await?;
+            let mut page = self.pins.read_page(id, timeline, &start, self.is_salvage).await?;
             ensure!(
                 start.is_empty() || page.position == record.position,
                 "the cut of timeline={id} was at {:?}, and is now at {:?}",
@@ -249,10 +252,10 @@ impl RowReader<'_> {
             record.position = page.position;
             next_start = rows.last().filter(|_| !page.is_last).map(|(key, _)| key.get_successor());
             if self.is_salvage {
-                let is_commit_row =
-                    |(key, _): &&(Key, Row)| key.is_in(KeySpace::Prepared) || key.is_in(KeySpace::Acceptor);
+                let spaces = [KeySpace::Prepared, KeySpace::Acceptor, KeySpace::Mirror, KeySpace::Stream];
+                let is_commit_row = |(key, _): &&(Key, Row)| spaces.iter().any(|&space| key.is_in(space));
                 commit_rows.extend(rows.iter().filter(is_commit_row).cloned());
-                rows.retain(|(key, _)| !key.is_in(KeySpace::Acceptor));
+                rows.retain(|(key, _)| !key.is_in(KeySpace::Acceptor) && !key.is_in(KeySpace::Mirror));
                 page.rows = postcard::to_stdvec(&rows)?.into();
             }
             record.row_count += rows.len() as u64;

@@ -27,7 +27,7 @@ const PAGE_BYTES: usize = 256 << 10;
 const MAX_PART_BYTES: usize = vatline_model::client::MAX_FRAME_BYTES / 8;
 
 pub(crate) enum ExportContent {
-    Rows { start: Key },
+    Rows { start: Key, includes_mirror: bool },
     History,
 }
 
@@ -65,7 +65,7 @@ impl ExportJob {
         let mut cached_overlay = self.overlay.lock().expect("no holder of the lock panics");
         let overlay = cached_overlay.take().unwrap_or_else(|| self.build_overlay());
         let (encoded, is_last) = match &self.content {
-            ExportContent::Rows { start } => self.encode_rows(&overlay, start),
+            ExportContent::Rows { start, includes_mirror } => self.encode_rows(&overlay, start, *includes_mirror),
             ExportContent::History => {
                 let runs: Vec<_> = self.runs.iter().map(|run| HistoryRun(run.clone()).encode()).collect();
                 (postcard::to_stdvec(&runs).expect("bytes are serializable"), true)
@@ -79,7 +79,7 @@ impl ExportJob {
     }
 
     /// Also returns true if no row follows the page.
-    fn encode_rows(&self, overlay: &Overlay, start: &Key) -> (Vec<u8>, bool) {
+    fn encode_rows(&self, overlay: &Overlay, start: &Key, includes_mirror: bool) -> (Vec<u8>, bool) {
         // The directory's higher keys describe the nodes of this cluster, which a restored one does not share.
         let is_directory = self.timeline == TimelineId::DIRECTORY;
         let end = if is_directory { Key::new(KeySpace::Object) } else { get_full_range().end };
@@ -91,7 +91,7 @@ impl ExportJob {
         };
         // A salvage may read an outdated replica of a mirror, whose copy would abort acknowledged commits.
         let push_row = |key: Key, row| {
-            if key.is_in(KeySpace::Mirror) {
+            if key.is_in(KeySpace::Mirror) && !includes_mirror {
                 return ControlFlow::Continue(());
             }
             page.push_row(key, row, u32::MAX, PAGE_BYTES)
@@ -136,7 +136,7 @@ mod tests {
                 view: None,
                 runs: Vec::new(),
                 overlay: overlay.clone(),
-                content: ExportContent::Rows { start: Key::default() },
+                content: ExportContent::Rows { start: Key::default(), includes_mirror: false },
                 offset: joined.len(),
             };
             let part = job.execute();

@@ -48,6 +48,7 @@ pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
 pub use leader::{CommittedTurns, decide_salvaged_attempts};
 pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
+pub use stream::recover_lost_batches;
 
 use vatline_commit::Process;
 use vatline_model::{

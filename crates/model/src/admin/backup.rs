@@ -59,6 +59,9 @@ pub enum BackupRequest {
         #[serde(with = "base64_encoding")]
         start: Bytes,
         is_salvage: bool,
+        /// Adds the rows of [`crate::KeySpace::Mirror`], which must not be restored.
+        #[serde(default)]
+        includes_mirror: bool,
         /// The number of bytes of the page that earlier answers had.
         #[serde(default)]
         offset: usize,

@@ -166,8 +166,8 @@ impl Replicator {
                 encode_document(&replicas)
             }
             BackupRequest::Renew { id } => self.renew_pin(id).map(|_| encode_document(&()))?,
-            BackupRequest::ReadRows { id, timeline, start, is_salvage, offset } => {
-                let content = ExportContent::Rows { start: Key::from(&*start) };
+            BackupRequest::ReadRows { id, timeline, start, is_salvage, includes_mirror, offset } => {
+                let content = ExportContent::Rows { start: Key::from(&*start), includes_mirror };
                 return self.create_export_job(id, timeline, content, offset, is_salvage).map(BackupReply::Export);
             }
             BackupRequest::ReadHistory { id, timeline, offset } => {

@@ -29,8 +29,14 @@ fn request_seal(cluster: &mut Cluster, node: NodeId) -> bool {
 }
 
 fn read_page(cluster: &mut Cluster, node: NodeId) -> RowPage {
-    let request =
-        BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: false, offset: 0 };
+    let request = BackupRequest::ReadRows {
+        id: ID,
+        timeline: TimelineId(1),
+        start: Bytes::new(),
+        is_salvage: false,
+        includes_mirror: false,
+        offset: 0,
+    };
     let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
     job.execute()
 }
@@ -109,8 +115,14 @@ fn lost_timeline_is_reported_as_uncreated_without_a_pending_creation() {
 /// Returns the turn count and the rows that a salvage reads of timeline 1 from `node`.
 fn salvage_rows(cluster: &mut Cluster, node: NodeId) -> (u64, Bytes) {
     pin_node(cluster, node);
-    let request =
-        BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: true, offset: 0 };
+    let request = BackupRequest::ReadRows {
+        id: ID,
+        timeline: TimelineId(1),
+        start: Bytes::new(),
+        is_salvage: true,
+        includes_mirror: false,
+        offset: 0,
+    };
     let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
     let page = job.execute();
     (page.position.turn_count, page.rows)
@@ -167,8 +179,14 @@ fn removed_replica_is_kept_until_a_successor_confirms_its_copy() {
     [NODE_2, successors[0]].into_iter().for_each(|node| cluster.start_node(node));
     cluster.run_for(ms(3_000));
     pin_node(&mut cluster, NODE_2);
-    let request =
-        BackupRequest::ReadRows { id: ID, timeline: TimelineId(1), start: Bytes::new(), is_salvage: true, offset: 0 };
+    let request = BackupRequest::ReadRows {
+        id: ID,
+        timeline: TimelineId(1),
+        start: Bytes::new(),
+        is_salvage: true,
+        includes_mirror: false,
+        offset: 0,
+    };
     let now = cluster.get_now();
     assert!(cluster.get_replicator(NODE_2).handle_backup_request(now, CUT, request, |_, _| None).is_err());
 }

@@ -28,11 +28,13 @@ use vatline_simulator::{
     workload::Step,
 };
 use vatline_storage::{Checkpoint, LogSequence};
-use vatline_transaction::{CommittedTurns, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns};
+use vatline_transaction::{
+    CommittedTurns, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns, recover_lost_batches,
+};
 
 use crate::{
-    stream_faults::{get_replicas, start_separated_cluster, wait_for_batch},
-    streams::{HOT, submit_purchase},
+    stream_faults::{get_replicas, start_separated_cluster, submit_purchases, wait_for_batch},
+    streams::{HOT, get_parties, submit_purchase},
     support::*,
 };
 
@@ -131,8 +133,14 @@ fn take_disturbed_backup(
             for PinnedReplica { timeline, state, .. } in replicas.unwrap_or_default() {
                 *is_late.entry(timeline).or_insert(true) &= state == CutState::Late;
                 if matches!(state, CutState::Sealed | CutState::Empty | CutState::Late) {
-                    let request =
-                        BackupRequest::ReadRows { id: ID, timeline, start: Bytes::new(), is_salvage: false, offset: 0 };
+                    let request = BackupRequest::ReadRows {
+                        id: ID,
+                        timeline,
+                        start: Bytes::new(),
+                        is_salvage: false,
+                        includes_mirror: false,
+                        offset: 0,
+                    };
                     let page: RowPage = ask_node(simulation, node, request)?.expect("a sealed replica answers");
                     assert!(page.is_last && (state != CutState::Empty || *page.rows == [0]));
                     assert_eq!(*pages.entry(timeline).or_insert_with(|| page.clone()), page, "replicas differ");
@@ -516,6 +524,42 @@ fn all_participants_of_a_salvaged_attempt_apply_one_decision() -> TestResult {
             let lengths = [A, B, C].map(|timeline| get_length(&mut restored, timeline, 0).unwrap());
             assert_eq!(lengths, expected_lengths, "states={states:?}, seed={seed}");
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_salvaged_sequencer_recovers_its_lost_batches_from_the_mirror() -> TestResult {
+    const PURCHASE_COUNT: u8 = 240;
+    let mut simulation = start_separated_cluster()?;
+    let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
+    submit_purchases(&mut simulation, PURCHASE_COUNT.into(), Duration::from_millis(1));
+    simulation.run_for(Duration::from_millis(50))?;
+    let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |_| {})?;
+    let mut rows = Vec::new();
+    for (&timeline, entry) in backup.pages.keys().zip(&backup.catalog.timelines) {
+        let (start, offset) = (Bytes::new(), 0);
+        let request =
+            BackupRequest::ReadRows { id: ID, timeline, start, is_salvage: true, includes_mirror: true, offset };
+        rows.push(decode_rows(&ask_node(&mut simulation, entry.replicas[0], request)?.unwrap()));
+    }
+    rows[HOT.0 as usize].retain(|(key, _)| !key.is_in(KeySpace::Stream) && !key.is_in(KeySpace::Prepared));
+    let read_payments = |seed, added_rows: &[(Key, Row)]| {
+        let mut salvage = backup.clone();
+        salvage.pages.get_mut(&HOT).unwrap().rows =
+            postcard::to_stdvec(&[&rows[HOT.0 as usize], added_rows].concat()).unwrap().into();
+        let mut restored = restore_backup(seed, salvage).unwrap();
+        restored.run_for(TIMEOUT).unwrap();
+        assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
+        let read_lengths = |index| get_parties(index).map(|party| get_length(&mut restored, party, index).unwrap());
+        Vec::from_iter((0..PURCHASE_COUNT).map(read_lengths))
+    };
+    assert!(recover_lost_batches(&rows, &[]).is_empty());
+    let (unrecovered, added_rows) = (read_payments(0, &[]), recover_lost_batches(&rows, &[HOT]).remove(&HOT).unwrap());
+    assert!(unrecovered.iter().any(|[payer, payee]| payer != payee), "the lost batches halve no payment");
+    for seed in [0, 2] {
+        let payments = read_payments(seed, &added_rows);
+        assert!(payments.iter().all(|[payer, payee]| payer == payee), "seed={seed}, payments={payments:?}");
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use vatline_commit::stream::{
     Batch, Envelope, Mirror, MirrorEffect, MirrorId, MirrorMessage, MirrorRecord, StreamId, WitnessMessage,
 };
 use vatline_model::{
-    Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Scan, TimelineEvent, TimelineId, Timestamp, Urgency,
+    Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineEvent, TimelineId, Timestamp, Urgency,
 };
 
 use super::gated::GatedQueue;
@@ -163,12 +163,17 @@ impl StreamMirrors {
 fn restore_mirror(host: &mut Host, timeline: TimelineId, clock: Timestamp) -> Option<Mirror> {
     let id = decode_row(&host.timelines.read_row(timeline, &get_id_key()))?;
     let rows = host.timelines.scan_rows(timeline, &Scan::forward(KeyRange::from_space(KeySpace::Mirror), u32::MAX));
+    Some(Mirror::new(id, clock, decode_copies(&rows)))
+}
+
+/// `rows` are all those of [`KeySpace::Mirror`], in order.
+pub(super) fn decode_copies(rows: &[(Key, Row)]) -> Vec<(MirrorRecord, Vec<Arc<Batch>>)> {
     let mut records: Vec<(MirrorRecord, Vec<Arc<Batch>>)> = Vec::new();
-    for (key, row) in &rows[1..] {
+    for (key, row) in rows.iter().skip(1) {
         match records.last_mut().filter(|_| get_attempt_tag(key).is_some()) {
             Some((_, batches)) => batches.extend(decode_row(row)),
             None => records.extend(decode_row(row).map(|record| (record, Vec::new()))),
         }
     }
-    Some(Mirror::new(id, clock, records))
+    records
 }

@@ -15,6 +15,7 @@ mod gated;
 mod hints;
 mod mirror;
 mod overlay;
+mod salvage;
 mod sequencing;
 mod witness;
 
@@ -24,6 +25,7 @@ pub(crate) use amendment::Amendment;
 pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
+pub use salvage::recover_lost_batches;
 pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers};
 use serde::{Deserialize, Serialize};
 use vatline_commit::{

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use vatline_model::{KeyRange, KeySpace, Scan, TimelineId};
 
-pub(crate) use self::timeline::PENDING_BATCH_TAG;
 use self::timeline::SequencingTimeline;
+pub(crate) use self::timeline::{PENDING_BATCH_TAG, encode_pending_rows};
 use crate::{
     Host,
     leader::{Leader, Leaders},

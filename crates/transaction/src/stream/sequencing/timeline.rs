@@ -53,6 +53,14 @@ fn get_pending_key(grant: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, grant).with_suffix(&[PENDING_BATCH_TAG])
 }
 
+/// Returns the row of a pending batch, and that of its `footprint` in the sequencer's timeline.
+pub(crate) fn encode_pending_rows(stored: &StoredBatch, footprint: &Footprint) -> [(Key, Row); 2] {
+    [
+        (get_batch_key(stored.stream.id, stored.batch.number), encode_row(stored)),
+        (get_pending_key(get_grant_id(stored)), encode_row(footprint)),
+    ]
+}
+
 /// Checks the leaders to which `effects` repeat a request.
 fn probe_recipients(services: &mut Services, host: &mut Host, effects: &[SequencerEffect]) {
     for effect in effects {
@@ -308,13 +316,12 @@ impl SequencingTimeline {
         // Freeing as much as the batch has added spares the timer a long pause.
         self.open.remote.overlay.trim(services.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
-        let (grant, row) = (get_grant_id(&stored), encode_row(&stored));
+        let (grant, rows) = (get_grant_id(&stored), encode_pending_rows(&stored, &footprint));
         (self.open.appended_at, self.open.last_batch_timestamp) = (host.now.monotonic, timestamp);
         self.open.pending_count += 1;
-        self.open.retained_bytes += row.get_byte_count();
+        self.open.retained_bytes += rows[0].1.get_byte_count();
         host.timelines.close_full_entry(timeline);
-        host.timelines.insert_row(timeline, get_batch_key(stored.stream.id, stored.batch.number), row);
-        host.timelines.insert_row(timeline, get_pending_key(grant), encode_row(&footprint));
+        rows.into_iter().for_each(|(key, row)| host.timelines.insert_row(timeline, key, row));
         leader.lock_batch(host.now, grant, &stored.stream, Arc::new(footprint));
         leader.request_paced_commit(services, host);
     }

@@ -1,0 +1,56 @@
+//! Gives a salvaged sequencer the chosen batches that it has lost. It would otherwise abort their prepared branches.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use vatline_commit::stream::{Batch, ClosureRecord, StoredBatch, Stream};
+use vatline_model::{Key, KeySpace, Row, TimelineId};
+
+use super::{mirror::decode_copies, sequencing::encode_pending_rows};
+use crate::{cells::Footprint, codec::decode_row};
+
+/// Returns the rows to add to each of the `salvaged` timelines. `rows` is indexed by timeline. Each list is sorted, and
+/// includes all of [`KeySpace::Mirror`] and [`KeySpace::Stream`].
+///
+/// The batches become pending, so an ordinary recovery chooses them. The sequencer's own writes in them stay lost.
+pub fn recover_lost_batches(
+    rows: &[Vec<(Key, Row)>],
+    salvaged: &[TimelineId],
+) -> BTreeMap<TimelineId, Vec<(Key, Row)>> {
+    let mut added_rows = BTreeMap::<_, Vec<_>>::new();
+    for (stream, batches) in list_chosen_batches(rows) {
+        if !salvaged.contains(&stream.sequencer) {
+            continue;
+        }
+        let stored = select_rows(&rows[stream.sequencer.0 as usize], KeySpace::Stream).iter();
+        let last_stored =
+            stored.filter_map(|(_, row)| decode_row::<StoredBatch>(row)).rfind(|stored| stored.stream.id == stream.id);
+        let batch_count = last_stored.map_or(0, |stored| stored.batch.number + 1);
+        // A copy lacks the batches that every participant has applied, and pending ones must be consecutive.
+        for (number, batch) in (batch_count..).zip(batches.iter().filter(|batch| batch.number >= batch_count)) {
+            let batch = Arc::new(Batch { number, commits: batch.commits.clone(), forgotten: Vec::new() });
+            let stored = StoredBatch { stream: stream.clone(), batch };
+            added_rows.entry(stream.sequencer).or_default().extend(encode_pending_rows(&stored, &Footprint::default()));
+        }
+    }
+    added_rows
+}
+
+/// Returns the closure of each stream, or else its mirror's copy. A released stream has no batches.
+fn list_chosen_batches(rows: &[Vec<(Key, Row)>]) -> Vec<(Arc<Stream>, Vec<Arc<Batch>>)> {
+    let directory_rows = select_rows(&rows[TimelineId::DIRECTORY.0 as usize], KeySpace::Stream);
+    let records: Vec<ClosureRecord> = directory_rows.iter().filter_map(|(_, row)| decode_row(row)).collect();
+    let is_closed = |stream: &Stream| {
+        records.iter().any(|ClosureRecord { closure, is_released }| {
+            closure.stream.id == stream.id
+                || (*is_released && closure.stream.sequencer == stream.sequencer && closure.stream.id > stream.id)
+        })
+    };
+    let copies = rows.iter().flat_map(|rows| decode_copies(select_rows(rows, KeySpace::Mirror)));
+    let copies = copies.map(|(record, batches)| (record.stream, batches)).filter(|(stream, _)| !is_closed(stream));
+    copies.chain(records.iter().map(|record| (record.closure.stream.clone(), record.closure.batches.clone()))).collect()
+}
+
+fn select_rows(rows: &[(Key, Row)], space: KeySpace) -> &[(Key, Row)] {
+    let rows = &rows[rows.partition_point(|(key, _)| *key < Key::new(space))..];
+    &rows[..rows.partition_point(|(key, _)| key.is_in(space))]
+}
