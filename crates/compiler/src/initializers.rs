@@ -62,7 +62,7 @@ fn describe_initializer<'a>(
         let field_names = fields.iter().map(|field| field.name.clone());
         Initializer::Computed {
             hash: hash_sources([value.span().source_text(graph.modules[owner.0].file.text)]),
-            dependency_hash: hash_sources(names.sources),
+            dependency_hash: names.hash_dependencies(),
             used_fields: field_names.filter(|name| names.has_this && names.uses.contains_key(name)).collect(),
         }
     })
@@ -133,20 +133,25 @@ impl<'a> ConstantPrinter<'a, '_> {
                 Definition::Global(name @ ("Map" | "Set")) if new.arguments.is_empty() => Some(format!("new {name}()")),
                 _ => None,
             },
-            Expression::StaticMemberExpression(member) => self.print_enum_member(index, member),
+            Expression::StaticMemberExpression(member) => print_enum_member(self.graph, index, member),
             _ => print_number(evaluate_number(self.graph, index, value, 0)?),
         }
     }
+}
 
-    fn print_enum_member(&self, index: usize, member: &StaticMemberExpression<'a>) -> Option<String> {
-        let Definition::Enum(index, declaration) = self.graph.resolve_expression(index, &member.object)? else {
-            return None;
-        };
-        let scoping = &self.graph.modules[index].scoping;
-        let symbol = scoping.get_binding(declaration.body.scope_id.get()?, member.property.name.as_str().into())?;
-        match scoping.get_enum_member_value(symbol)? {
-            ConstantValue::Number(number) => print_number(*number),
-            ConstantValue::String(text) => Some(print_string(text)),
-        }
+/// Returns the value of `member` as JavaScript, or `None` unless it is a constant member of an enum.
+pub(crate) fn print_enum_member<'a>(
+    graph: &Graph<'a>,
+    index: usize,
+    member: &StaticMemberExpression<'a>,
+) -> Option<String> {
+    let Definition::Enum(index, declaration) = graph.resolve_expression(index, &member.object)? else {
+        return None;
+    };
+    let scoping = &graph.modules[index].scoping;
+    let symbol = scoping.get_binding(declaration.body.scope_id.get()?, member.property.name.as_str().into())?;
+    match scoping.get_enum_member_value(symbol)? {
+        ConstantValue::Number(number) => print_number(*number),
+        ConstantValue::String(text) => Some(print_string(text)),
     }
 }

@@ -122,9 +122,9 @@ impl<'a> FlowDescriber<'a, '_> {
             let flow = evaluate_flow(function.body.as_ref()?, parameter, version, &ignored_calls);
             has_unevaluated_condition |= flow.has_unevaluated_condition;
             for &(code, is_unconditional) in &flow.reachable_code {
-                let Names { uses, sources, .. } = self.collect_names(code, &flow.unreachable_spans);
-                let own_hash = hash_sources([sources[0]]);
-                let (hash, effect) = (hash_sources(sources), self.find_effect(code, is_unconditional));
+                let names = self.collect_names(code, &flow.unreachable_spans);
+                let (hash, own_hash) = (names.hash_dependencies(), hash_sources([names.sources[0]]));
+                let (uses, effect) = (names.uses, self.find_effect(code, is_unconditional));
                 let key = (code.span(), hash, uses.clone(), effect.is_some());
                 let statement = MigrationStatement { hash, own_hash, versions: Vec::new(), uses, effect };
                 let versions = &mut statements.entry(key).or_insert(statement).versions;

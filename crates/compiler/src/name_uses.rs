@@ -8,17 +8,20 @@ use oxc::{
     span::{GetSpan, Span},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::NameUse;
+use vatline_bundle::{NameUse, hash_sources};
 
 use crate::{
     classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
     graph::{Definition, Graph},
+    initializers::print_enum_member,
     migrations::has_versioned_ancestor,
-    syntax::list_methods,
+    syntax::{list_fields, list_methods},
 };
 
 /// The members of counters, collections and arrays that only read them.
 const READING_MEMBERS: [&str; 8] = ["get", "getLength", "getSize", "has", "length", "scan", "size", "slice"];
+/// The methods that JavaScript calls although no code names them.
+const IMPLICIT_METHODS: [&str; 4] = ["constructor", "toJSON", "toString", "valueOf"];
 /// The functions of `Object` and `Reflect` that write the properties that their arguments name.
 const WRITING_FUNCTIONS: [&str; 5] = ["assign", "defineProperties", "defineProperty", "deleteProperty", "set"];
 
@@ -45,7 +48,16 @@ pub(crate) struct Names<'a> {
     pub uses: BTreeMap<String, NameUse>,
     /// That of the code, and of all that it reaches.
     pub sources: Vec<&'a str>,
+    /// Of the enum members that it reaches. The other members can change freely.
+    enum_values: Vec<String>,
     pub has_this: bool,
+}
+
+impl Names<'_> {
+    /// Identifies the code and all that it reaches.
+    pub fn hash_dependencies(&self) -> [u8; 8] {
+        hash_sources(self.sources.iter().copied().chain([&*self.enum_values.join(",")]))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -53,6 +65,17 @@ struct Location<'a> {
     module_index: usize,
     /// The class that declares the private names.
     class_name: &'a str,
+}
+
+#[derive(Clone, Copy)]
+enum Dependency<'a> {
+    /// The instances of a persistent class are other objects, whose members do not count.
+    Class {
+        class: &'a Class<'a>,
+        is_persistent: bool,
+    },
+    Enum(&'a TSEnumDeclaration<'a>),
+    Destructuring(&'a VariableDeclarator<'a>),
 }
 
 pub(crate) struct NameCollector<'a, 'b> {
@@ -66,6 +89,9 @@ pub(crate) struct NameCollector<'a, 'b> {
     first_module_index: usize,
     location: Location<'a>,
     pending_code: Vec<(Location<'a>, Code<'a>)>,
+    visited_spans: BTreeSet<(usize, Span)>,
+    /// The classes, enums and destructured constants that the code names. They add sources, but no uses of fields.
+    definitions: BTreeMap<(usize, Span), Dependency<'a>>,
     /// That of a property in the expression that is being visited.
     current_use: NameUse,
     /// Whether the code writes a property whose name it computes.
@@ -88,6 +114,8 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             first_module_index: module_index,
             location: Location { module_index, class_name: get_class_name(owner) },
             pending_code: Vec::new(),
+            visited_spans: BTreeSet::new(),
+            definitions: BTreeMap::new(),
             current_use: NameUse::Mutation,
             has_computed_write: false,
             names: Names::default(),
@@ -95,24 +123,99 @@ impl<'a, 'b> NameCollector<'a, 'b> {
     }
 
     pub fn collect_names(mut self, code: Code<'a>) -> Names<'a> {
-        let mut visited_spans = BTreeSet::new();
         self.pending_code.push((self.location, code));
+        self.visit_pending_code();
+        if self.has_computed_write {
+            self.names.uses.values_mut().for_each(|name_use| *name_use = NameUse::Deletion);
+        }
+        let (uses, has_this) = (self.names.uses.clone(), self.names.has_this);
+        if uses.contains_key("constructor") {
+            self.add_class(self.class.module_index, self.class.declaration);
+        }
+        let mut source_count = 0;
+        while std::mem::replace(&mut source_count, self.names.sources.len()) < source_count {
+            for ((module_index, span), dependency) in self.definitions.clone() {
+                self.follow_dependency(module_index, span, dependency);
+            }
+            self.visit_pending_code();
+        }
+        Names { uses, has_this, ..self.names }
+    }
+
+    /// Returns false if the source has been added before.
+    fn add_source(&mut self, module_index: usize, span: Span) -> bool {
+        let is_new = self.visited_spans.insert((module_index, span));
+        self.names.sources.extend(is_new.then(|| span.source_text(self.graph.modules[module_index].file.text)));
+        is_new
+    }
+
+    fn visit_pending_code(&mut self) {
         while let Some((location, code)) = self.pending_code.pop() {
-            if !visited_spans.insert((location.module_index, code.span())) {
+            if !self.add_source(location.module_index, code.span()) {
                 continue;
             }
             self.location = location;
-            self.names.sources.push(code.span().source_text(self.graph.modules[location.module_index].file.text));
             match code {
                 Code::Function(function) => self.visit_function(function, ScopeFlags::Function),
                 Code::Statement(statement) => self.visit_statement(statement),
                 Code::Expression(value) => self.visit_reachable_expression(value),
             }
         }
-        if self.has_computed_write {
-            self.names.uses.values_mut().for_each(|name_use| *name_use = NameUse::Deletion);
+    }
+
+    fn add_class(&mut self, module_index: usize, class: &'a Class<'a>) {
+        let lineage = self.graph.find_persistent_lineage(module_index, class);
+        let is_persistent = lineage.is_some();
+        for (index, class) in lineage.unwrap_or_else(|| vec![(module_index, class)]) {
+            self.definitions.insert((index, class.span), Dependency::Class { class, is_persistent });
         }
-        self.names
+    }
+
+    /// Adds the destructuring that declares the constant that `expression` denotes. An alias can denote any of its module.
+    fn add_destructurings(&mut self, module_index: usize, expression: &Expression<'a>) {
+        let name = expression
+            .get_identifier_reference()
+            .map(|identifier| identifier.name.as_str())
+            .or_else(|| expression.get_member_expr()?.static_property_name());
+        let declares_name = |declarator: &VariableDeclarator| {
+            declarator.id.get_binding_identifiers().iter().any(|id| Some(id.name.as_str()) == name)
+        };
+        let declarators = &self.graph.modules[module_index].destructurings;
+        let is_alias = !declarators.iter().any(|declarator| declares_name(declarator));
+        for &declarator in declarators.iter().filter(|declarator| is_alias || declares_name(declarator)) {
+            self.definitions.insert((module_index, declarator.span), Dependency::Destructuring(declarator));
+        }
+    }
+
+    fn follow_dependency(&mut self, module_index: usize, span: Span, dependency: Dependency<'a>) {
+        self.location = Location { module_index, class_name: "" };
+        match dependency {
+            Dependency::Class { class, is_persistent } => self.queue_used_members(module_index, class, is_persistent),
+            _ if !self.add_source(module_index, span) => {}
+            Dependency::Enum(declaration) => self.visit_ts_enum_declaration(declaration),
+            Dependency::Destructuring(declarator) => self.visit_variable_declarator(declarator),
+        }
+    }
+
+    /// Queues the members of `class` whose names are in use, and those that run without being named.
+    fn queue_used_members(&mut self, module_index: usize, class: &'a Class<'a>, is_persistent: bool) {
+        let location = Location { module_index, class_name: get_class_name(class) };
+        let is_named = |key: &PropertyKey| {
+            get_member_name(location.class_name, key)
+                .is_none_or(|name| self.names.uses.contains_key(&name) || IMPLICIT_METHODS.contains(&&*name))
+        };
+        let fields = list_fields(class).filter(|field| match field.r#static {
+            true => is_named(&field.key) && !(is_persistent && field.key.is_specific_static_name("version")),
+            false => !is_persistent,
+        });
+        let methods = list_methods(class).filter(|method| (method.r#static || !is_persistent) && is_named(&method.key));
+        let parent = class.heritage.as_ref().filter(|_| !is_persistent).map(|heritage| &heritage.expression);
+        let members = fields
+            .flat_map(|field| &field.value)
+            .chain(parent)
+            .map(Code::Expression)
+            .chain(methods.map(|method| Code::Function(&method.value)));
+        self.pending_code.extend(members.map(|code| (location, code)));
     }
 
     fn is_omitted(&self, span: Span) -> bool {
@@ -163,6 +266,17 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             }
             (Some(Definition::Constant(index, _, Some(value))), _) => {
                 self.pending_code.push((locate(index), Code::Expression(value)))
+            }
+            (Some(Definition::Constant(index, _, None)), _) => self.add_destructurings(index, expression),
+            (Some(Definition::Class(index, class)), _) => self.add_class(index, class),
+            (Some(Definition::Enum(index, declaration)), _) => {
+                self.definitions.insert((index, declaration.span), Dependency::Enum(declaration));
+            }
+            (_, Expression::StaticMemberExpression(member))
+                if let Some(value) = print_enum_member(self.graph, self.location.module_index, member) =>
+            {
+                self.names.enum_values.push(value);
+                return self.add_member(expression.as_member_expression(), self.current_use);
             }
             (_, Expression::Identifier(identifier)) if self.location.module_index == self.first_module_index => {
                 let functions = self.local_functions.iter().filter(|(name, _)| identifier.name == *name);

@@ -265,3 +265,32 @@ fn a_computed_initializer_keeps_the_constants_that_it_uses() {
         cluster.expect_fields(called, r#"{"price": 5, "fee": 10}"#);
     }
 }
+
+#[test]
+fn initializers_and_older_steps_keep_their_static_fields_enums_and_classes() {
+    for (declarations, members, rate) in [
+        ("", "static rate = RATE; static other = OTHER;", "Item.rate"),
+        ("", "static #rate = RATE; static other = OTHER;", "Item.#rate"),
+        ("", "static rate = RATE; static other = OTHER;", "(this.constructor as any).rate"),
+        ("enum Rate { Base = RATE, Other = OTHER }", "", "Rate.Base"),
+        ("enum Rate { Lowest = RATE - 1, Base, Other = OTHER }", "", "Rate.Base"),
+        ("enum Rate { Base = RATE } const name = 'Base';", "", "Rate[name]"),
+        ("const rates = { rate: RATE }, { rate } = rates, [other] = [OTHER];", "", "rate"),
+        ("class Tariff { rate = RATE; getOther() { return OTHER; } }", "", "new Tariff().rate"),
+        ("class Base { getRate() { return RATE; } } class Tariff extends Base {}", "", "new Tariff().getRate()"),
+        ("class Tariff { static rate = RATE; static getRate() { return this.rate; } }", "", "Tariff.getRate()"),
+    ] {
+        let initializer = format_item(&format!("{members} price = 5; fee: number = this.price * {rate};"));
+        let step = format!("if (from < 2) this.fee = this.price * {rate};");
+        let steps = [2, 3].map(|version| format_version(version, &format!("{members} price = 5; fee = 0;"), &step));
+        for [second, third] in [[initializer.clone(), initializer], steps] {
+            let format_source = |class: &str, rate, other| {
+                format!("{declarations} {class}").replace("RATE", rate).replace("OTHER", other)
+            };
+            let (mut cluster, items) = store_twins("price = 5;", &[format_source(&second, "2", "8")]);
+            cluster.expect_refusal(&format_source(&third, "3", "8"), "`this.fee = this.fee`");
+            cluster.deploy(&format_source(&third, "2", "9"));
+            items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
+        }
+    }
+}
