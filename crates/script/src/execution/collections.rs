@@ -64,7 +64,8 @@ impl Attachment {
 
     fn create_entry_effect(&self, key: &Key, cell: Option<CellValue>) -> Effect {
         let prefix_length = self.get_entry_prefix().key.len();
-        Effect::Entry { owner: self.owner.reference, key: key.clone(), prefix_length, cell }
+        let is_element = matches!(self.descriptor, Descriptor::List(_));
+        Effect::Entry { owner: self.owner.reference, key: key.clone(), prefix_length, is_element, cell }
     }
 
     fn get_index_key(&self, index: i64) -> Key {

@@ -243,7 +243,11 @@ impl Runner<'_> {
         self.require_changeable(&counter)?;
         let delta = self.require_integer(delta, "Counter.add: delta")?;
         let get_location = || Location::Attachment(counter.index);
-        self.record_access(Access::Addition, get_location);
+        let access = match counter.descriptor {
+            Descriptor::Counter { min: None, max: None } => Access::Addition,
+            _ => Access::BoundedAddition { is_negative: delta < 0 },
+        };
+        self.record_access(access, get_location);
         // A `tryCall` learns of a violated bound, which depends on the order of the additions.
         self.add_to_count(&counter, delta).inspect_err(|_| self.record_access(Access::Read, get_location))
     }

@@ -21,7 +21,6 @@ use crate::{
     native::Native,
     pure_natives::call_pure_native,
     quickjs::{Atom, Host, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
-    random::Generator,
     stack_trace::sanitize_text,
 };
 
@@ -70,7 +69,7 @@ impl Host for Runner<'_> {
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
             Native::StructuredClone => self.clone_value(first),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
-            Native::GetRandom => Ok(context.new_number(self.with_math_generator(Generator::generate_fraction)?)),
+            Native::GetRandom => Ok(context.new_number(self.draw_fraction()?)),
             Native::HasConsole => {
                 let has_capacity = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
                 Ok(context.new_boolean(self.settings.has_console && has_capacity))

@@ -363,13 +363,6 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Passes the generator of the current object's random numbers to `action`.
-    fn with_math_generator<T>(&self, action: impl FnOnce(&Generator) -> T) -> JsResult<T> {
-        let object = self.get_current_frame()?.instance.reference.object;
-        let mut generators = self.math_generators.borrow_mut();
-        Ok(action(generators.entry(object).or_insert_with(|| Generator::for_object(self.invocation.seed, object))))
-    }
-
     fn new_integer(&self, integer: i64) -> Value {
         self.context.new_number(integer as f64)
     }

@@ -51,7 +51,7 @@ pub enum Resolver {
 #[derive(Default)]
 pub struct TaskQueue {
     pub tasks: VecDeque<Task>,
-    /// In serial order. The first moves to `tasks` when that is empty. Only a replay has any; see `races/replay.rs`.
+    /// In the order of the schedule. The first moves to `tasks` when that is empty. Only a replay has any; see `races/replay.rs`.
     deferred_tasks: VecDeque<Task>,
     has_deferred_scan: bool,
     popped_count: usize,
@@ -93,7 +93,7 @@ impl TaskQueue {
         self.tasks.push_back(task);
     }
 
-    /// `precedes` compares two positions in serial order.
+    /// `precedes` compares two positions in the order of the schedule.
     #[cold]
     pub fn defer(&mut self, task: Task, precedes: impl Fn(Position, Position) -> bool) {
         self.has_deferred_scan |= task.is_scan();
@@ -101,13 +101,21 @@ impl TaskQueue {
         self.deferred_tasks.insert(index, task);
     }
 
+    /// Moves the first deferred tasks to `tasks`, as long as their positions satisfy `predicate`.
+    #[cold]
+    pub fn release_while(&mut self, predicate: impl Fn(Position) -> bool) {
+        while let Some(task) = self.deferred_tasks.pop_front_if(|task| predicate(task.position)) {
+            self.push(task);
+        }
+    }
+
     pub fn iter_all_mut(&mut self) -> impl Iterator<Item = &mut Task> {
         self.tasks.iter_mut().chain(&mut self.deferred_tasks)
     }
 
-    /// Returns the number of tasks that something may wait for.
-    pub fn count_outstanding(&self) -> usize {
-        self.tasks.iter().chain(&self.deferred_tasks).filter(|task| !matches!(task.resolver, Resolver::None)).count()
+    /// Iterates over the tasks that something may wait for.
+    pub fn iter_outstanding(&self) -> impl Iterator<Item = &Task> {
+        self.tasks.iter().chain(&self.deferred_tasks).filter(|task| !matches!(task.resolver, Resolver::None))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -115,8 +115,16 @@ impl Runner<'_> {
             self.record_held_values(&frame);
         }
         let task = Task::new(operation, resolver, self.reserve_position());
-        if self.races.replay.schedule == Schedule::Prioritized || matches!(task.operation, Operation::StartStrand) {
-            frame.queue.borrow_mut().defer(task, |first, second| self.precedes(first, second));
+        if self.races.replay.schedule == Schedule::ParentFirst && matches!(task.resolver, Resolver::None) {
+            // Nothing waits for a write, so its strand can end before it runs. A read of the parent must not overtake it.
+            let mut queue = frame.queue.borrow_mut();
+            queue
+                .release_while(|other| self.has_priority(other, task.position) || !self.precedes(task.position, other));
+            queue.push(task);
+        } else if matches!(self.races.replay.schedule, Schedule::Prioritized | Schedule::ParentFirst)
+            || matches!(task.operation, Operation::StartStrand)
+        {
+            frame.queue.borrow_mut().defer(task, |first, second| self.has_priority(first, second));
         } else {
             frame.queue.borrow_mut().push(task);
         }

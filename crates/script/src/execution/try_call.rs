@@ -54,7 +54,11 @@ impl Runner<'_> {
     /// Returns `{ ok: true, value }` with the result of `run_call`, or undoes it and returns `{ ok: false, error }`.
     #[inline(never)]
     pub(super) fn try_call(&self, run_call: impl FnOnce() -> Step<Value>) -> Step<Value> {
-        let result = self.run_undoable(run_call, || self.take_failure(is_recoverable))?;
+        let caller = self.current_frame.borrow().clone();
+        let result = self.run_undoable(run_call, || {
+            caller.iter().for_each(|caller| self.check_failed_calls(caller));
+            self.take_failure(is_recoverable)
+        })?;
         let outcome = self.context.new_object()?;
         outcome.define_named("ok", self.context.new_boolean(result.is_ok()))?;
         match result {

@@ -62,7 +62,7 @@ impl Runner<'_> {
     pub(super) fn check_awaited(&self, frame: &Frame, completion: &Value) -> JsResult<()> {
         let fail =
             |cause: String| self.fail(ErrorCode::UnawaitedCall, format!("{} {cause}", self.describe_frame(frame)));
-        let outstanding_count = frame.queue.borrow().count_outstanding();
+        let outstanding_count = frame.queue.borrow().iter_outstanding().count();
         if outstanding_count > 0 {
             return Err(fail(format!("returned with outstanding_count={outstanding_count}: await every call")));
         }

@@ -12,7 +12,8 @@ fn create_harness(body: &str, is_sequential: bool) -> Harness {
         "class Peer extends Persistent {{
            advance = 4; ledger = []; stock = new Counter(1, {{ min: 0 }}); entries = new PersistentMap<any, any>();
            touch() {{}} echo(value) {{ return value; }} takeStock() {{ this.stock.add(-1); }}
-           notify(value) {{ send(getRef(this)).echo(value); }}
+           notify(value) {{ send(getRef(this)).echo(value); }} addStock(count) {{ this.stock.add(count); }}
+           requireRecouped() {{ if (this.advance) throw new Error('unrecouped'); }}
            recoup(n) {{ const part = Math.min(n, this.advance); this.advance -= part; this.ledger.push([n, this.advance]); return part; }}
          }}
          export default class Root extends Persistent {{
@@ -193,4 +194,145 @@ fn order_dependent_values_with_a_late_variable_abort() {
 fn sum_that_overtakes_a_reentrant_call_commits() {
     let body = "const call = getRef(this).add(1); this.total += 2; await call; return this.total;";
     create_harness(body, false).expect_result("run", "3");
+}
+
+#[test]
+fn serial_execution_that_exchanges_values_of_local_variables_does_not_commit() {
+    for (body, expected) in [
+        (
+            "const shares = [50, 30, 15, 5];
+             const all = runAll(async (n) => { const share = shares.shift(); WAIT; this.log.push([n, share * rate]); });
+             const rate = 1; this.total = shares.shift(); await all;",
+            "[[1, 50], [2, 30], [3, 15]]",
+        ),
+        (
+            "const shares = [15, 30, 50], all = runAll(async (n) => { WAIT; this.log.push([n, shares[n - 1]]); });
+             shares.reverse(); await all;",
+            "[[1, 50], [2, 30], [3, 15]]",
+        ),
+        (
+            "const shares = [50, 30, 15, 5];
+             const all = runAll(async (n) => { const share = shares.shift(); WAIT; this.total += rate; return share; });
+             const rate = 1, fee = shares.shift(); this.log = [...await all, fee];",
+            "[50, 30, 15, 5]",
+        ),
+        (
+            "let highest = 0;
+             await runAll(async (n) => { highest = Math.max(highest, n % 3); WAIT; this.log.push([n, n === highest]); });",
+            "[[1, false], [2, true], [3, false]]",
+        ),
+    ] {
+        let body = format!("if (this.log.length) return this.log; {body}");
+        let mut harness = create_harness(&body.replace("WAIT", "await finishInReverse(n)"), false);
+        harness.expect_success("run");
+        harness.expect_result("run", expected);
+        let body = body.replace("WAIT", "send(peer).echo(0); await finishInReverse(n); send(peer).echo(0)");
+        // No execution of JavaScript has these messages in sequential order.
+        let mut harness = create_harness(&body, false);
+        match harness.call("run", &[]) {
+            Ok(_) => harness.expect_result("run", expected),
+            Err(failure) => assert_eq!(failure.code, ErrorCode::UnawaitedCall),
+        }
+    }
+}
+
+#[test]
+fn caller_can_change_a_variable_that_its_functions_have_read() {
+    let body = "let next = 1;
+        const all = [], pay = async () => { const n = next; await finishInReverse(n); this.log.push(this.total += n); };
+        for (; next < 4; next++) all.push(pay());
+        await Promise.all(all); return this.log;";
+    create_harness(body, false).expect_result("run", "[1, 3, 6]");
+}
+
+#[test]
+fn running_balance_does_not_miss_a_late_fee() {
+    let create_payer = |declaration: &str, assignment: &str| {
+        let body = format!(
+            "{declaration}
+             const touch = () => peer.touch();
+             const all = [1, 2].map((n) =>
+               (n === 1 ? touch().then(touch) : touch()).then(touch).then(() => this.log.push(this.total += n + fee)));
+             {assignment} = await peer.echo(5); await Promise.all(all); return this.log;"
+        );
+        create_harness(&body, false)
+    };
+    create_payer("let fee = 0;", "fee").expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    create_payer("", "const fee").expect_result("run", "[6, 13]");
+}
+
+#[test]
+fn functions_draw_random_numbers_in_sequential_order() {
+    for step in [
+        "await delayFirst(n); send(peer).echo(`${n}-${crypto.randomUUID()}`); this.log.push(n + Math.random());",
+        "this.set.add(n + Math.random()); await finishInReverse(n); this.log.push(n + Math.random()); this.set.add(this.total += n);",
+        "await delayFirst(n); await runAll(async (m) => { await delayFirst(m); this.set.add(n + m * Math.random()); }); this.log.push(n + Math.random());",
+    ] {
+        let body = format!(
+            "await runAll(async (n) => {{ {step} }});
+             return [this.log.map(Math.floor), new Set(this.log.map((number) => (number % 1).toFixed(12))).size];"
+        );
+        create_harness(&body, false).expect_result("run", "[[1, 2, 3], 3]");
+    }
+}
+
+/// Returns a body that runs `body` in a tried call, and returns the message of its failure.
+fn wrap_in_tried_call(body: &str) -> String {
+    format!(
+        "if (!this.owner) {{ this.owner = 'caller'; return (await tryCall(getRef(this)).run()).error?.message; }} {body}"
+    )
+}
+
+#[test]
+fn tried_call_has_its_sequential_outcome() {
+    for step in [
+        "await delayFirst(n); if (n === 1) await peer.recoup(4); else await peer.requireRecouped();",
+        "await finishInReverse(n); if (n === 1) this.total++; else if (!this.total) throw new Error('declined');",
+        "await finishInReverse(n); throw new Error(`declined ${n}`);",
+        "await finishInReverse(n); this.log.push(n); await peer.takeStock();",
+        "await delayFirst(n); this.log.push(n); if (n === 2) throw new Error('invalid');",
+        "await peer.touch(); if (n === 1) throw new Error('invalid'); await peer.requireRecouped();",
+    ] {
+        assert_sequential_result(&wrap_in_tried_call(&format!("await runAll(async (n) => {{ {step} }});")));
+    }
+}
+
+#[test]
+fn tried_call_that_fails_because_of_a_race_aborts() {
+    for step in [
+        "await delayFirst(n); if (n > 1 && !this.total) throw new Error('declined'); this.total += n;",
+        "const { total } = this; await peer.touch(); this.total = total + n;",
+    ] {
+        let body =
+            format!("await runAll(async (n) => {{ {step} }}); if (this.total < 6) throw new Error('underpaid');");
+        create_harness(&wrap_in_tried_call(&body), false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    }
+    let body = "const refill = peer.touch().then(() => this.total++); if (!this.total) throw new Error('declined'); await refill;";
+    create_harness(&wrap_in_tried_call(body), false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn bounded_counter_is_not_refilled_by_a_later_function() {
+    assert_sequential_result(
+        "await peer.takeStock();
+         return await runAll(async (n) => { await delayFirst(n); return (await tryCall(peer).addStock(n === 1 ? -1 : 1)).ok; });",
+    );
+}
+
+#[test]
+fn read_between_two_joins_races_with_the_second_function() {
+    let body = "const pay = async (n) => { await peer.touch(); this.total += n; }, first = pay(1), second = pay(2);
+        await first; const { total } = this; await second; return total;";
+    create_harness(body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.total");
+}
+
+#[test]
+fn access_after_a_join_does_not_hide_an_overtaken_read() {
+    for access in ["this.total", "this.total = 9"] {
+        let body = format!(
+            "const step = async (n) => {{ await delayFirst(n); return n === 1 ? this.total : this.total = n; }};
+             return await Promise.all([(async () => [await runAll(step), {access}])()]);"
+        );
+        create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.total");
+    }
 }

@@ -6,7 +6,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use vatline_model::{Key, ObjectId, Reference};
 
-use super::order::{Position, Strands};
+use super::{
+    draws::Draw,
+    order::{Position, Strands},
+};
 use crate::quickjs::{Budget, Kind};
 
 /// A part of persistent state.
@@ -25,6 +28,8 @@ pub enum Location {
     Status(Reference),
     /// The messages of the transaction.
     Outbox,
+    /// All that a tried call has used before it failed.
+    TriedCall,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -50,6 +55,10 @@ pub enum Access {
     Update,
     /// An update that commutes with others of its kind, such as an addition to a `Counter`.
     Addition,
+    /// An addition to a `Counter` with a bound. It commutes with those of the same sign.
+    BoundedAddition {
+        is_negative: bool,
+    },
     /// An update of an array by one of its methods, after which the elements are in the order of execution.
     Move,
     /// A message. It precedes those of the calls that its strand has queued, as it does without strands.
@@ -60,6 +69,8 @@ pub enum Access {
 #[derive(Default)]
 struct History {
     latest_read: Option<Position>,
+    /// Unlike `latest_read`, it excludes the updates that give the code no value.
+    latest_value_read: Option<Position>,
     latest_observation: Option<Position>,
     latest_write: Option<Position>,
     /// The updates that wrote something other than a computed number, in serial order.
@@ -79,8 +90,9 @@ struct History {
     /// Whether the code has obtained a value in an update, and may therefore have tested it.
     has_read_in_update: bool,
     has_reordered_write: bool,
-    /// Whether any write is not an [`Access::Addition`].
     has_noncommuting_write: bool,
+    /// Whether the first [`Access::BoundedAddition`] was negative.
+    is_decreasing: Option<bool>,
     has_several_strands: bool,
     /// The first write of each segment.
     writes: SmallVec<[SegmentWrite; 1]>,
@@ -130,14 +142,26 @@ impl History {
                 self.has_race |= !is_later(self.newest_write);
                 strands.advance(&mut self.latest_observation, position);
             }
-            Access::Read | Access::QueuedRead if self.is_written_in_segment => {
-                self.has_read_in_update |= self.has_accumulated
+            Access::Read | Access::QueuedRead => {
+                // A segment can span the end of a strand and its parent, with another strand between them in serial order.
+                if self.latest_write.is_some_and(is_later) {
+                    (self.has_reordered_write, self.has_noncommuting_write) = (true, true);
+                }
+                strands.advance(&mut self.latest_value_read, position);
+                if self.is_written_in_segment {
+                    self.has_read_in_update |= self.has_accumulated;
+                } else {
+                    self.unclassified_read = Some(position);
+                }
             }
-            Access::Read | Access::QueuedRead => self.unclassified_read = Some(position),
             Access::Send => {
                 let later_send = strands.advance(&mut self.latest_write, position);
                 self.has_reordered_write |= later_send.is_some_and(|send| send.strand != position.strand);
                 self.has_noncommuting_write = true;
+            }
+            Access::BoundedAddition { is_negative } => {
+                self.has_noncommuting_write |= *self.is_decreasing.get_or_insert(is_negative) != is_negative;
+                self.add_access(strands, position, Access::Addition);
             }
             Access::Observation => {
                 self.has_race |= self.latest_write.is_some_and(is_later);
@@ -154,6 +178,9 @@ impl History {
                 self.has_accumulated |= accumulates;
                 self.has_noncommuting_write |= !matches!(access, Access::Addition);
                 self.has_race |= self.latest_observation.is_some_and(is_later);
+                if self.latest_value_read.is_some_and(is_later) {
+                    (self.has_reordered_write, self.has_noncommuting_write) = (true, true);
+                }
                 let earlier_count = self.replacements.partition_point(|&other| !is_later(other));
                 if let Some(later_write) = strands.advance(&mut self.latest_write, position) {
                     // Two writes can change places, unless this one may depend on a value from before the other.
@@ -191,6 +218,12 @@ pub struct Detector {
     pub overtaking_object: Option<ObjectId>,
     /// Whether the next job may belong to other code than the current segment.
     pub has_competing_job: bool,
+    /// In the order of execution, which is serial within each nested call. Only a replay has any.
+    pub draws: Vec<(Position, Draw)>,
+    /// The last in serial order of the newest operation, and of the ends of strands since it started.
+    pub latest_outcome: Option<Position>,
+    /// The last access of strand 0.
+    latest_method_access: Option<Position>,
     segment: u32,
     histories: FxHashMap<Location, History>,
 }
@@ -212,8 +245,32 @@ impl Detector {
         self.segment += 1;
     }
 
+    /// Must be called when the running strand ends.
+    pub fn end_strand(&mut self, strands: &Strands) {
+        self.running_strand_count -= 1;
+        strands.advance(&mut self.latest_outcome, self.position);
+    }
+
+    pub fn add_draw(&mut self, draw: Draw, budget: &Budget) {
+        budget.charge_heap(size_of::<(Position, Draw)>());
+        self.draws.push((self.position, draw));
+    }
+
+    /// Returns the last position, in serial order, that can have caused a failure of the running code.
+    pub fn find_failure_cause(&self, strands: &Strands) -> Option<Position> {
+        let causes = [
+            self.latest_outcome,
+            self.latest_method_access,
+            Some(self.position).filter(|position| position.strand != 0),
+        ];
+        causes.into_iter().flatten().max_by(|&first, &second| strands.compare(first, second))
+    }
+
     /// Returns whether `location` is new. Charges the added memory to `budget`.
     pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access, budget: &Budget) -> bool {
+        if self.position.strand == 0 {
+            strands.advance(&mut self.latest_method_access, self.position);
+        }
         let rank = self.histories.len() as u32;
         let history = self.histories.entry(location.clone()).or_insert_with(|| History { rank, ..History::default() });
         // A callback that is the only job continues the segment, but may precede the rest of it in serial order.
@@ -261,8 +318,8 @@ impl Detector {
     }
 
     /// Returns the first location that has a race.
-    pub fn find_race(self) -> Option<Location> {
-        let races = self.histories.into_iter().filter(|(_, history)| history.has_race);
+    pub fn find_race(&self) -> Option<&Location> {
+        let races = self.histories.iter().filter(|(_, history)| history.has_race);
         races.min_by_key(|(_, history)| history.rank).map(|(location, _)| location)
     }
 }

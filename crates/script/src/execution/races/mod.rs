@@ -15,9 +15,11 @@
 //! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
+mod draws;
 mod effects;
 mod order;
 mod replay;
+mod trials;
 
 use std::cell::{Cell, RefCell};
 
@@ -27,7 +29,8 @@ pub use self::{
     detector::{Access, Location},
     effects::Effect,
     order::Position,
-    replay::{Replay, Schedule, run_checked},
+    replay::{Replay, Schedule},
+    trials::run_checked,
 };
 use self::{
     detector::{Detector, Member},
@@ -85,6 +88,18 @@ impl State {
         let detector = self.detectors.last_mut().expect("the current frame has a detector");
         detector.position = Position { strand, time: self.time };
         detector
+    }
+
+    /// Removes the innermost detector. Its draws move, in serial order, to the next one or else to `replay`.
+    fn pop_detector(&mut self, replay: &Replay) -> Option<Detector> {
+        let mut detector = self.detectors.pop()?;
+        detector.draws.sort_by(|(first, _), (second, _)| self.strands.compare(*first, *second));
+        let draws = detector.draws.drain(..).map(|(_, draw)| draw);
+        match self.detectors.last_mut() {
+            Some(outer) => outer.draws.extend(draws.map(|draw| (outer.position, draw))),
+            None => replay.draws.borrow_mut().extend(draws),
+        }
+        Some(detector)
     }
 }
 
@@ -190,7 +205,8 @@ impl Runner<'_> {
                         detector.end_segment();
                     }
                 }
-                StrandEvent::End => detector.running_strand_count -= usize::from(strand != 0),
+                StrandEvent::End if strand != 0 => state.detectors.last_mut()?.end_strand(&state.strands),
+                StrandEvent::End => {}
             }
             Some(strand)
         });
@@ -204,6 +220,18 @@ impl Runner<'_> {
     /// Compares two positions of one frame in serial order.
     pub(super) fn precedes(&self, first: Position, second: Position) -> bool {
         self.races.state.borrow().as_ref().is_some_and(|state| state.strands.compare(first, second).is_lt())
+    }
+
+    /// Returns whether a deferred task from `first` runs before one from `second`.
+    pub(super) fn has_priority(&self, first: Position, second: Position) -> bool {
+        if self.races.replay.schedule != Schedule::ParentFirst {
+            return self.precedes(first, second);
+        }
+        self.races
+            .state
+            .borrow()
+            .as_ref()
+            .is_some_and(|state| state.strands.compare_parent_first(first, second).is_lt())
     }
 
     /// Returns the position of an operation that the running code submits.
@@ -225,6 +253,7 @@ impl Runner<'_> {
         self.with_detector(|state| {
             let detector = state.enter_strand(position.strand);
             (detector.position, detector.has_competing_job) = (position, false);
+            detector.latest_outcome = Some(position);
             detector.end_segment();
         });
     }
@@ -350,10 +379,41 @@ impl Runner<'_> {
         result
     }
 
+    /// Starts a replay if the calls within `caller`, which have just failed, may have another outcome in serial order.
+    pub(super) fn check_failed_calls(&self, caller: &Frame) {
+        let (mut state, frame) = (self.races.state.borrow_mut(), self.current_frame.borrow());
+        let Some((State { strands, detectors, .. }, frame)) = state.as_deref_mut().zip(frame.as_deref()) else {
+            return;
+        };
+        let mut frames = frame.iter_stack();
+        for detector in detectors.iter_mut().rev().take_while(|detector| detector.frame_depth > caller.depth) {
+            detector.finish_histories(strands);
+            // A strand that precedes the cause has yet to make its writes, so no history shows that it was overtaken.
+            let queue = frames.find(|frame| frame.depth == detector.frame_depth).map(|frame| frame.queue.borrow());
+            let has_overtaken_strand = queue.zip(detector.find_failure_cause(strands)).is_some_and(|(queue, cause)| {
+                let mut positions = queue.iter_outstanding().map(|task| task.position);
+                // A callback waits for an operation of the strand that registered it.
+                let may_delay_strand =
+                    |position: Position| position.strand != cause.strand || detector.running_strand_count > 0;
+                positions.any(|position| may_delay_strand(position) && strands.compare(position, cause).is_lt())
+            });
+            let has_interrupted_strand = detector.running_strand_count > 0 && self.context.has_pending_job();
+            let has_race = detector.find_race().is_some();
+            if has_race || has_overtaken_strand || has_interrupted_strand || detector.find_reordered_write().is_some() {
+                let has_interleaved_updates = has_race || detector.has_interleaved_updates(strands);
+                self.races.replay.add_reordered_location(&Location::TriedCall, has_interleaved_updates);
+            }
+        }
+    }
+
     /// Drops the detectors of the calls that a failure has ended.
     pub(super) fn drop_inner_detectors(&self, caller: &Frame) {
         if self.races.is_watching.get() {
-            self.change_race_state(|state| state.detectors.retain(|detector| detector.frame_depth <= caller.depth));
+            self.change_race_state(|state| {
+                while state.detectors.last().is_some_and(|detector| detector.frame_depth > caller.depth) {
+                    state.pop_detector(&self.races.replay);
+                }
+            });
         }
     }
 
@@ -361,12 +421,12 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
         let race = self.with_detector(|state| {
-            let mut detector = state.detectors.pop()?;
+            let mut detector = state.pop_detector(&self.races.replay)?;
             detector.finish_histories(&state.strands);
             if let Some(location) = detector.find_reordered_write() {
                 self.races.replay.add_reordered_location(location, detector.has_interleaved_updates(&state.strands));
             }
-            detector.find_race()
+            detector.find_race().cloned()
         });
         race.flatten().map_or(Ok(()), |location| self.fail_on_race(frame, &location))
     }
@@ -407,6 +467,7 @@ impl Runner<'_> {
             Location::FieldNames(object) => (instances.iter().find(|instance| instance.reference.object == *object))
                 .map(|owner| format!("the names of the fields of {}", self.get_class(owner).name)),
             Location::Outbox => Some("the order of messages".into()),
+            Location::TriedCall => Some("the state that a failed tryCall used".into()),
             Location::Attachment(index) => Some(self.describe_attachment(&get_attachment(*index))),
             Location::Entry(index, key) => Some(self.describe_entry(&get_attachment(*index), key)?),
             Location::Status(reference) => Some(format!("the status of {}", self.describe_reference(reference))),

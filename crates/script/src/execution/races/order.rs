@@ -53,6 +53,12 @@ impl Strands {
         first.time.cmp(&second.time)
     }
 
+    /// As [`Self::compare`], except that all positions of a strand precede those of its descendants.
+    pub fn compare_parent_first(&self, first: Position, second: Position) -> Ordering {
+        let [first_branch, second_branch] = self.find_branches([first, second]);
+        (first_branch != first, first_branch.time).cmp(&(second_branch != second, second_branch.time))
+    }
+
     /// Sets `latest` to `position`, unless it is later already. Returns it in that case.
     pub fn advance(&self, latest: &mut Option<Position>, position: Position) -> Option<Position> {
         let later = latest.filter(|&latest| self.compare(latest, position).is_gt());

@@ -1,0 +1,197 @@
+//! Selects the [schedule](Schedule) under which an invocation with reordered writes commits.
+//!
+//! A serial schedule is not one of JavaScript, and the detector does not see local variables: a strand may miss an
+//! assignment that its parent makes before its next `await`. So an execution that JavaScript allows must confirm the
+//! [effects](super::effects) of the serial one.
+//!
+//! # Invariants
+//! - The execution that commits has made its writes in serial order, except where a strand waited for later code.
+//! - It has the records of a valid JavaScript execution. Their scalars suffice unless a strand depends on the later code
+//!   of its parent, and another serial execution has those records.
+//! - The reads of all executions are validated with the one that commits.
+
+use std::cell::RefCell;
+
+use rustc_hash::FxHashMap;
+use vatline_model::{ErrorCode, Execution, Failure, Turn};
+
+use super::{
+    Replay, Schedule,
+    draws::DrawIndexes,
+    effects::{Similarity, Summary},
+};
+
+/// A replay ends after this multiple of the events of the first execution. It may be polling for a later strand.
+const MAX_EVENT_RATIO: u64 = 100;
+/// In the order of preference.
+const CANDIDATES: [Schedule; 6] = [
+    Schedule::Eager,
+    Schedule::Lazy,
+    Schedule::Prioritized,
+    Schedule::ParentFirst,
+    Schedule::Deferred,
+    Schedule::Immediate,
+];
+
+/// Calls `execute` once, or at least three times if writes are reordered. It must start from the same state each time.
+pub fn run_checked(
+    turn: &mut dyn Turn,
+    mut execute: impl FnMut(&mut dyn Turn, Replay) -> (Execution, Replay),
+) -> Execution {
+    let (execution, replay) = execute(turn, Replay::default());
+    if replay.reordered_location.get().is_none() || !matches!(execution, Execution::Returned(_)) {
+        return execution;
+    }
+    let max_event_count = Some(MAX_EVENT_RATIO * (replay.event_count.get() + MAX_EVENT_RATIO));
+    let mut trials = Trials {
+        execute: &mut |schedule, draw_indexes| {
+            turn.restart();
+            let effects = Some(RefCell::default());
+            execute(turn, Replay { schedule, effects, max_event_count, draw_indexes, ..Replay::default() })
+        },
+        allows_waiting: !replay.has_interleaved_updates.get(),
+        by_schedule: FxHashMap::default(),
+        latest_execution: None,
+        race: None,
+        exceeded_limit: None,
+    };
+    trials.select_execution().unwrap_or_else(|execution| *execution)
+}
+
+/// The error is the result of the invocation.
+type TrialResult<T> = Result<T, Box<Execution>>;
+
+/// An execution that has returned.
+struct Trial {
+    is_serial: bool,
+    draw_indexes: DrawIndexes,
+    summary: Summary,
+}
+
+/// Executes each schedule when it is first needed.
+struct Trials<'a> {
+    execute: &'a mut dyn FnMut(Schedule, DrawIndexes) -> (Execution, Replay),
+    allows_waiting: bool,
+    /// `None` if the execution has failed.
+    by_schedule: FxHashMap<Schedule, Option<Trial>>,
+    /// The one whose writes the turn holds.
+    latest_execution: Option<(Schedule, Execution)>,
+    race: Option<Box<Failure>>,
+    exceeded_limit: Option<Execution>,
+}
+
+impl Trials<'_> {
+    fn select_execution(&mut self) -> TrialResult<Execution> {
+        self.get_trial(Schedule::Concurrent)?;
+        for schedule in CANDIDATES {
+            if !self.has_serial_trial(schedule)? || !self.is_confirmed(schedule)? {
+                continue;
+            }
+            if let Some((_, execution)) = self.latest_execution.take().filter(|(latest, _)| *latest == schedule) {
+                return Ok(execution);
+            }
+            let draw_indexes = self.get_trial(schedule)?.map(|trial| trial.draw_indexes.clone()).unwrap_or_default();
+            match (self.execute)(schedule, draw_indexes) {
+                (Execution::Returned(_), replay) if !self.is_serial(&replay) => break,
+                (execution, _) => return Ok(execution),
+            }
+        }
+        let race = self.race.take().expect("a concurrent execution without a race is the result");
+        Ok(self.exceeded_limit.take().unwrap_or(Execution::Failed(*race)))
+    }
+
+    /// Returns whether JavaScript gives the effects of `schedule`.
+    fn is_confirmed(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        // `Deferred` is neither JavaScript nor the sequential order of local variables, so it must not permute even an array.
+        let is_deferred = schedule == Schedule::Deferred;
+        let sufficient = if is_deferred { Similarity::Sequences } else { Similarity::Records };
+        let concurrent_similarity = self.compare_trials(schedule, Schedule::Concurrent)?;
+        if concurrent_similarity >= sufficient {
+            return Ok(true);
+        }
+        // `Prioritized` fails if a strand uses a constant that its parent declares after an operation.
+        let needs_parent = is_deferred || self.get_trial(Schedule::Prioritized)?.is_none();
+        let witness = if needs_parent { Schedule::ParentFirst } else { Schedule::Prioritized };
+        let similarity = self.compare_trials(schedule, witness)?;
+        if concurrent_similarity == Similarity::None
+            && (similarity == Similarity::None || self.misses_assignment(schedule)?)
+        {
+            return Ok(false);
+        }
+        Ok(similarity >= sufficient || !is_deferred && !self.has_closer_trial(schedule)?)
+    }
+
+    /// Returns whether the records of `schedule` depend on the order of a strand and the later code of its parent.
+    fn depends_on_parent(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        // Only local variables can make two serial executions differ.
+        Ok(self.has_serial_trial(Schedule::Deferred)?
+            && self.compare_trials(schedule, Schedule::Deferred)? < Similarity::Records)
+    }
+
+    /// Returns whether `schedule` lacks the records of JavaScript because of its parent, and another serial one has them.
+    fn has_closer_trial(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        Ok(self.depends_on_parent(schedule)?
+            && (self.has_serial_trial(Schedule::Prioritized)?
+                || self.compare_trials(Schedule::Deferred, Schedule::Concurrent)? >= Similarity::Records
+                || self.compare_trials(Schedule::Deferred, Schedule::Prioritized)? >= Similarity::Records))
+    }
+
+    /// Returns whether, under `Prioritized`, a strand uses a variable before its parent assigns it after an operation.
+    fn misses_assignment(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        let Some(&Trial { is_serial, .. }) = self.get_trial(Schedule::ParentFirst)? else { return Ok(false) };
+        Ok(self.get_trial(Schedule::Prioritized)?.is_some()
+            && self.compare_trials(Schedule::Prioritized, Schedule::ParentFirst)? < Similarity::Records
+            && (is_serial || self.depends_on_parent(schedule)?))
+    }
+
+    fn compare_trials(&mut self, first: Schedule, second: Schedule) -> TrialResult<Similarity> {
+        self.get_trial(first)?;
+        self.get_trial(second)?;
+        let trials = self.by_schedule[&first].as_ref().zip(self.by_schedule[&second].as_ref());
+        Ok(trials.map_or(Similarity::None, |(first, second)| first.summary.compare(&second.summary)))
+    }
+
+    fn has_serial_trial(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        Ok(self.get_trial(schedule)?.is_some_and(|trial| trial.is_serial))
+    }
+
+    fn is_serial(&self, replay: &Replay) -> bool {
+        // Under `Immediate`, a strand is overtaken only if it waits for later code, so the program has chosen that order.
+        replay.reordered_location.get().is_none() || self.allows_waiting && replay.schedule == Schedule::Immediate
+    }
+
+    fn get_trial(&mut self, schedule: Schedule) -> TrialResult<Option<&Trial>> {
+        if !self.by_schedule.contains_key(&schedule) {
+            let trial = self.run_trial(schedule)?;
+            self.by_schedule.insert(schedule, trial);
+        }
+        Ok(self.by_schedule[&schedule].as_ref())
+    }
+
+    fn run_trial(&mut self, schedule: Schedule) -> TrialResult<Option<Trial>> {
+        self.latest_execution = None;
+        let (mut execution, mut replay) = (self.execute)(schedule, DrawIndexes::default());
+        let draw_indexes = DrawIndexes::from_serial_order(&replay.draws.take());
+        if !draw_indexes.is_identity() && matches!(execution, Execution::Returned(_)) {
+            drop((execution, replay));
+            (execution, replay) = (self.execute)(schedule, draw_indexes.clone());
+        }
+        self.race = self.race.take().or(replay.race.take());
+        let result = match &execution {
+            // The concurrent execution has failed this time, or has found other rows and kept the serial order.
+            _ if self.race.is_none() => return Err(Box::new(execution)),
+            Execution::Returned(result) => result,
+            // A serial schedule nests its strands, so it can need more stack than the next.
+            Execution::Failed(Failure { code: ErrorCode::LimitExceeded, .. }) => {
+                self.exceeded_limit = Some(execution);
+                return Ok(None);
+            }
+            Execution::Failed(failure) if failure.code != ErrorCode::Overloaded => return Ok(None),
+            _ => return Err(Box::new(execution)),
+        };
+        let is_serial = self.is_serial(&replay);
+        let summary = Summary::collect(&replay.effects.unwrap_or_default().into_inner(), result);
+        self.latest_execution = Some((schedule, execution));
+        Ok(Some(Trial { is_serial, draw_indexes, summary }))
+    }
+}
