@@ -20,7 +20,7 @@ detector finds no such write (`script/src/execution/races/replay.rs`), and commi
 
 A serial execution alone is not safe. With `count++` before the first `await` and `total / count` after it, it pays amounts that no JavaScript engine gives.
 So it must have the same scalars, in any locations, as an execution that JavaScript allows (`effects.rs`). That comparison need not be exact to keep the promise: an
-error in it either aborts, or commits the sequential result.
+error in it either aborts, or commits the sequential result. [That proved false](bug-serial-execution-exchanges-values.md) for `Deferred`.
 
 | Schedule, in order | Needed by |
 |---|---|

@@ -25,9 +25,10 @@ A tester found both weaker. The first is kept, since local variables were never 
 That fix commits the sequential result where six cases of `crates/script/tests/engine/races.rs` expected something else. Three buyers that empty an array or a `Map` had no
 other effect, so each now also adds to a `Counter`, and must still abort. `left > 9 ? 0 : 90` had to abort under `Promise.all`, and must now give the sequential result in
 every schedule. Two cases asserted the bug, 21 and 120: with a call before their update they must give 12 and 210, and without one `reordered_writes.rs` requires an abort.
+The `breakapps3` tester found all six as strict, and the script stricter: each still forbids every result but the sequential one.
 
 The first deploy over code of an earlier release [needs the unchanged source](bug-first-deploy-after-upgrade.md). The tests that deploy another one, in `earlier_histories.rs`,
-`stored_types.rs`, `upgrades.rs` and `compatibility.rs`, now use `--accept-changed-source`, and keep all their assertions.
+`stored_types.rs`, `upgrades.rs` and `compatibility.rs`, now use `--accept-changed-source`, and keep all their assertions. The `breakapps3` tester found them as strict.
 
 The [parity block](bug-zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
 damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
