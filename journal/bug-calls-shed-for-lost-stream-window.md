@@ -21,6 +21,16 @@ Such calls still wait until the loss is detected: up to 0.9 s if the leader is l
 
 **Tests.** `scenarios/windows.rs`. In the same 8 runs no call is refused, also with CPU costs and with further calls on the lost vat.
 
+**The script still fails in some runs.** Its form `mixed-rate` ran on a release build:
+
+| Load average on 32 cores | Seeds | Shed first answers | Result |
+|---|---|---|---|
+| 120 | 0 to 2 | 55 to 67% | 21 to 57 violations of `strict availability`. In the one that we examined, no refusal named the lost timeline's window later than 2 s into its outage |
+| 30 to 55 | 0, 1, 2, 4 | 0 to 11% | Passed |
+| 32 | 3 | 12% | One read was shed for contention that had begun before the loss. 40% of the calls were shed before it, and none for a window in or near the outage |
+
+One more run is void: the end of its shell resumed the paused nodes early.
+
 ## Failed attempts
 
 | Attempt | Result |

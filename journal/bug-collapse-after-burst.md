@@ -57,6 +57,33 @@ and not the lasting collapse, because the simulator charges nothing for a lock. 
 outdated hint let a call enter that sequencer's window before its fetches. It now does so only if the sequencer is healthy.
 `call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer` fails without that.
 
+## The check on ten fresh seeds
+
+`scale/contention_bursts.py 9 '--seed 224' '--seed 301' '--seed 1301' ...` ran on a release build with the fixes of `bug-calls-shed-for-lost-stream-window.md`.
+Every run was verified. In the first round the load average was 100 to 120 on 32 cores, and the nine nodes together got 0.6 to 2.3 cores where we sampled that.
+The six seeds that missed a target ran again at 70 to 85, and two of them at about 40. Each cell has the capacity, the commits/s in the burst, and the seconds until the p99 was back.
+
+| Seed | Load average 110 | 80 | 40 |
+|---|---|---|---|
+| 224 | 506; 577; 1.0 | | |
+| 301 | 298; 288; 1.1 | | |
+| 1301 | 646; 1,188; never | 2,286; 1,721; never | 7,598; 7,872; 1.1 |
+| 1302 | 102; 10; never | 3,098; 2,762; 1.0 | |
+| 1303 | 488; 689; never | 1,957; 1,199; 0.8 | |
+| 1304 | 112; 143; 0.4 | | |
+| 1305 | 60; 169; 1.7 | | |
+| 1306 | 515; 614; 0.6 | | |
+| 1307 | 985; 383; never | 2,404; 2,441; 0.6 | |
+| 1308 | 119; 93; 3.8 | 235; 162; 1.2 | |
+| 1309 | 515; 189; 3.2 | 1,776; 561; 3.3 | 2,330; 2,048; never, and 2,729; 2,522; 1.0 |
+| 1310 | 238; 157; 1.0 | | |
+
+"Never" means not within the 5 s after the burst. In both such runs of seed 1301, the commit rate had returned and the refusals had ended. Seed 1309 took 3.3 s before those fixes too.
+Seeds 1302 and 1303 already refused calls before their first bursts.
+
+**One collapse outlasted its burst:** the first run of seed 1302, with 0.6 to 1.3 cores for all nodes. It committed 1 to 16 calls a second until its end, beside 1,500 to 3,000
+executions a second. It has 500 queries a second on four hot objects, and no window bounds queries. That is a lead, and was not traced.
+
 ## Calls in flight when a burst begins (open)
 
 `known_issue_calls_before_a_burst_end_within_250_ms` fails on 9 of seeds 1 to 20, by up to 366 ms. Without a burst, the slowest call of a seed takes 121 to 216 ms.
