@@ -9,9 +9,11 @@ machine: 9 nodes on 12 cores, the generator on 4, release builds without LTO, an
 | 64305c9 | 99,754; 95,529; 91,438 | 47,662; 95,585; 99,772 | 1.00 |
 | 5c88107 | 91,428; 99,690; 87,764 | 47,670; 99,656; 108,923 | 0.92 |
 | 23fcfde | 91,464; 95,702; 87,630 | 91,498; 99,736; 104,116 | 0.92 |
+| 00d0459 | 99,821; 80,352; 80,271 | 129,572; 95,568; 103,884 | 0.77 |
 
 - The first run on each new machine failed its first trial, and that run was always of 08092b6. Without it the ratios are about 0.98 and 0.88. The third row had a warm-up, which gave 80,334 and 47,671.
 - Overload costs more. At an offered 141,421/s, 08092b6 committed 131,904 and 140,980, and 5c88107 committed 102,136 (one run).
 - The fixes were measured together, so the cost of each is unknown. Those on the commit path are the attempt windows, the lock of a channel for each
   send, the validation of queries, the checksums of log sectors and the health checks of participants.
 - 23fcfde also has the logged commit of every participant, the durable mirror of streams and the parity block of each log frame. At 50,000/s its p99 was 32, 44 and 45 ms, against 25, 34 and 36.
+- 00d0459 adds the log's witness, the deadline of each call, the timers' channel and the serial replay of reordered writes. Its warm-up gave 87,623 and 47,677.
