@@ -2,8 +2,19 @@
 
 use std::time::Duration;
 
-use vatline_model::{NodeId, TimelineId};
-use vatline_simulator::{Simulation, checker::Violation, clients::TaskId, cluster::ClusterOptions};
+use vatline_model::{
+    NodeId, TimelineId,
+    admin::{
+        AdminRequest,
+        backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutStatus, PinnedReplica},
+    },
+};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    clients::{Route, TaskId},
+    cluster::ClusterOptions,
+};
 
 use crate::{stream_faults::*, streams::*, support::*};
 
@@ -186,4 +197,39 @@ fn query_waits_for_the_entry_that_chooses_a_batch_with_its_participants() -> Tes
     simulation.run_for(4 * SECOND)?;
     assert!(sum_reports(&simulation, None, |report| report.refused_batches_total) > 0);
     verify_purchases(&mut simulation)
+}
+
+/// A restore would commit the pending batches, and a later leader can still abort them.
+#[test]
+fn cut_is_undecided_until_the_entry_that_chooses_its_batches_is_committed() -> TestResult {
+    let (mut simulation, _) = start_purchases()?;
+    let (hot_nodes, leader) = (get_replicas(&simulation, HOT), get_first_leader(&simulation, HOT));
+    let absent_nodes = [get_replicas(&simulation, DIRECTORY), list_mirror_nodes(&simulation)].concat();
+    cut_power(&mut simulation, &absent_nodes);
+    simulation.run_for(100 * MILLISECOND)?;
+
+    let id = BackupId(1);
+    let ask_leader = |simulation: &mut Simulation, request| {
+        simulation.request_admin::<serde_json::Value>(Route::Node(leader), &AdminRequest::Backup(request))
+    };
+    let read_status = |simulation: &mut Simulation| {
+        let reply = ask_leader(simulation, BackupRequest::Seal { id, lost_timelines: Vec::new() })?;
+        let replicas: Vec<PinnedReplica> = serde_json::from_value(reply).unwrap();
+        Ok::<_, Violation>(replicas.iter().find(|replica| replica.timeline == HOT).unwrap().status)
+    };
+    ask_leader(&mut simulation, BackupRequest::Begin { id, protocol_version: BACKUP_PROTOCOL_VERSION })?;
+    let clock = ask_leader(&mut simulation, BackupRequest::Hold { id, nodes: vec![leader], timeout_ms: 400 })?;
+    ask_leader(&mut simulation, BackupRequest::SetCut { id, cut: serde_json::from_value(clock).unwrap() })?;
+    ask_leader(&mut simulation, BackupRequest::Release { id })?;
+    assert_eq!(read_status(&mut simulation)?, Some(CutStatus::Undecided));
+
+    let is_applied =
+        |simulation: &Simulation| simulation.cluster.get_report(leader).unwrap().transactions.prepared_count == 0;
+    assert!(simulation.run_until(TIMEOUT, is_applied)?);
+    hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
+    assert_eq!(read_status(&mut simulation)?, Some(CutStatus::Undecided));
+    hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, false));
+    simulation.run_for(SECOND)?;
+    assert_eq!(read_status(&mut simulation)?, Some(CutStatus::Decided));
+    Ok(())
 }

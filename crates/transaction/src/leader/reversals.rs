@@ -19,6 +19,8 @@ pub(super) struct Reversals {
     uncommitted: Option<(LogEntryNumber, Timestamp)>,
     /// When the attempt or batch started, and a clock above that of the entry with its abort, in order of the latter.
     intervals: VecDeque<(Timestamp, Timestamp)>,
+    /// When a batch of an ended stream was last decided. A later leader can reverse that until its entry is committed.
+    pub recovered_batch_clock: Option<Timestamp>,
 }
 
 impl Reversals {
@@ -49,10 +51,12 @@ impl Leader {
 
     /// Returns `None` if an earlier leader may have logged an entry above `cut`.
     pub fn check_cut(&self, now: Now, cut: Timestamp) -> Option<CutStatus> {
+        let recovered_batch_clock = self.reversals.as_ref().and_then(|reversals| reversals.recovered_batch_clock);
+        let has_tentative_batch = recovered_batch_clock.is_some_and(|clock| !self.has_committed_writes(clock));
         (self.election_clock <= cut).then(|| {
             if self.reversals.as_ref().is_some_and(|reversals| reversals.is_spanning(cut)) {
                 CutStatus::Reverted
-            } else if self.list_prepared(now).any(|attempt| attempt.start <= cut) {
+            } else if has_tentative_batch || self.list_prepared(now).any(|attempt| attempt.start <= cut) {
                 CutStatus::Undecided
             } else {
                 CutStatus::Decided

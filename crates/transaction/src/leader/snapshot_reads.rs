@@ -81,7 +81,9 @@ impl SnapshotReads {
 impl Leader {
     /// Precedes [`Self::release_prepared`] for a batch of a stream that has ended.
     pub fn record_recovered_batch(&mut self, services: &Services) {
-        self.snapshot_reads.record_tentative_decision(services.clock.get_latest());
+        let clock = services.clock.get_latest();
+        self.snapshot_reads.record_tentative_decision(clock);
+        self.reversals.get_or_insert_default().recovered_batch_clock = Some(clock);
     }
 
     /// Fills in what `request` lacks at its arrival, and starts the confirmation, which runs while the read waits.
