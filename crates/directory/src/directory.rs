@@ -26,7 +26,7 @@ use crate::{
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
     message::{Body, CheckPurpose, Command, CredentialId, ExchangeId},
     operations::Operations,
-    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
+    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats, get_host},
     pool::Pool,
     profile::{NodeProfile, ProfileAnnouncer},
     silent_nodes::SilentNodes,
@@ -389,12 +389,12 @@ impl Directory {
         members.map(|membership| &membership.member).chain(&self.seed_members)
     }
 
-    /// Returns the members of the map that are active or draining.
-    pub fn list_hosting_members(&self) -> Vec<NodeId> {
+    /// Returns the members of the map that are active or draining, each with the host of its address.
+    pub fn list_hosting_members(&self) -> Vec<(NodeId, String)> {
         let members = self.context.map.members();
         let hosting =
             members.filter(|membership| matches!(membership.state, MemberState::Active | MemberState::Draining));
-        hosting.map(|membership| membership.member.id).collect()
+        hosting.map(|membership| (membership.member.id, get_host(&membership.member.peer_address).into())).collect()
     }
 
     /// Keeps `profile` in the map from now on.

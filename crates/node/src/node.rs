@@ -417,7 +417,7 @@ impl Node {
     }
 
     /// See [`Directory::list_hosting_members`]. [`Effect::UpdateMembers`] follows each change.
-    pub fn list_hosting_members(&self) -> Vec<NodeId> {
+    pub fn list_hosting_members(&self) -> Vec<(NodeId, String)> {
         self.directory.list_hosting_members()
     }
 

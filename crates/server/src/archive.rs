@@ -46,7 +46,7 @@ struct State {
 pub struct NodeArchive {
     cluster_id: String,
     node: NodeId,
-    members: Arc<Mutex<Vec<NodeId>>>,
+    members: Arc<Mutex<Vec<(NodeId, String)>>>,
     data_directory: PathBuf,
     /// Holds the last [`ArchiveConfig`] until all its turns are uploaded.
     config_path: PathBuf,
@@ -84,7 +84,7 @@ impl NodeArchive {
     }
 
     /// See [`Options::members`].
-    pub fn set_members(&self, members: Vec<NodeId>) {
+    pub fn set_members(&self, members: Vec<(NodeId, String)>) {
         *self.members.lock().expect("no holder of the lock panics") = members;
     }
 

@@ -4,7 +4,7 @@
 //! disk. From then on, a location without the marker is unreachable. A bucket needs none, since it fails by itself.
 //!
 //! A node without a marker cannot tell the two apart by itself. It leaves a file under `members/`, and creates its marker
-//! only where it sees those of a majority of the members.
+//! only where it sees those of a majority of the members, on a majority of their hosts.
 
 use std::{
     collections::BTreeSet,
@@ -33,7 +33,7 @@ pub(super) struct Marker {
     local_path: PathBuf,
     name: OnceCell<String>,
     node: NodeId,
-    members: Arc<Mutex<Vec<NodeId>>>,
+    members: Arc<Mutex<Vec<(NodeId, String)>>>,
 }
 
 impl Marker {
@@ -54,11 +54,14 @@ impl Marker {
         let listing = store.list_with_delimiter(Some(&MEMBER_DIRECTORY.into())).await.map_err(convert_error)?;
         let paths: BTreeSet<_> = listing.objects.into_iter().map(|object| object.location).collect();
         let members = self.members.lock().expect(NOT_POISONED);
-        let node_count = members.iter().filter(|node| paths.contains(&get_path(**node))).count();
+        let present: Vec<_> = members.iter().filter(|(node, _)| paths.contains(&get_path(*node))).cloned().collect();
+        let count_hosts = |nodes: &[(NodeId, String)]| BTreeSet::from_iter(nodes.iter().map(|(_, host)| host)).len();
+        let (node_count, member_count) = (present.len(), members.len());
+        let (host_count, total_host_count) = (count_hosts(&present), count_hosts(&members));
         ensure!(
-            2 * node_count > members.len(),
-            "only node_count={node_count} of member_count={} have used {}; mount the archive's volume, which all nodes must share",
-            members.len(),
+            2 * node_count > member_count && 2 * host_count > total_host_count,
+            "only node_count={node_count} of {member_count} on host_count={host_count} of {total_host_count} have used {}; \
+             mount the archive's volume, which all nodes must share",
             self.location
         );
         Ok(())

@@ -59,8 +59,8 @@ pub enum OverflowPolicy {
 pub struct Options {
     pub cluster_id: String,
     pub node: NodeId,
-    /// The members that can have replicas, which the caller keeps current. A majority of them must share a directory.
-    pub members: Arc<Mutex<Vec<NodeId>>>,
+    /// The members that can have replicas, with their hosts. The caller keeps them current. A majority of them must share a directory.
+    pub members: Arc<Mutex<Vec<(NodeId, String)>>>,
     /// The archive of this cluster alone.
     pub location: Location,
     pub upload_interval: Duration,

@@ -99,14 +99,14 @@ fn a_damaged_spool_file_does_not_hold_back_the_others() {
 
 /// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
 fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
-    upload_as_member(data_directory, cluster_id, 1, 1)
+    upload_as_member(data_directory, cluster_id, 1, &["a"])
 }
 
-fn upload_as_member(data_directory: &Path, cluster_id: &str, node: u32, member_count: u32) -> Archiver {
+fn upload_as_member(data_directory: &Path, cluster_id: &str, node: u32, hosts: &[&str]) -> Archiver {
     let options = Options {
         cluster_id: cluster_id.into(),
         node: NodeId(node),
-        members: Arc::new(Mutex::new((1..=member_count).map(NodeId).collect())),
+        members: Arc::new(Mutex::new((1..).map(NodeId).zip(hosts.iter().map(|&host| host.into())).collect())),
         location: Location::Directory(data_directory.join("archive")),
         upload_interval: Duration::from_secs(60),
         max_spool_bytes: 1 << 20,
@@ -174,16 +174,17 @@ fn an_empty_mount_point_is_neither_written_nor_read() {
 
 #[test]
 fn the_first_upload_of_a_node_waits_for_the_shared_volume() {
+    let hosts = ["a", "b", "c"];
     let [volume, first, second, third] = [(); 4].map(|()| TempDir::new().unwrap());
     let mount_volume =
         |directory: &TempDir| std::os::unix::fs::symlink(&volume, directory.path().join("archive")).unwrap();
     for (node, directory) in [(1, &first), (2, &second)] {
         mount_volume(directory);
         spool_turn(directory.path(), CLUSTER_ID, node);
-        upload_as_member(directory.path(), CLUSTER_ID, node, 3);
+        upload_as_member(directory.path(), CLUSTER_ID, node, &hosts);
     }
     let spool_path = spool_turn(third.path(), CLUSTER_ID, 3);
-    let mut lookup = ArchiveLookup::new(&upload_as_member(third.path(), CLUSTER_ID, 3, 3)).unwrap();
+    let mut lookup = ArchiveLookup::new(&upload_as_member(third.path(), CLUSTER_ID, 3, &hosts)).unwrap();
     assert!(spool_path.exists());
     let request = PageRequest { timeline: TimelineId(2), from_index: 1, ..PageRequest::default() };
     let error = lookup.find_runs(&request).err().unwrap();
@@ -191,6 +192,16 @@ fn the_first_upload_of_a_node_waits_for_the_shared_volume() {
 
     std::fs::remove_dir_all(third.path().join("archive")).unwrap();
     mount_volume(&third);
-    upload_as_member(third.path(), CLUSTER_ID, 3, 3);
+    upload_as_member(third.path(), CLUSTER_ID, 3, &hosts);
     assert_eq!((spool_path.exists(), volume.path().join("3").exists()), (false, true));
+}
+
+#[test]
+fn the_nodes_of_one_host_do_not_confirm_a_directory_for_each_other() {
+    let directory = TempDir::new().unwrap();
+    let spool_path = spool_turn(directory.path(), CLUSTER_ID, 1);
+    for (node, is_spooled) in [(1, true), (2, true), (3, false)] {
+        upload_as_member(directory.path(), CLUSTER_ID, node, &["a", "a", "b"]);
+        assert_eq!(spool_path.exists(), is_spooled, "node={node}");
+    }
 }
