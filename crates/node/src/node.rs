@@ -453,7 +453,9 @@ impl Node {
         let (map_version, timeline_count) = (report.map_version, report.timeline_count as u32);
         let mut leadership = Leadership { map_version, timeline_count, ..Leadership::default() };
         for (timeline, starts) in self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline)) {
+            let Some(replica) = self.replicator.get_replica_status(timeline) else { continue };
             leadership.led_timelines.push(timeline);
+            leadership.voters.push((timeline, replica.membership.voters().collect()));
             let starts = if includes_prepared { starts.collect() } else { Vec::new() };
             if let Some((earliest, latest)) = starts.iter().min().zip(starts.iter().max()) {
                 leadership.prepared_ranges.push((timeline, *earliest, *latest));

@@ -121,6 +121,7 @@ interface TurnCounts {
     map_version: number;
     timeline_count: number;
     led_timelines: number[];
+    voters: [timeline: number, nodes: number[]][];
     prepared_ranges: [timeline: number, earliestStart: number, latestStart: number][];
   };
 }
@@ -154,15 +155,21 @@ function describeUnknownEnd(timeline: number, cause: string): RefusedError {
 
 /**
  * A leader that was paused reports its timelines until it notices its successor. Whatever that has acknowledged is in the
- * logs of a majority, so any majority of `replies` has its term.
+ * logs of a majority. So a claim needs the terms of a majority of its voters, and none may be higher than its own.
  */
 function removeDeposedLeaders(replies: TurnCounts[]): void {
-  const highestTerms = new Map<number, number>();
-  for (const [timeline, term] of replies.flatMap((reply) => reply.last_terms)) {
-    highestTerms.set(timeline, Math.max(term, highestTerms.get(timeline) ?? 0));
+  const termsByTimeline = new Map<number, Map<number, number>>();
+  const getTerms = (timeline: number) => termsByTimeline.get(timeline) ?? new Map<number, number>();
+  for (const { node, last_terms } of replies) {
+    for (const [timeline, term] of last_terms) termsByTimeline.set(timeline, getTerms(timeline).set(node, term));
   }
-  for (const { last_terms, leadership } of replies) {
-    const stale = new Map(last_terms.filter(([timeline, term]) => term < highestTerms.get(timeline)!));
+  for (const { node, leadership } of replies) {
+    const isStale = ([timeline, voters]: [number, number[]]) => {
+      const terms = getTerms(timeline);
+      const answerCount = voters.filter((voter) => terms.has(voter)).length;
+      return 2 * answerCount <= voters.length || terms.get(node) !== Math.max(...terms.values());
+    };
+    const stale = new Map(leadership.voters.filter(isStale));
     leadership.led_timelines = leadership.led_timelines.filter((timeline) => !stale.has(timeline));
     leadership.prepared_ranges = leadership.prepared_ranges.filter(([timeline]) => !stale.has(timeline));
   }

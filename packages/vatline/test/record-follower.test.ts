@@ -34,8 +34,9 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
       const turnCount = state.turnCount + (record.count_turns.includes_pending ? pendingTurnCount : 0);
       const led_timelines = node === state.leader ? [1] : [];
       const prepared_ranges = node === state.leader && state.isPrepared ? [[1, 7, 7]] : [];
-      const leadership = { map_version: 1, timeline_count: 2, led_timelines, prepared_ranges };
-      const last_terms = [[1, node === state.leader ? 1 : state.followerTerm]];
+      const voters = led_timelines.map((timeline) => [timeline, NODES]);
+      const leadership = { map_version: 1, timeline_count: 2, led_timelines, voters, prepared_ranges };
+      const last_terms = [[1, node === state.leader ? 1 : state.followerTerm]].filter(([, term]) => term);
       return createReply({ cluster_id: "mock", counts: [[1, turnCount]], last_terms, leadership });
     }
     return handleRead(node, Object.keys(record)[0]!);
@@ -102,6 +103,12 @@ test("a follower fails if all nodes answer and none leads a timeline", async () 
 
 test("a follower fails if only a deposed leader answers", async () => {
   const getState = () => ({ followerTerm: 2, turnCount: 0 });
+  const follower = createFollower(() => assert.fail("no page is needed"), 3, 0, getState);
+  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
+});
+
+test("a follower fails if only a leader and a node without its replica answer", async () => {
+  const getState = () => ({ followerTerm: undefined, turnCount: 0 });
   const follower = createFollower(() => assert.fail("no page is needed"), 3, 0, getState);
   await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
 });

@@ -260,6 +260,9 @@ fn the_record_stays_within_its_bound_and_refuses_an_older_cursor() {
     let recent = cluster.run_json(&["record", &payer, "--since", since]);
     assert_eq!(recent.as_array().unwrap().len() as u64, 42 - last_missing_index - 1);
     assert!(cluster.run(&["status"]).contains("older turns have expired"));
+    cluster.run(&["call", "root", "openAccount", "--id", "first"]);
+    cluster.assert_failure(&["record", "--id", "first", "--since", "1h"], "may be incomplete");
+    assert_eq!(cluster.run_json(&["record", "--id", "first", "--since", since])[0]["method"], "openAccount");
 
     let cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
     cluster.run(&["call", &payer, "fillNotes", "3", "4000000"]);

@@ -9,7 +9,7 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use vatline_model::{
-    NodeId, TimelineId,
+    NodeId, TimelineId, Timestamp,
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest},
@@ -51,7 +51,7 @@ pub struct CallMatches {
     /// A call is missing if all nodes that committed it are among these.
     pub unreachable_nodes: Vec<NodeId>,
     /// Set if further calls may have the id, because the search has not reached the end of a timeline, has not read
-    /// the archive, or has found none while a node is unreachable.
+    /// the archive, lacks turns that may be after `since`, or has found none while a node is unreachable.
     pub outage: Option<Error>,
 }
 
@@ -62,6 +62,8 @@ struct IndexSearch {
     answered_nodes: BTreeSet<NodeId>,
     unreachable_nodes: Vec<NodeId>,
     has_archive: bool,
+    /// Those of the searched timelines that have turns. `None` if they are not confirmed.
+    ends: Option<BTreeMap<TimelineId, TimelineEnd>>,
 }
 
 impl TimelineScan {
@@ -109,6 +111,33 @@ impl TimelineScan {
     }
 }
 
+impl CallMatches {
+    /// Adds the turns of `scans`. A gap that may be after `since` is an outage, and ends the reading unless `has_archive`.
+    async fn read_scans(&mut self, scans: Vec<TimelineScan>, has_archive: bool) -> Result<(), Error> {
+        let reads = stream::iter(scans).map(|mut scan| async move {
+            let mut turns = Vec::new();
+            while let Some(page) = Some(scan.read_turns(PAGE_TURN_COUNT).await?).filter(|page| !page.is_empty()) {
+                turns.extend(page);
+            }
+            Ok::<_, Error>((scan, turns))
+        });
+        let mut results = reads.buffer_unordered(MAX_CONCURRENT_TIMELINES);
+        while let Some((TimelineScan { request, gaps, .. }, turns)) = results.try_next().await? {
+            self.turns.extend(turns);
+            if let Some(gap) = gaps.first().filter(|_| request.filter.since.is_some()) {
+                let (first, last, timeline) = (gap.start(), gap.end(), request.timeline);
+                let message =
+                    format!("no reachable node or archive has the turns {first} to {last} of timeline={timeline}");
+                self.outage.get_or_insert(build_outage_error(message));
+                if !has_archive {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
 /// An id is unique only for its target.
 fn has_call_of_target(turns: &[RecordedTurn], filter: &TurnFilter) -> bool {
     filter.object.is_some_and(|object| turns.iter().any(|turn| turn.object == object.to_string()))
@@ -148,14 +177,27 @@ impl Client {
             Some(timeline) => self.search_timeline(id, &filter, timeline).await?,
             None => self.search_all_vats(id, &filter).await?,
         };
-        let mut matches = CallMatches { turns: search.turns, unreachable_nodes: search.unreachable_nodes, outage };
-        if matches.turns.is_empty() && search.has_archive {
-            matches.turns = self.scan_timelines(timeline, &filter).await?;
-        } else if search.has_archive && !has_call_of_target(&matches.turns, &filter) {
-            match self.find_further_calls(timeline, &filter).await {
-                Ok(turns) => matches.turns.extend(turns),
-                Err(error) => matches.outage = matches.outage.or(Some(error)),
-            }
+        let needs_scan = (search.has_archive || (filter.since.is_some() && outage.is_none()))
+            && !has_call_of_target(&search.turns, &filter);
+        let IndexSearch { turns, unreachable_nodes, has_archive, ends, .. } = search;
+        let mut matches = CallMatches { turns, unreachable_nodes, outage };
+        if needs_scan {
+            // An archive grows without bound, and must not hold back the calls that are already known.
+            let max_duration =
+                if filter.since.is_some() || matches.turns.is_empty() { Duration::MAX } else { ARCHIVE_TIMEOUT };
+            // Without an archive it looks only for gaps. An empty period lets a node skip its turns unread.
+            let filter = if has_archive { filter } else { TurnFilter { until: Some(Timestamp(0)), ..filter } };
+            let scan_turns = async {
+                let scans = self.create_scans(timeline, ends, &filter).await?;
+                matches.read_scans(scans, has_archive).await
+            };
+            let result = timeout(max_duration, scan_turns).await.unwrap_or_else(|_| {
+                Err(build_outage_error(format!(
+                    "the archive may have further calls with this id, and was not read within timeout={ARCHIVE_TIMEOUT:?}; \
+                     name the target, or give the earliest time to search from"
+                )))
+            });
+            matches.outage = matches.outage.or(result.err());
         }
         // A move copies no turns, so any node can have the only copy.
         if let ([], [node, ..]) = (&matches.turns[..], &matches.unreachable_nodes[..]) {
@@ -164,21 +206,6 @@ impl Client {
         matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock, turn.timeline, turn.index));
         matches.turns.dedup_by_key(|turn| (turn.timeline, turn.index));
         Ok(matches)
-    }
-
-    /// An archive grows without bound, and must not hold back the calls that are already known.
-    async fn find_further_calls(
-        &self,
-        timeline: Option<TimelineId>,
-        filter: &TurnFilter,
-    ) -> Result<Vec<RecordedTurn>, Error> {
-        let max_duration = if filter.since.is_some() { Duration::MAX } else { ARCHIVE_TIMEOUT };
-        timeout(max_duration, self.scan_timelines(timeline, filter)).await.map_err(|_| {
-            build_outage_error(format!(
-                "the archive may have further calls with this id, and was not read within timeout={ARCHIVE_TIMEOUT:?}; name \
-                 the target, or give the earliest time to search from"
-            ))
-        })?
     }
 
     /// Also returns [`CallMatches::outage`].
@@ -193,12 +220,13 @@ impl Client {
             return Ok((search, None));
         }
         // The call may have been answered before its turn was committed, or be on nodes that a stale map lacks.
-        let leader = match self.find_timeline_end(timeline).await {
-            Ok(end) => end.leader,
+        let end = match self.find_timeline_end(timeline).await {
+            Ok(end) => end,
             Err(error) => return Ok((search, Some(error))),
         };
-        let search = self.search_nodes(id, filter, Some(timeline), Some(leader)).await?;
-        let is_complete = search.answered_nodes.contains(&leader);
+        let mut search = self.search_nodes(id, filter, Some(timeline), Some(end.leader)).await?;
+        search.ends = Some([(timeline, end)].into());
+        let is_complete = search.answered_nodes.contains(&end.leader);
         Ok((search, (!is_complete).then(|| describe_unknown_end(timeline, "its leader has not answered"))))
     }
 
@@ -208,14 +236,18 @@ impl Client {
             Ok(end) => end,
             Err(error) => return Ok((self.search_nodes(id, filter, None, None).await?, Some(error))),
         };
-        let search = self.search_nodes(id, filter, None, Some(end.get_map_node())).await?;
-        // For each timeline, the highest count and whether a node with that count was searched.
-        let mut highest_counts = BTreeMap::<_, (u64, bool)>::new();
+        let mut search = self.search_nodes(id, filter, None, Some(end.get_map_node())).await?;
+        // For each timeline, a node with the highest count, and whether it was searched.
+        let mut highest_counts = BTreeMap::new();
         for (timeline, turn_count, node) in end.iter_counts() {
-            let highest = highest_counts.entry(timeline).or_default();
-            *highest = (turn_count, search.answered_nodes.contains(&node)).max(*highest);
+            let candidate = (turn_count, search.answered_nodes.contains(&node), node);
+            let highest = highest_counts.entry(timeline).or_insert(candidate);
+            *highest = candidate.max(*highest);
         }
-        let missed = highest_counts.into_iter().find(|(_, (_, is_searched))| !is_searched);
+        let ends =
+            highest_counts.iter().map(|(&id, &(last_index, _, leader))| (id, TimelineEnd { leader, last_index }));
+        search.ends = Some(ends.collect());
+        let missed = highest_counts.into_iter().find(|(_, (_, is_searched, _))| !is_searched);
         Ok((search, missed.map(|(timeline, _)| describe_unknown_end(timeline, "no current replica has answered"))))
     }
 
@@ -314,28 +346,27 @@ impl Client {
         }
     }
 
-    async fn scan_timelines(
+    /// Without `ends`, the scans depend on the first nodes that answer, which may be stale.
+    async fn create_scans(
         &self,
         timeline: Option<TimelineId>,
+        ends: Option<BTreeMap<TimelineId, TimelineEnd>>,
         filter: &TurnFilter,
-    ) -> Result<Vec<RecordedTurn>, Error> {
-        let ids = match timeline {
-            Some(TimelineId(id)) => id..=id,
-            None => {
-                let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
-                1..=self.send_admin_request::<ClusterStatus>(Destination::AnyNode, &request).await?.timeline_count - 1
-            }
+    ) -> Result<Vec<TimelineScan>, Error> {
+        let create_scan = |id, end: Option<TimelineEnd>| TimelineScan {
+            node: end.map(|end| end.leader),
+            end,
+            confirms_end: false,
+            ..self.scan_timeline(id, 1, filter.clone())
         };
-        let scans = stream::iter(ids).map(|id| async move {
-            let mut turns = Vec::new();
-            let mut scan = self.scan_timeline(TimelineId(id), 1, filter.clone());
-            // The nodes' indexes cover the newest turns.
-            scan.confirms_end = false;
-            while let Some(page) = Some(scan.read_turns(PAGE_TURN_COUNT).await?).filter(|page| !page.is_empty()) {
-                turns.extend(page);
+        Ok(match (ends, timeline) {
+            (Some(ends), _) => ends.into_iter().map(|(id, end)| create_scan(id, Some(end))).collect(),
+            (None, Some(id)) => vec![create_scan(id, None)],
+            (None, None) => {
+                let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
+                let status: ClusterStatus = self.send_admin_request(Destination::AnyNode, &request).await?;
+                (1..status.timeline_count).map(|id| create_scan(TimelineId(id), None)).collect()
             }
-            Ok(turns)
-        });
-        scans.buffer_unordered(MAX_CONCURRENT_TIMELINES).try_concat().await
+        })
     }
 }

@@ -136,15 +136,21 @@ impl Client {
 }
 
 /// A leader that was paused reports its timelines until it notices its successor. Whatever that has acknowledged is in the
-/// logs of a majority, so any majority of `replies` has its term.
+/// logs of a majority. So a claim needs the terms of a majority of its voters, and none may be higher than its own.
 fn remove_deposed_leaders(replies: &mut [(NodeId, TurnCounts)]) {
-    let mut highest_terms = BTreeMap::<_, u64>::new();
-    for &(timeline, term) in replies.iter().flat_map(|(_, reply)| &reply.last_terms) {
-        let highest = highest_terms.entry(timeline).or_default();
-        *highest = term.max(*highest);
+    let mut terms = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for (node, reply) in &*replies {
+        for &(timeline, term) in &reply.last_terms {
+            terms.entry(timeline).or_default().insert(*node, term);
+        }
     }
-    for (_, TurnCounts { last_terms, leadership, .. }) in replies {
-        let stale = last_terms.iter().filter(|(timeline, term)| *term < highest_terms[timeline]);
+    for (node, TurnCounts { leadership, .. }) in replies {
+        let stale = leadership.voters.iter().filter(|(timeline, voters)| {
+            terms.get(timeline).is_none_or(|terms| {
+                let answer_count = voters.iter().filter(|voter| terms.contains_key(voter)).count();
+                2 * answer_count <= voters.len() || terms.get(node) < terms.values().max()
+            })
+        });
         let stale: BTreeSet<_> = stale.map(|(timeline, _)| timeline).collect();
         leadership.led_timelines.retain(|timeline| !stale.contains(timeline));
         leadership.prepared_ranges.retain(|(timeline, ..)| !stale.contains(timeline));

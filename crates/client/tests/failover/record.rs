@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use serde_json::json;
 use vatline_client::{ErrorCode, Failure, RecordCursor, TimelineId};
-use vatline_model::admin::{AdminRequest, directory::DirectoryRequest, record::RecordRequest};
+use vatline_model::admin::{
+    AdminRequest,
+    directory::DirectoryRequest,
+    record::{RecordPage, RecordRequest, ReplicaProgress, TurnFilter},
+};
 
 use crate::{LED_BY_1, mock::MockCluster};
 
 /// Node 1 has led timeline 1 in term 1, with one turn. Node 3 has acknowledged a second turn in term 2, and has failed.
-/// Node 2 has logged that turn. It commits it as the new leader once it has answered `survey_count` surveys.
-async fn start_cluster_with_deposed_leader(mut survey_count: u32) -> MockCluster {
+/// Node 2 has logged that turn, unless it `has_empty_disk`. It commits it as the new leader once it has answered `survey_count` surveys.
+async fn start_cluster_with_deposed_leader(mut survey_count: u32, has_empty_disk: bool) -> MockCluster {
     let cluster = MockCluster::start(LED_BY_1).await;
     let members = cluster.describe_members();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
@@ -27,9 +31,13 @@ async fn start_cluster_with_deposed_leader(mut survey_count: u32) -> MockCluster
             };
             survey_count = survey_count.saturating_sub((node == 2).into());
             let led_timelines = Vec::from_iter(is_leader.then_some(1));
-            let leadership =
-                json!({"map_version": 1, "timeline_count": 2, "led_timelines": led_timelines, "prepared_ranges": []});
-            let (counts, last_terms) = ([[1, turn_count]], [[1, term]]);
+            let voters = Vec::from_iter(is_leader.then_some((1, [1, 2, 3])));
+            let leadership = json!({
+                "map_version": 1, "timeline_count": 2, "led_timelines": led_timelines, "voters": voters, "prepared_ranges": []
+            });
+            let has_replica = node == 1 || !has_empty_disk;
+            let [counts, last_terms] =
+                [turn_count, term].map(|value| Vec::from_iter(has_replica.then_some([1, value])));
             Ok(json!({"cluster_id": "mock", "counts": counts, "last_terms": last_terms, "leadership": leadership}))
         }
         _ => Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
@@ -39,7 +47,7 @@ async fn start_cluster_with_deposed_leader(mut survey_count: u32) -> MockCluster
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
-    let cluster = start_cluster_with_deposed_leader(2).await;
+    let cluster = start_cluster_with_deposed_leader(2, false).await;
     let client = cluster.create_client();
     client.warm_connections().await.unwrap();
     let mut follower = client.follow_record(RecordCursor::default(), Some(vec![TimelineId(1)]));
@@ -49,8 +57,31 @@ async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
-    let cluster = start_cluster_with_deposed_leader(u32::MAX).await;
-    let cursor = RecordCursor { cluster_id: None, positions: [(TimelineId(1), 1)].into() };
-    let error = cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
-    assert!(error.is_retryable(), "{error}");
+    for has_empty_disk in [false, true] {
+        let cluster = start_cluster_with_deposed_leader(u32::MAX, has_empty_disk).await;
+        let cursor = RecordCursor { cluster_id: None, positions: [(TimelineId(1), 1)].into() };
+        let error =
+            cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
+        assert!(error.is_retryable(), "{error}");
+    }
+}
+
+/// The mock locates timeline 1 at node 1 first, whose replica is stale. No node can read the second turn.
+#[tokio::test]
+async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
+    let cluster = start_cluster_with_deposed_leader(0, false).await;
+    let mut handle_survey = cluster.state.lock().admin_handler.take().unwrap();
+    cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
+        AdminRequest::Record(RecordRequest::FindCall { .. }) => Ok(json!({"matches": [], "has_archive": true})),
+        AdminRequest::Record(RecordRequest::Read(request)) => {
+            let replica = Some(ReplicaProgress { turn_count: node.min(2).into(), pending_turn_count: 0 });
+            Ok(json!(RecordPage { next_index: request.from_index.max(2), replica, ..RecordPage::default() }))
+        }
+        request => handle_survey(node, request),
+    }));
+    let client = cluster.create_client();
+    client.warm_connections().await.unwrap();
+    let outage = client.find_calls("order", None, TurnFilter::default()).await.unwrap().outage;
+    let error = outage.expect("the search has succeeded without the second turn");
+    assert!(error.to_string().contains("turn index=2"), "{error}");
 }

@@ -103,7 +103,7 @@ pub struct TurnCounts {
     pub cluster_id: String,
     /// The number of committed turns of each replica that has any.
     pub counts: Vec<(TimelineId, u64)>,
-    /// The term of the last log entry of each replica. A leader is deposed if another replica has a higher one.
+    /// The term of the last log entry of each replica that votes. A leader is deposed if another has a higher one.
     pub last_terms: Vec<(TimelineId, u64)>,
     pub leadership: Leadership,
 }
@@ -115,6 +115,8 @@ pub struct Leadership {
     pub map_version: u64,
     pub timeline_count: u32,
     pub led_timelines: Vec<TimelineId>,
+    /// The voters of each led timeline, according to its leader.
+    pub voters: Vec<(TimelineId, Vec<NodeId>)>,
     /// Only with `includes_pending`: each led timeline that has prepared attempts, with their earliest and latest start.
     pub prepared_ranges: Vec<(TimelineId, Timestamp, Timestamp)>,
 }

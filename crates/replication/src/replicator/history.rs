@@ -98,10 +98,11 @@ impl Replicator {
         counts.filter(|(_, turn_count)| *turn_count > 0)
     }
 
-    /// Iterates over the hosted timelines with the term of their last log entry, in no particular order.
+    /// Iterates over the timelines in which this node votes, with the term of their last log entry, in no particular order.
     pub fn iter_last_terms(&self) -> impl Iterator<Item = (TimelineId, u64)> {
         let get_last_term = |log: &EntryLog| log.get_term(log.last_index());
-        self.replicas.iter().filter_map(move |(timeline, replica)| Some((*timeline, get_last_term(replica.log())?)))
+        let voters = self.replicas.iter().filter(|(_, replica)| self.context.is_ready && replica.get_status().is_voter);
+        voters.filter_map(move |(timeline, replica)| Some((*timeline, get_last_term(replica.log())?)))
     }
 
     /// Returns `None` unless the node hosts `timeline`. It copies about `max_bytes`, and omits entries that have only
