@@ -13,7 +13,7 @@ acknowledged is in a majority's logs, so any answering majority shows its term. 
 The end of a single timeline was not affected, by reading: `Locate` already asks a majority whom it follows. A first script with `vatline record --id`
 passed twice without the fix, presumably because a new connection took longer than the leader kept its role.
 
-**Limit.** A node with an empty disk has no term. If only it and a deposed leader answer, the claim stands until that leader steps down. This was not run.
+**Limit.** A node with an empty disk has no term. If only it and a deposed leader answer, the claim stood, until [a later fix](bug-empty-disk-confirms-leader.md).
 
 **Cost.** A count has one more pair of numbers for each replica.
 

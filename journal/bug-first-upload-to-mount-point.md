@@ -10,7 +10,7 @@ a majority of the active and draining members. Mounting the volume is then the w
 
 **Rejected.** Requiring one other node's file fails for several nodes on one machine. Requiring that the location exists fails if it is the mount point itself.
 
-**Limit.** If one machine has a majority of the nodes, and none of them has seen the volume, they cannot tell it from a new location. Nothing in the configuration could.
+**Limit.** If one machine has a majority of the nodes, and none of them has seen the volume, they cannot tell it from a new location. [A later fix](bug-majority-host-uploads-to-mount-point.md) limits that to a single host.
 
 **Cost.** The directory is created when a node starts, not at its first upload. The first upload waits until a majority has the location. Nodes that each had a
 directory of their own, against the documentation, now report a failing archive.

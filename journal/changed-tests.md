@@ -117,10 +117,12 @@ Two nodes now [refuse a rolled-back log](bug-single-node-serves-rolled-back-data
 
 `an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` put their blocking file in place before the node starts instead of
 after, since a node now creates the directory at its start. Their assertions are unchanged.
+The `breakcore3` tester, a model, found them as strict: the originals also blocked the directory before the first marker.
 
 ## With the [memory of large handlers](bug-shortage-fails-handler.md)
 
 `an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted` is now `an_execution_beyond_half_of_the_limit_fails_...`. Its execution is one byte larger, since the threshold has moved to its former size.
+The `breakcore3` tester found it as strict: the former size is in a new test. `a_repeat_is_not_refused_after_its_token_was_replaced` and "a key is not reported as without effect..." only gained assertions and cases.
 
 ## A comparison of all fault tests, models and checkers
 
