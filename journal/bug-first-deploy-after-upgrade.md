@@ -33,4 +33,4 @@ its libraries' load time.
 ## Costs and limits
 
 The old bundles have no types, so an edit of only types passes. The engine [checks such values when it reads them](bug-untyped-value-misread.md), which does not notice exchanged labels of a tuple.
-Packages are not compared. The few constructs that a later compiler corrects, such as an enum member with a computed value, count as changes and need the option.
+Packages are [compared too](bug-first-deploy-ignores-packages.md). The few constructs that a later compiler corrects, such as an enum member with a computed value, count as changes and need the option.

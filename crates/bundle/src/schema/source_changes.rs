@@ -21,11 +21,13 @@ const MAX_EXCERPT_CHARACTERS: usize = 80;
 
 /// A top-level statement, or the header or a member of a top-level class.
 struct Definition<'a> {
+    /// The name of its module, if that belongs to a package.
+    package_module: Option<&'a str>,
     class_name: Option<String>,
     code: &'a str,
 }
 
-/// Describes a definition that only one of the bundles has. Types, comments, layout and packages are ignored.
+/// Describes a definition that only one of the bundles has. Types, comments and layout are ignored.
 pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Option<String> {
     let [earlier, later] = [earlier, later].map(list_definitions);
     [(&later, &earlier), (&earlier, &later)].into_iter().find_map(|(definitions, others)| {
@@ -39,8 +41,8 @@ pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Optio
 
 fn list_definitions(bundle: &Bundle) -> Vec<Definition<'_>> {
     let mut definitions = Vec::new();
-    let is_application_module = |name: &str| !name.starts_with("vatline:") && !name.contains("node_modules/");
-    for module in bundle.modules.iter().filter(|module| is_application_module(&module.name)) {
+    for module in bundle.modules.iter().filter(|module| !module.name.starts_with("vatline:")) {
+        let package_module = Some(&*module.name).filter(|name| name.contains("node_modules/"));
         let (allocator, code) = (Allocator::default(), &*module.code);
         for statement in &Parser::new(&allocator, code, SourceType::mjs()).parse().program.body {
             let class = match statement {
@@ -60,13 +62,21 @@ fn list_definitions(bundle: &Bundle) -> Vec<Definition<'_>> {
                     class
                 }
                 _ => {
-                    definitions.push(Definition { class_name: None, code: statement.span().source_text(code) });
+                    definitions.push(Definition {
+                        package_module,
+                        class_name: None,
+                        code: statement.span().source_text(code),
+                    });
                     continue;
                 }
             };
             let header = Span::new(class.span.start, class.body.span.start);
             definitions.extend(std::iter::once(header).chain(class.body.body.iter().map(GetSpan::span)).map(|span| {
-                Definition { class_name: class.id.as_ref().map(|id| id.name.to_string()), code: span.source_text(code) }
+                Definition {
+                    package_module,
+                    class_name: class.id.as_ref().map(|id| id.name.to_string()),
+                    code: span.source_text(code),
+                }
             }));
         }
     }
@@ -78,7 +88,8 @@ impl Definition<'_> {
     fn format_excerpt(&self) -> String {
         let line: String = self.code.lines().next().unwrap_or_default().chars().take(MAX_EXCERPT_CHARACTERS).collect();
         let owner = self.class_name.as_ref().map(|name| format!(" in {name}")).unwrap_or_default();
-        format!("`{}`{owner}", line.trim_end_matches([' ', '{', ';']))
+        let module = self.package_module.map(|name| format!(" of {name}")).unwrap_or_default();
+        format!("`{}`{owner}{module}", line.trim_end_matches([' ', '{', ';']))
     }
 
     fn normalize_code(&self) -> (Option<&str>, String) {

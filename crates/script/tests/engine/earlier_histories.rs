@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_bundle::{Bundle, DeployPlan};
+use vatline_bundle::{Bundle, DeployPlan, Module};
 use vatline_model::{DeployNumber, ErrorCode, Reference};
 
 use crate::{
@@ -53,6 +53,22 @@ fn the_first_deploy_needs_the_unchanged_source() {
         cluster.deploy(&source.replace("price = 5;", "price = 5; check() {}"));
         items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
     }
+}
+
+#[test]
+fn the_first_deploy_needs_the_unchanged_packages() {
+    let [mut earlier, unchanged, updated] = [1, 1, 2].map(|rate| {
+        let mut bundle = compile_source("export default class Root extends Persistent {}");
+        let (name, code) = ("node_modules/tariffs/index.js".into(), format!("export const RATE = {rate};"));
+        bundle.modules.push(Module { name, code, source_map: Default::default() });
+        bundle
+    });
+    earlier.schema.has_earlier_format = true;
+    let plan_deploy =
+        |bundle: Bundle| DeployPlan::new(&bundle.to_application(), Some(&earlier.to_application()), DeployNumber(2));
+    plan_deploy(unchanged).unwrap();
+    let message = plan_deploy(updated).err().unwrap().to_string();
+    assert!(message.contains("`export const RATE = 2` of node_modules/tariffs/index.js"), "{message}");
 }
 
 #[test]
