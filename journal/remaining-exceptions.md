@@ -29,7 +29,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 Each was found by reading, and nobody has reproduced it.
 
 - A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk, and [list too few dead letters](bug-dead-letter-answers.md).
-- A deploy misses [exchanged labels of a tuple](bug-first-deploy-after-upgrade.md) just after an upgrade, [a stale collection that a step only uses](bug-step-reads-stale-field.md), and [a step that returns in another class](bug-moved-migration-runs-twice.md).
+- A deploy misses [a stale collection that a step only uses](bug-step-reads-stale-field.md) and [a step that returns in another class](bug-moved-migration-runs-twice.md).
 - [Some requests take no detour](bug-client-cut-off-from-leader.md) around a cut link.
 - A move to [a node that is cut off from all voters](bug-move-waits-for-cut-link.md) neither ends nor fails.
 
