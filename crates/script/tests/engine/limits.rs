@@ -209,27 +209,3 @@ fn native_recursion_and_wrapped_built_ins_give_one_result_in_both_lanes() {
     };
     std::thread::Builder::new().stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(run).unwrap().join().unwrap();
 }
-
-/// Compares the shortest of ten runs in each lane, which no stall of the machine changes.
-#[test]
-fn inline_lane_does_not_fill_a_string_above_its_limit() {
-    let source = "export default class Root extends Persistent {
-          repeatCharacter() { return 'a'.repeat(4_000_000).length; }
-          repeatPair() { return 'ab'.repeat(2_000_000).length; }
-          padWithPair() { return ''.padEnd(4_000_000, 'ab').length; }
-        }";
-    for method in ["repeatCharacter", "repeatPair", "padWithPair"] {
-        let [inline_time, background_time] = [Lane::Inline, Lane::Background].map(|lane| {
-            let mut harness = Harness::with_engine(ScriptEngine::with_limits(lane, Limits::for_lane(lane)), source);
-            let measure_time = |_| {
-                let start_time = std::time::Instant::now();
-                let execution = harness.execute(InvocationKind::Call, harness.root, method, &[]);
-                assert_eq!(execution == Execution::OverBudget, lane == Lane::Inline, "method={method}");
-                start_time.elapsed()
-            };
-            (0..10).map(measure_time).min().unwrap()
-        });
-        println!("method={method} inline_time={inline_time:?} background_time={background_time:?}");
-        assert!(inline_time * 10 < background_time);
-    }
-}

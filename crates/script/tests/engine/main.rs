@@ -31,6 +31,7 @@ mod revisions;
 mod sandbox;
 mod step_histories;
 mod stored_types;
+mod string_fill;
 mod try_call;
 mod upgrades;
 mod values;
