@@ -141,3 +141,12 @@ The `review3` reviewer, a model, read every file of `crates/faults`, `crates/sim
 | `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
 | `rolled-back-disk` deletes the witness; `lose-mirrors`; the proxies; `holders.rs`, now in `recovery.rs` with a longer sweep | As strict |
 | The checkers of order, counters, messages, revocation and backups; the searches of both models; all other scenarios | As strict or stricter |
+
+## Large writers (f0a3a6b, a38eb58)
+
+Checked by the `breakload3` tester, a model.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns` | One vat may commit 1,365 turns instead of 63, and they read instead of appending | Weaker by need: the larger share is the fix, and the limit is exactly the new share. Neither form can tell whether a small write is charged. The lower limit and the case of background turns are new |
+| `inline_lane_does_not_fill_a_string_above_its_limit` | It compared the times of both lanes. This tester replaced it with a count of the bytes written to the string | Stricter: 8,300 of 4,000,000 bytes instead of a tenth of the time. Without `string-fill.patch`, each of its three methods fills all |
