@@ -18,8 +18,7 @@ for leaderless timelines only later, when the election was over.
 A new request, `ListNodeDeadLetters`, names them. The client asks the leader of every other vat, and the command fails if one does not answer.
 Test: `list_of_dead_letters_is_complete_or_fails_during_a_failover`.
 
-A leader does not confirm its leadership for this list, which would cost an entry in every timeline. So a deposed leader that has not resigned yet
-still covers its timeline, and if its successor does not answer either, the successor's letters are missing. The console's count is still that
+That still trusted a deposed leader, until [a later fix](bug-deposed-leader-omits-dead-letter.md). The console's count is still that
 of the nodes that answer.
 
 ## A refused retry ran

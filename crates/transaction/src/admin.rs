@@ -1,6 +1,6 @@
 //! Operator requests and the report.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use serde::Serialize;
 use vatline_model::{
@@ -65,7 +65,7 @@ pub(crate) fn handle_admin_request(
         TransactionRequest::CountDeadLetters => {
             let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
             let body = encode_answer(&counts.sum::<DeadLetterCount>());
-            respond_after_commits(context, requester, body, Leader::has_uncommitted_dead_letters);
+            respond_after_commits(context, JointResponse::new(requester, body), Leader::has_uncommitted_dead_letters);
         }
         TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
             if context.require_leadership(requester, timeline).is_none() {
@@ -109,17 +109,16 @@ fn answer_with_dead_letters<Answer: Serialize>(
     // A letter that is not committed can be lost in a failover, after which its handler runs again.
     let is_awaited =
         |leader: &Leader| timeline.map_or(leader.has_uncommitted_dead_letters(), |id| id == leader.timeline);
-    respond_after_commits(context, requester, encode_answer(&create_answer(letters)), is_awaited);
+    let response = JointResponse::new(requester, encode_answer(&create_answer(letters)));
+    // A deposed leader lacks the letters of its successor. An awaited commit confirms the leadership too.
+    for leader in context.leaders.values_mut().filter(|leader| timeline.is_none() && !is_awaited(leader)) {
+        leader.respond_after_confirmation(context.services, context.host, response.clone());
+    }
+    respond_after_commits(context, response, is_awaited);
 }
 
 /// Responds when each leader that `is_awaited` has committed what it has written so far.
-fn respond_after_commits(
-    context: &mut Context,
-    requester: Requester,
-    body: ResponseBody,
-    is_awaited: impl Fn(&Leader) -> bool,
-) {
-    let response = JointResponse::new(requester, body);
+fn respond_after_commits(context: &mut Context, response: Arc<JointResponse>, is_awaited: impl Fn(&Leader) -> bool) {
     for leader in context.leaders.values_mut().filter(|leader| is_awaited(leader)) {
         leader.after_commit(
             context.services,

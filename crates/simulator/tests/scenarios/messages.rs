@@ -6,7 +6,7 @@ use vatline_model::{
     TimelineId,
     admin::{
         AdminRequest,
-        transaction::{DeadLetterCount, TransactionRequest},
+        transaction::{DeadLetterCount, NodeDeadLetters, TransactionRequest},
     },
     client::ResponseBody,
 };
@@ -226,6 +226,18 @@ fn timer_of_a_handler_that_waited_for_a_timeline_has_its_whole_delay() -> TestRe
         simulation.run_for(Duration::from_secs(duration_s))?;
         assert_eq!(get_length(&mut simulation, A, 1)?, expected);
     }
+    simulation.verify()
+}
+
+#[test]
+fn node_covers_a_timeline_in_its_list_of_dead_letters_only_if_a_majority_confirms_its_leadership() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let leader = simulation.find_leader(B)?;
+    let request = AdminRequest::Transaction(TransactionRequest::ListNodeDeadLetters { limit: 10, after_id: None });
+    assert!(simulation.request_admin::<NodeDeadLetters>(Route::Node(leader), &request)?.timelines.contains(&B));
+    simulation.cluster.isolate_node(leader);
+    assert!(!simulation.request_admin::<NodeDeadLetters>(Route::Node(leader), &request)?.timelines.contains(&B));
+    simulation.cluster.heal_node(leader);
     simulation.verify()
 }
 

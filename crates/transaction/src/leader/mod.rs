@@ -204,6 +204,7 @@ impl Leader {
         self.close_channels(services);
         services.history.byte_count -= self.history.get_byte_count();
         vatline_model::drop_in_background((self.history, self.locks, self.large_footprints));
+        self.snapshot_reads.interrupt_responses(services);
         for (_, gated) in self.gated {
             if let Gated::Respond(requester, _) = gated {
                 services.respond(requester, ResponseBody::Interrupted { leader: successor });

@@ -18,7 +18,7 @@ use vatline_commit::{AttemptId, stream::StreamId};
 use vatline_model::{Key, LogEntryNumber, NodeId, TimelineId, Timestamp};
 
 use super::{
-    Leader,
+    JointResponse, Leader,
     fetch::Undo,
     history::Selection,
     locks::{LockGrant, Owner, Waiter},
@@ -55,6 +55,8 @@ pub(super) struct SnapshotReads {
     tentative_decision_clock: Option<Timestamp>,
     last_stream_commit: Option<(StreamId, Timestamp)>,
     replies: Vec<PendingReply>,
+    /// Each waits for the confirmation of its fence.
+    joint_responses: Vec<(Timestamp, Arc<JointResponse>)>,
     /// The branches for which reads wait, each with the lowest timestamp of those reads.
     awaited_branches: BTreeMap<AttemptId, Timestamp>,
 }
@@ -74,7 +76,11 @@ impl SnapshotReads {
     }
 
     pub fn has_pending_reply(&self) -> bool {
-        !self.replies.is_empty()
+        !self.replies.is_empty() || !self.joint_responses.is_empty()
+    }
+
+    pub fn interrupt_responses(self, services: &mut Services) {
+        self.joint_responses.into_iter().for_each(|(_, response)| response.interrupt(services));
     }
 }
 
@@ -164,6 +170,18 @@ impl Leader {
         }
     }
 
+    /// Releases `response` when a majority has confirmed that this leadership outlasted the call.
+    pub fn respond_after_confirmation(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        response: Arc<JointResponse>,
+    ) {
+        let fence = compute_fence(services.clock.tick(host.now));
+        self.snapshot_reads.joint_responses.push((fence, response));
+        self.require_fence(services, host, fence);
+    }
+
     /// Fails with the attempt to wait for, and for a branch, the timestamp of its stream that also ends the wait.
     fn find_validity(
         &self,
@@ -244,6 +262,11 @@ impl Leader {
 
     pub fn handle_confirmation(&mut self, services: &mut Services, fence: Timestamp) {
         self.snapshot_reads.confirmed_fence = fence;
+        let responses = &mut self.snapshot_reads.joint_responses;
+        responses
+            .extract_if(.., |(required, _)| *required <= fence)
+            .for_each(|(_, response)| response.release(services));
+        responses.shrink_to_fit();
         self.release_snapshot_replies(services);
     }
 
