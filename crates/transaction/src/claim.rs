@@ -159,18 +159,14 @@ fn digest_call(Invocation { target, method, .. }: &Invocation, arguments: &[u8])
 }
 
 /// Executes `invocation` once. A message that is not next in its channel, according to `source`, is `Incomplete`.
-///
-/// Its timers count from `timer_offset_ms` after the time of `invocation`.
 pub(crate) fn execute_turn(
     engine: &mut dyn Engine,
     invocation: &Invocation,
     claim: Option<&Claim>,
     source: &mut dyn RowSource,
-    timer_offset_ms: u64,
 ) -> (Execution, Workspace) {
     let mut workspace = Workspace::default();
-    let mut turn =
-        WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms: invocation.wall_time_ms + timer_offset_ms };
+    let mut turn = WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms: invocation.wall_time_ms };
     let required_deploy = match claim {
         Some(claim @ &Claim::Inbox { previous, deploy, .. }) => {
             let inbox = RowAddress { timeline: invocation.target.timeline, key: claim.get_key() };

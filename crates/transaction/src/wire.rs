@@ -256,6 +256,8 @@ pub(crate) enum FetchMode {
         lock_set: Arc<Footprint>,
         duration_ms: u32,
         is_alone: bool,
+        /// A running job waits for the reply, so only prepared attempts delay it.
+        is_holding_thread: bool,
         /// The stream of its last attempt, whose locks it shares.
         stream: Option<Arc<Stream>>,
     },

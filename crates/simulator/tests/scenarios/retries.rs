@@ -7,7 +7,7 @@ use vatline_simulator::{
     Simulation,
     clients::TaskId,
     cluster::Crash,
-    workload::{Set, Step},
+    workload::{Observation, Set, Step, decode_payload},
 };
 
 use crate::{streams::*, support::*};
@@ -66,6 +66,28 @@ fn call_that_scans_until_its_time_commits_while_entries_arrive_and_keeps_the_del
     expect_commit_within(&mut simulation, task, 1500 * MILLISECOND)?;
     simulation.run_for(due_at - 50 * MILLISECOND - simulation.time())?;
     assert_eq!(get_length(&mut simulation, C, 0)?, 0);
+    simulation.verify()
+}
+
+#[test]
+fn call_that_keeps_conflicting_commits_with_the_time_of_its_last_execution() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for delay in (0..500).map(|index| 4 * MILLISECOND * index) {
+        let element = (simulation.time() + delay).as_millis() as u64 - 60;
+        schedule_call(&mut simulation, delay, B, vec![Step::Insert { set: Set::Rows(B), element }]);
+    }
+    let steps = [vec![Step::ScanUntilNow(B), append(A, 0)], create_slow_steps(C, 40)].concat();
+    let task = schedule_call(&mut simulation, 100 * MILLISECOND, A, steps);
+    let count_jobs =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.background_executions_total);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_jobs(simulation) == 3)?);
+    let start_ms = simulation.time().as_millis() as u64;
+    let response = simulation.wait_for_task(task, 1000 * MILLISECOND)?;
+    let ResponseBody::Committed { result: Some(result), .. } = response else { panic!("response={response:?}") };
+    assert_eq!(count_jobs(&simulation), 3);
+    let observations: Vec<Observation> = decode_payload(&result).unwrap();
+    let Observation::Scanned { end, .. } = observations[0] else { panic!("observations={observations:?}") };
+    assert!(end.abs_diff(start_ms) <= 20, "end={end} start_ms={start_ms}");
     simulation.verify()
 }
 

@@ -74,7 +74,7 @@ impl Executor {
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, cache, pinned_rows, guessing, query, timer_offset_ms, .. } = &mut *transaction;
+        let Transaction { invocation, cache, pinned_rows, guessing, query, .. } = &mut *transaction;
         let freshness = if pinned_rows.is_empty() && query.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
         let (mut execution, mut workspace) = if query.is_none() {
@@ -90,7 +90,7 @@ impl Executor {
                 now: context.host.now,
                 guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
             };
-            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source, *timer_offset_ms)
+            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source)
         } else {
             self.execute_query(context, &mut transaction)
         };

@@ -23,7 +23,6 @@ pub struct JobId(pub(crate) TaskId);
 pub struct BackgroundJob {
     id: JobId,
     pub(super) invocation: Invocation,
-    pub(super) timer_offset_ms: u64,
     claim: Option<Claim>,
     idempotency_key: String,
     max_step_cost: usize,
@@ -125,8 +124,7 @@ impl BackgroundJob {
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
     pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
-        let (mut execution, workspace) =
-            execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source, self.timer_offset_ms);
+        let (mut execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
         if self.can_wait_for_memory
             && let Execution::Failed(failure) = &mut execution
         {
@@ -166,7 +164,6 @@ impl Executor {
         let job = BackgroundJob {
             id: JobId(transaction.id),
             invocation: transaction.invocation.clone(),
-            timer_offset_ms: transaction.timer_offset_ms,
             claim,
             idempotency_key: transaction.idempotency_key.clone(),
             max_step_cost: context.services.settings.max_step_cost,

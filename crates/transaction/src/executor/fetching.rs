@@ -22,6 +22,9 @@ const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
 impl Executor {
     pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut needs: Needs) {
         needs.drop_unlikely_prefetches(transaction.get_root());
+        if transaction.reserves_fetches() {
+            transaction.drop_unreserved_prefetches(&mut needs);
+        }
         transaction.round += 1;
         let create_fetch = || {
             (
@@ -65,7 +68,10 @@ impl Executor {
         }
         let mut round = Round::new(context.host, &self.fetch_window, fetches.len());
         round.blocking_timeline = needs.blocking_timeline;
-        for (timeline, (fetch, is_needed)) in fetches {
+        for (timeline, (mut fetch, is_needed)) in fetches {
+            if transaction.reserves_fetches() {
+                transaction.reserve_fetch(context, timeline, &mut fetch);
+            }
             let is_needed = is_needed && context.services.router.get_health(timeline) != Health::Unavailable;
             round.send(context.services, context.host, timeline, fetch, is_needed);
         }
@@ -98,6 +104,7 @@ impl Executor {
         let omits_channels = is_background && transaction.pending_commit.is_none();
         let extension = if is_long { transaction.extend_reservations(context) } else { Duration::ZERO };
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
+        let mut lock_sets = Footprints::new();
         for (&timeline, footprint) in footprints {
             let is_exact = |key: &vatline_model::Key| {
                 transaction.exact_rows.binary_search(&RowAddress { timeline, key: key.clone() }).is_ok()
@@ -117,11 +124,13 @@ impl Executor {
                 lock_set.rows.retain(|(key, _)| *key != get_channel_lock_key());
             }
             let lock_set = Arc::new(lock_set);
+            lock_sets.insert(timeline, lock_set.clone());
             let mode = FetchMode::Reserve {
                 priority: transaction.priority,
                 lock_set: lock_set.clone(),
                 duration_ms: extension.as_millis() as u32,
                 is_alone: !transaction.can_join_stream(),
+                is_holding_thread: false,
                 stream: transaction
                     .last_submission
                     .as_ref()
@@ -136,6 +145,7 @@ impl Executor {
                 false,
             );
         }
+        transaction.record_lock_sets(lock_sets);
         transaction.reserved.extend(footprints.keys());
         transaction.reserved.sort_unstable();
         transaction.reserved.dedup();

@@ -105,7 +105,6 @@ impl Executor {
                 Some(Ok(owner)) => {
                     owner.begin_execution(context.host);
                     job.invocation.wall_time_ms = owner.invocation.wall_time_ms;
-                    job.timer_offset_ms = owner.timer_offset_ms;
                     running.push((job.id(), flow, context.host.now.monotonic));
                     context.services.counters.background_executions_total += 1;
                     context.services.outputs.push(Output::StartJob(job));

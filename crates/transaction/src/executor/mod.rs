@@ -12,6 +12,7 @@ mod background;
 mod backlog;
 mod fetch_window;
 mod fetching;
+mod growing_reservations;
 mod guesses;
 mod job_queue;
 mod large_attempts;
@@ -167,8 +168,10 @@ struct Transaction {
     reserved: Vec<TimelineId>,
     /// The number of its consecutive rounds of reservations, with no release between them.
     reservation_count: u32,
-    /// The age of the time of `invocation` at the start of an execution that has kept it for its reservations.
-    timer_offset_ms: u64,
+    /// Those of its latest reservations.
+    lock_sets: Footprints,
+    /// See [`growing_reservations`].
+    has_changing_keys: bool,
     /// A complete execution that is submitted again once its channels are reserved.
     pending_commit: Option<Box<(Verdict, Footprints)>>,
     /// Rows whose counters it reserves exclusively, because an addition was refused.
@@ -215,13 +218,11 @@ impl Transaction {
     }
 
     fn begin_execution(&mut self, host: &crate::Host) {
-        self.timer_offset_ms = 0;
-        if self.reservation_count > 1 && !self.reserved.is_empty() && !self.is_uncovered {
-            // With a new time, the keys that it derives from the time would be outside its reservations again.
-            let now_ms = host.timelines.get_wall_time(host.now).as_millis() as u64;
-            self.timer_offset_ms = now_ms.saturating_sub(self.invocation.wall_time_ms);
-        } else {
-            crate::claim::update_wall_time(&mut self.invocation, host, self.incomplete_count > 0 || self.is_uncovered);
+        // With a new time, the keys that it derives from the time would be outside its reservations again.
+        let is_repeated = self.reservation_count > 1 && !self.reserved.is_empty();
+        if !is_repeated || self.get_claim().is_some() {
+            let is_continuation = is_repeated || self.incomplete_count > 0 || self.is_uncovered;
+            crate::claim::update_wall_time(&mut self.invocation, host, is_continuation);
         }
         match self.get_active_query() {
             Some(query) => query.has_guessed = false,

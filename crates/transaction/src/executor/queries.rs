@@ -139,9 +139,7 @@ impl Executor {
         transaction: &mut Transaction,
     ) -> (Execution, Workspace) {
         let claim = transaction.get_claim();
-        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, timer_offset_ms, .. } =
-            transaction
-        else {
+        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, .. } = transaction else {
             unreachable!("the caller has checked that the transaction has a query");
         };
         if let Some((_, result, reads)) =
@@ -158,8 +156,7 @@ impl Executor {
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) =
-            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source, *timer_offset_ms);
+        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));

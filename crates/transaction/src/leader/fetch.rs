@@ -184,7 +184,7 @@ impl Leader {
                 Ok(()) => return,
                 Err(blocker) => Some(blocker),
             },
-            FetchMode::Reserve { priority, ref lock_set, ref stream, .. } => {
+            FetchMode::Reserve { priority, ref lock_set, ref stream, is_holding_thread, .. } => {
                 // If the reservation has expired or was released, its executor repeats the fetch or needs it no more.
                 let Some(grant) = self.locks.get_grant(Owner::Reserved(priority)) else { return };
                 let reserved = grant.footprint.clone();
@@ -199,7 +199,8 @@ impl Leader {
                     };
                     conflicts = self.locks.list_conflicts_with(LockRequest::new(lock_set, priority), is_obstacle);
                 }
-                conflicts.first().map(|conflict| conflict.owner)
+                let mut owners = conflicts.iter().map(|conflict| conflict.owner);
+                owners.find(|owner| !is_holding_thread || matches!(owner, Owner::Prepared(_)))
             }
             FetchMode::Latest | FetchMode::Validate(_) => None,
         };

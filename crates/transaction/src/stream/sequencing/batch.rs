@@ -69,7 +69,7 @@ impl FormingBatch {
         update_wall_time(invocation, host, true);
         let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
         let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay };
-        let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source, 0);
+        let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source);
         let inputs = workspace.list_inputs();
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
