@@ -29,5 +29,5 @@ Accepted deploys lost a `sold` flag, so a license was sold twice, or read the en
 ## Costs, limits and rejected options
 
 Verifying every migration at run time would abort a correct step under `if (this.price > 9)`. Evaluating more forms in the compiler would
-leave the next form open. An enum that is renumbered within the entries of a collection has valid values either way, so only the
-migration's use of the collection is checked.
+leave the next form open. An enum that is renumbered within the entries of a collection has valid values either way, and needed
+[a later fix](bug-renumbered-enum-left-unconverted.md).

@@ -24,4 +24,11 @@ A step of a base class that only a subclass's version would run is refused.
 ## Costs, limits and rejected options
 
 Refusing each step whose visible `static version` has not risen would refuse the documented first migration of a subclass whose base class
-is at version 2. A step that is removed in one deploy and returns later in another class, with other text, counts as a new one.
+is at version 2.
+
+## A step that returned with other text
+
+The first fix recognized a removed step only by its hash, which the `review3` reviewer, a model, listed as a gap. `applications/step_returns_in_subclass`
+then gave 50,000 again. Now the first migration of a class also continues the versions of another if it changes a field that a removed step of that class changed.
+It costs a new step on such a field one refusal, which asks for a higher version. In a class with versions of its own, a step for the next version is a new one.
+Test: `a_removed_step_that_returns_in_another_class_with_other_text_runs_once`, seen to fail before the fix.

@@ -23,5 +23,5 @@ that the migration has assigned a stale field. A nested property is stale if any
 
 ## Costs, limits and rejected options
 
-For a field that holds an object, a `Counter` or a collection, the engine sees only that the migration has used it. A step that assigns a stale
+For a field that holds an object, a `Counter` or a collection, [a later fix](bug-step-uses-stale-object.md) was needed. A step that assigns a stale
 field only under a condition on the data now aborts for the other objects.

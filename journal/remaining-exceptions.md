@@ -8,7 +8,6 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 | Script | Why it remains |
 |---|---|
-| `applications/unverifiable_change_is_misread` | The entry 1 has the new type whether or not it was converted. Requiring a write of every entry would abort a correct migration that skips those whose number stays, and a write still proves no conversion |
 | `applications/discarded_execution_logs_torn_read` | Only validation shows that reads were inconsistent, and it follows the execution. A fix exists: publish the lines of the validated execution only. It would have to carry them through sequencers and recoveries, and would hide those of a call that never finishes |
 | `applications/no_outcome_without_majority` | [The lost majority may have either outcome](bug-outcome-without-majority.md) |
 | `history/stalled_message_blocks_channel` | Send order is promised for each pair of vats. Running the later message breaks it, and so does a dead letter that is retried. So order and progress exclude each other here |
@@ -28,8 +27,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk, and [list too few dead letters](bug-dead-letter-answers.md).
-- A deploy misses [a stale collection that a step only uses](bug-step-reads-stale-field.md) and [a step that returns in another class](bug-moved-migration-runs-twice.md).
+- A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk.
 - [Some requests take no detour](bug-client-cut-off-from-leader.md) around a cut link.
 - A move to [a node that is cut off from all voters](bug-move-waits-for-cut-link.md) neither ends nor fails.
 

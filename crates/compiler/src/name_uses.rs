@@ -22,6 +22,9 @@ use crate::{
 const READING_MEMBERS: [&str; 8] = ["get", "getLength", "getSize", "has", "length", "scan", "size", "slice"];
 /// The methods that JavaScript calls although no code names them.
 const IMPLICIT_METHODS: [&str; 4] = ["constructor", "toJSON", "toString", "valueOf"];
+/// The methods of counters, collections, arrays, maps and sets that change them.
+const WRITING_METHODS: [&str; 13] =
+    ["add", "append", "clear", "delete", "fill", "pop", "push", "set", "setTime", "shift", "sort", "splice", "unshift"];
 /// The functions of `Object` and `Reflect` that write the properties that their arguments name.
 const WRITING_FUNCTIONS: [&str; 5] = ["assign", "defineProperties", "defineProperty", "deleteProperty", "set"];
 
@@ -251,6 +254,13 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         }
     }
 
+    /// Adds the name of the outermost property that contains the written `member`.
+    fn add_nested_write(&mut self, member: Option<&MemberExpression<'a>>) {
+        let path =
+            std::iter::successors(member, |member| member.object().get_inner_expression().as_member_expression());
+        self.add_member(path.skip(1).last(), NameUse::NestedWrite);
+    }
+
     fn visit_with_use(&mut self, name_use: NameUse, visit: impl FnOnce(&mut Self)) {
         let outer_use = std::mem::replace(&mut self.current_use, name_use);
         visit(self);
@@ -307,6 +317,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             get_property_name("", member).is_none() && !member.object().get_inner_expression().is_member_expression()
         });
         self.add_member(member, name_use);
+        self.add_nested_write(member);
     }
 }
 
@@ -350,6 +361,9 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
 
     fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
         self.add_member(Some(member), self.current_use);
+        if member.static_property_name().is_some_and(|name| WRITING_METHODS.contains(&name)) {
+            self.add_nested_write(Some(member));
+        }
         let is_read = member.static_property_name().is_some_and(|name| READING_MEMBERS.contains(&name));
         let name_use = if is_read { NameUse::Read } else { self.current_use };
         self.visit_with_use(name_use, |collector| walk::walk_member_expression(collector, member));

@@ -29,6 +29,7 @@ mod native;
 mod pure_natives;
 mod quickjs;
 mod random;
+mod renumbering;
 mod stack_trace;
 
 pub use console::{ConsoleLevel, ConsoleLine, ConsoleSink};

@@ -9,7 +9,7 @@ use vatline_bundle::{
 };
 use vatline_model::ClassId;
 
-use crate::layout::Header;
+use crate::{layout::Header, renumbering::Renumbering};
 
 /// The generations of one class.
 pub struct Generations {
@@ -215,6 +215,19 @@ impl Upgrade<'_> {
             let path = MigrationPath::new(self.stored_generation, self.target, shape);
             path.uses_initial_value(name, shape)
         })
+    }
+
+    /// See [`MigrationPath::writes_contents`].
+    pub fn writes_contents(&self, field: &FieldShape) -> bool {
+        self.deployed_shape
+            .is_some_and(|shape| MigrationPath::new(self.stored_generation, self.target, shape).writes_contents(field))
+    }
+
+    pub fn list_renumberings<'b>(&'b self, field: &'b FieldShape) -> Vec<Renumbering<'b>> {
+        let Generation { shapes, undeclared_fields, .. } = self.stored_generation;
+        let stored = shapes.iter().flat_map(|shape| &shape.fields).chain(undeclared_fields);
+        let stored = stored.filter(|stored| stored.name == field.name);
+        stored.flat_map(|stored| Renumbering::list_changes(&stored.content, &field.content)).collect()
     }
 
     /// Returns whether the deploy was accepted on the condition that a migration converts `field`.

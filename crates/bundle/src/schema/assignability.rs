@@ -64,33 +64,35 @@ pub(super) fn is_assignable(
 
 /// Returns the name of a stored enum member that has another value in `expected`, or whose number has another name.
 pub(super) fn find_changed_enum_member<'a>(stored: &'a Content, expected: &Content) -> Option<&'a str> {
-    stored.list_types().into_iter().zip(expected.list_types()).find_map(|(stored, expected)| {
-        let is_changed = |(name, value): &(&String, &Guard)| {
-            let (enum_name, member_name) = split_member_name(name);
-            // An enum that is missing may have been renamed to any new one.
-            let is_kept = expected.has_enum(enum_name);
-            let is_successor = |other: &str| match is_kept {
-                true => other == enum_name,
-                false => !stored.has_enum(other) && is_tuple_name(other) == is_tuple_name(enum_name),
-            };
-            let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
-            let mut members = members.filter(|((other, _), _)| is_successor(other));
-            let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
-            match namesakes.peek() {
-                // Format 2 has this for a computed member.
-                _ if **value == Guard::Number => false,
-                Some(_) => namesakes.all(|(_, other)| other != *value),
-                None => {
-                    matches!(value, Guard::NumberLiteral(_))
-                        && !is_tuple_name(enum_name)
-                        && members.any(|(_, other)| other == *value)
-                }
-            }
+    let mut types = stored.list_types().into_iter().zip(expected.list_types());
+    types.find_map(|(stored, expected)| list_changed_members(stored, expected).first().copied())
+}
+
+fn list_changed_members<'a>(stored: &'a ValueType, expected: &ValueType) -> Vec<&'a str> {
+    let is_changed = |(name, value): &(&String, &Guard)| {
+        let (enum_name, member_name) = split_member_name(name);
+        // An enum that is missing may have been renamed to any new one.
+        let is_kept = expected.has_enum(enum_name);
+        let is_successor = |other: &str| match is_kept {
+            true => other == enum_name,
+            false => !stored.has_enum(other) && is_tuple_name(other) == is_tuple_name(enum_name),
         };
-        let mut members =
-            stored.enum_members.iter().filter(|(name, value)| expected.enum_members.get(*name) != Some(value));
-        members.find(is_changed).map(|(name, _)| name.as_str())
-    })
+        let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
+        let mut members = members.filter(|((other, _), _)| is_successor(other));
+        let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
+        match namesakes.peek() {
+            // Format 2 has this for a computed member.
+            _ if **value == Guard::Number => false,
+            Some(_) => namesakes.all(|(_, other)| other != *value),
+            None => {
+                matches!(value, Guard::NumberLiteral(_))
+                    && !is_tuple_name(enum_name)
+                    && members.any(|(_, other)| other == *value)
+            }
+        }
+    };
+    let members = stored.enum_members.iter().filter(|(name, value)| expected.enum_members.get(*name) != Some(value));
+    members.filter(is_changed).map(|(name, _)| name.as_str()).collect()
 }
 
 fn split_member_name(name: &str) -> (&str, &str) {
@@ -103,6 +105,26 @@ fn is_tuple_name(name: &str) -> bool {
 }
 
 impl ValueType {
+    /// Returns the names of the enum members that have another value in `expected`, or whose value goes to another of them.
+    pub fn list_renumbered_members(&self, expected: &Self) -> Vec<&str> {
+        let iter_new_values = |name| {
+            let is_namesake = move |other: &str| split_member_name(other).1 == split_member_name(name).1;
+            expected.enum_members.iter().filter(move |(other, _)| is_namesake(other)).map(|(_, value)| value)
+        };
+        let changed = list_changed_members(self, expected);
+        let is_renumbered = |name| {
+            iter_new_values(name).next().is_some()
+                || changed.iter().any(|other| iter_new_values(other).any(|value| *value == self.enum_members[name]))
+        };
+        changed.iter().copied().filter(|&name| !is_tuple_name(name) && is_renumbered(name)).collect()
+    }
+
+    /// Returns the values of the enum to which `member_name` belongs.
+    pub fn list_enum_values(&self, member_name: &str) -> Vec<&Guard> {
+        let is_sibling = |name: &str| split_member_name(name).0 == split_member_name(member_name).0;
+        self.enum_members.iter().filter(|(name, _)| is_sibling(name)).map(|(_, value)| value).collect()
+    }
+
     fn has_enum(&self, enum_name: &str) -> bool {
         self.enum_members.keys().any(|name| split_member_name(name).0 == enum_name)
     }
@@ -112,7 +134,7 @@ impl ValueType {
     }
 
     /// Iterates over the members of a union, or else over the guard itself.
-    fn iter_members(&self, id: GuardId) -> impl Iterator<Item = (GuardId, &Guard)> {
+    pub fn iter_members(&self, id: GuardId) -> impl Iterator<Item = (GuardId, &Guard)> {
         let ids = match self.get_guard(id) {
             Guard::Union(members) => members.clone(),
             _ => vec![id],

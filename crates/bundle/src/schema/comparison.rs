@@ -362,14 +362,14 @@ impl Comparison<'_> {
             let lacks_field = |writer: &Shape| !writer.fields.iter().any(has_name);
             let is_unmaintained = stored.shapes.last().is_some_and(lacks_field)
                 || (lacks_field(deployed) && writers.iter().copied().any(lacks_field));
+            let is_written = self.path.may_assign(&field.name) || self.path.writes_contents(field);
             let stale_path = if stored.undeclared_fields.iter().any(has_name)
                 || (is_unmaintained && !stored.shapes.iter().all(lacks_field))
             {
-                (!self.path.may_change(field)).then(|| self.describe_field(field))
+                (!is_written).then(|| self.describe_field(field))
             } else if let properties @ [_, ..] = &*self.list_restored_properties(field, (current, deployed)) {
-                let is_recomputed = |property: &str| {
-                    self.path.may_change(field) && (self.path.uses_name(property) || self.path.may_assign(&field.name))
-                };
+                let is_recomputed =
+                    |property: &str| is_written && (self.path.uses_name(property) || self.path.may_assign(&field.name));
                 let stale_property = properties.iter().find(|property| !is_recomputed(property));
                 stale_property.map(|property| format!("{}.{property}", self.describe_field(field)))
             } else {

@@ -31,14 +31,16 @@ pub struct MigrationStatement {
     pub effect: Option<(FieldEffect, String)>,
 }
 
-/// What a statement may do to a field that has the name.
+/// What a statement may do to a field that has the name. The values give the order, and the positions the encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NameUse {
-    Read,
-    /// It changes the object in the field, if that has one.
-    Mutation,
-    Assignment,
-    Deletion,
+    Read = 0,
+    /// It passes on the object in the field, if that has one, so other code may change it.
+    Mutation = 1,
+    Assignment = 3,
+    Deletion = 4,
+    /// It writes a part of that object, as in `this.totals.sum = 0` and `this.totals.set(key, 0)`.
+    NestedWrite = 2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +106,14 @@ impl Migration {
         self.flow.as_ref().is_some_and(|flow| flow.has_unevaluated_condition)
     }
 
+    /// Returns whether it may change `field` for any version.
+    pub(super) fn may_change(&self, field: &FieldShape) -> bool {
+        match &self.flow {
+            Some(flow) => flow.statements.iter().any(|statement| statement.may_change(field)),
+            None => self.uses_name(&field.name, 1),
+        }
+    }
+
     pub fn may_delete(&self, name: &str) -> bool {
         match &self.flow {
             Some(flow) => flow.statements.iter().any(|statement| statement.uses.get(name) == Some(&NameUse::Deletion)),
@@ -120,7 +130,7 @@ impl Migration {
                     hash: self.hash,
                     own_hash: self.hash,
                     versions: vec![1..=max_version],
-                    uses: [(name.clone(), if is_assigned { NameUse::Deletion } else { NameUse::Mutation })].into(),
+                    uses: [(name.clone(), if is_assigned { NameUse::Deletion } else { NameUse::NestedWrite })].into(),
                     effect: None,
                 }
             };
@@ -171,6 +181,13 @@ impl MigrationPath {
 
     pub fn may_assign(&self, name: &str) -> bool {
         self.statements.iter().any(|statement| statement.uses.get(name) >= Some(&NameUse::Assignment))
+    }
+
+    /// Returns whether a statement that the version is known to reach writes a part of the object in `field`.
+    pub fn writes_contents(&self, field: &FieldShape) -> bool {
+        !self.has_unevaluated_condition
+            && !field.content.is_immutable()
+            && self.statements.iter().any(|statement| statement.uses.get(&field.name) == Some(&NameUse::NestedWrite))
     }
 
     /// Returns whether the result does not depend on the value that the field `name` had.

@@ -3,7 +3,7 @@
 //! Versions are stored by class name. Without a transfer, the objects would have version 1 for the new owner, and
 //! would pass its migration again.
 
-use super::{ClassHistory, Generation, Shape};
+use super::{ClassHistory, FieldShape, Generation, Shape};
 
 /// Where the version of a class comes from.
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ enum Relation {
     Moved,
     /// It uses a field that the migration of the other class no longer uses.
     Changed,
-    /// It equals a migration that the other class has or once had.
+    /// It equals a migration that the other class has or once had, or it changes a field as a removed step of that class did.
     Copied,
 }
 
@@ -109,7 +109,18 @@ fn find_relation(
             return Some(Relation::Changed);
         }
     }
-    history.iter_shapes(other).any(|(version, shape)| version > 1 && has_copy(shape)).then_some(Relation::Copied)
+    let changes_field = |shape: &Shape, class_name: &str, field: &FieldShape| {
+        shape.get_migration(class_name).is_some_and(|migration| migration.may_change(field))
+    };
+    let has_removed_step = |earlier: &Shape| {
+        shape.fields.iter().any(|field| {
+            changes_field(shape, owner, field)
+                && changes_field(earlier, other, field)
+                && !changes_field(shape, other, field)
+        })
+    };
+    let mut earlier_shapes = history.iter_shapes(other).filter(|(version, _)| *version > 1);
+    earlier_shapes.any(|(_, earlier)| has_copy(earlier) || has_removed_step(earlier)).then_some(Relation::Copied)
 }
 
 fn transfer_version(generation: &mut Generation, previous_owner: &str, owner: &str) {

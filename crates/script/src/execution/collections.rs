@@ -100,6 +100,7 @@ impl Runner<'_> {
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
+        self.report_entry_write(&collection, &key);
         self.record_write(value, || Location::Entry(collection.index, key.clone()));
         self.record_access(Access::Addition, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
@@ -151,6 +152,7 @@ impl Runner<'_> {
         let index = self.get_count(&list);
         let key = list.get_index_key(index);
         self.track_entry_copy(&list, &key, value, &cell)?;
+        self.report_entry_write(&list, &key);
         self.record_effect(|| list.create_entry_effect(&key, Some(cell.clone())));
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;

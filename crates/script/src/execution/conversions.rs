@@ -1,19 +1,46 @@
 //! Verifies what a deploy relied on and could not see: that a migration has done more than name a field, and that values
 //! which were stored without a type have the declared one.
 
-use std::rc::Rc;
+use std::{collections::BTreeMap, rc::Rc};
 
 use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_field_name};
-use vatline_model::{ErrorCode, Key};
+use vatline_model::{CellValue, ErrorCode, Execution, Key, KeyRange, Scan};
 
 use super::{Runner, Step, counters::Attachment, objects::Instance, upgrades::UpgradeState};
 use crate::{
     layout::Descriptor,
     migrations::Upgrade,
     quickjs::{JsResult, Kind, Value},
+    renumbering::Renumbering,
 };
 
+const PAGE_ROW_COUNT: u32 = 1024;
+
 impl Runner<'_> {
+    /// Runs `action` if a migration of `instance` is in progress.
+    #[inline]
+    pub(super) fn with_migration<T>(&self, instance: &Instance, action: impl FnOnce(&UpgradeState) -> T) -> Option<T> {
+        let frame = self.current_frame.borrow();
+        frame.as_ref()?.find_upgrade(instance).filter(|state| state.is_migrating.get()).map(action)
+    }
+
+    /// Must accompany each `set`, `delete` and `append`.
+    #[inline]
+    pub(super) fn report_entry_write(&self, collection: &Attachment, key: &Key) {
+        self.with_migration(&collection.owner, |state| {
+            !state.renumbered_cells.is_empty() && state.written_entries.borrow_mut().insert(key.clone())
+        });
+    }
+
+    /// Returns [`UpgradeState::renumbered_cells`].
+    pub(super) fn read_renumbered_cells(&self, instance: &Instance, upgrade: &Upgrade) -> BTreeMap<String, CellValue> {
+        let fields = self.application.bundle.schema.declarations[instance.class_index].fields.iter();
+        fields
+            .filter(|field| upgrade.converts_field(field) && !upgrade.list_renumberings(field).is_empty())
+            .filter_map(|field| Some((field.name.clone(), self.read_object_cell(instance, field.name.as_bytes())?)))
+            .collect()
+    }
+
     pub(super) fn verify_migration(
         &self,
         instance: &Rc<Instance>,
@@ -37,9 +64,69 @@ impl Runner<'_> {
             self.verify_stored_value(instance, field.name.as_bytes(), value.as_ref())?;
         }
         if state.is_migrating.get() {
-            self.verify_required_steps(instance, upgrade, state, stored_version)
-        } else {
-            Ok(())
+            self.verify_required_steps(instance, upgrade, state, stored_version)?;
+        }
+        converted_fields.into_iter().try_for_each(|field| self.verify_renumbering(instance, upgrade, state, field))
+    }
+
+    /// Fails if `field` still has the old value of a renumbered enum member, unless the migration has assigned the field or
+    /// written that entry.
+    fn verify_renumbering(
+        &self,
+        instance: &Rc<Instance>,
+        upgrade: &Upgrade,
+        state: &UpgradeState,
+        field: &FieldShape,
+    ) -> Step<()> {
+        let is_assigned = state.assigned_columns.borrow().contains(&Key::from(field.name.as_bytes()));
+        let Some(before) = state.renumbered_cells.get(&field.name).filter(|_| !is_assigned) else { return Ok(()) };
+        let key = self.get_field_key(instance, field.name.as_bytes())?;
+        let Some(value) = self.get_field(instance, key.as_atom())? else { return Ok(()) };
+        let (changes, name) = (upgrade.list_renumberings(field), format_field_name(&field.name));
+        let unconverted = match self.tables.get_attachment(&value) {
+            Some(collection) => self.find_unconverted_entry(&collection, state, &changes)?,
+            None => (self.encode_if_valid(&value))
+                .and_then(|after| changes.iter().find_map(|change| change.find_in_cell(before, &after)))
+                .map(|member| (format!("{}.{name}", self.get_class(instance).name), member)),
+        };
+        let Some((path, member)) = unconverted else { return Ok(()) };
+        let message = format!(
+            "{path} still has the old value of {member} after the migration; convert it in `migrate`, or add \
+             `this.{name} = this.{name}` if that value is right"
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message).into())
+    }
+
+    /// Returns the path of the entry, and the name of its renumbered member.
+    fn find_unconverted_entry<'b>(
+        &self,
+        collection: &Attachment,
+        state: &UpgradeState,
+        changes: &[Renumbering<'b>],
+    ) -> Step<Option<(String, &'b str)>> {
+        let prefix = collection.get_entry_prefix();
+        let mut scan = Scan::forward(KeyRange::from_prefix(&prefix.key), PAGE_ROW_COUNT);
+        loop {
+            self.context.budget().check_clock();
+            self.context.check_interrupt()?;
+            let page = self.turn().scan_rows(prefix.timeline, &scan);
+            let rows = match page {
+                Err(_) if !self.is_speculative() => match self.turn().wait_for_fetches() {
+                    true => continue,
+                    false => return Err(self.end_early(Execution::Incomplete).into()),
+                },
+                page => page?,
+            };
+            for (key, row) in rows.iter().filter(|(key, _)| !state.written_entries.borrow().contains(key)) {
+                let (suffix, cell) = (&key[prefix.key.len()..], row.get_value().unwrap_or_default());
+                if let Some(member) = changes.iter().find_map(|change| change.find_in_entry(suffix, cell)) {
+                    return Ok(Some((self.describe_entry(collection, key)?, member)));
+                }
+            }
+            match rows.last().filter(|_| rows.len() == PAGE_ROW_COUNT as usize) {
+                Some((key, _)) => scan.range.start = key.get_successor(),
+                None => return Ok(None),
+            }
         }
     }
 
@@ -75,7 +162,10 @@ impl Runner<'_> {
         };
         for field in self.application.bundle.schema.declarations[instance.class_index].fields.iter().filter(is_required)
         {
-            if is_unused(&field) || !instance.may_have_changed_field(field.name.as_bytes()) {
+            let is_only_read = details.stale_fields.contains(&field.name)
+                && !state.assigned_columns.borrow().contains(&Key::from(field.name.as_bytes()))
+                && !upgrade.writes_contents(field);
+            if is_only_read || is_unused(&field) || !instance.may_have_changed_field(field.name.as_bytes()) {
                 let name = format_field_name(&field.name);
                 let message = format!(
                     "the migration from version {stored_version} has not used {class_name}.{name} as the deploy required; \

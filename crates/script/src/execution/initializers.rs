@@ -38,6 +38,7 @@ impl<'a> Runner<'a> {
         }
         state.is_migrating.set(false);
         state.used_columns.take();
+        state.assigned_columns.take();
         for field in &class.fields {
             let name = String::from_utf8_lossy(&field.column);
             if let Some(initializer) = &field.initializer

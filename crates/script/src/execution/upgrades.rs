@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use vatline_bundle::PendingMigration;
-use vatline_model::{ErrorCode, Execution, Key, Reference};
+use vatline_model::{CellValue, ErrorCode, Execution, Key, Reference};
 
 use super::{Runner, Step, migration_order::ObservedField, objects::Instance, scheduler::Purpose};
 use crate::{
@@ -32,6 +32,12 @@ pub struct UpgradeState {
     pub optional_fields: BTreeSet<String>,
     /// The fields that have been read or written since `is_migrating` was set.
     pub used_columns: RefCell<BTreeSet<Key>>,
+    /// Those that have been assigned or deleted.
+    pub assigned_columns: RefCell<BTreeSet<Key>>,
+    /// The cells that the fields with a renumbered enum had before the upgrade, by field name.
+    pub renumbered_cells: BTreeMap<String, CellValue>,
+    /// The keys of the entry rows that have been written. Empty without `renumbered_cells`.
+    pub written_entries: RefCell<BTreeSet<Key>>,
     /// By column.
     pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
 }
@@ -82,7 +88,9 @@ impl<'a> Runner<'a> {
         let mut optional_fields = self.get_class(instance).generations.list_optional_fields(&stored);
         let missed_names = self.list_missed_initializers(instance, &stored, &upgrade)?.into_keys();
         optional_fields.extend(missed_names.map(String::from));
-        let state = Rc::new(UpgradeState { is_single_call, optional_fields, ..UpgradeState::default() });
+        let renumbered_cells = self.read_renumbered_cells(instance, &upgrade);
+        let state =
+            Rc::new(UpgradeState { is_single_call, optional_fields, renumbered_cells, ..UpgradeState::default() });
         let start = |_: &_| self.start_upgrade(instance, &stored, &upgrade, &state);
         self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), start)?;
         self.verify_hidden_fields(instance)?;

@@ -189,3 +189,92 @@ fn entries_are_checked_only_if_a_removed_collection_may_have_moved() {
     ));
     expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "declare a union");
 }
+
+#[test]
+fn a_step_that_only_uses_a_stale_object_does_not_recompute_it() {
+    for (initializer, read, write) in [
+        ("{ sum: 0 }", "this.mills.sum", "this.mills.sum = 10 * this.cents;"),
+        ("new Counter(0)", "this.mills.get()", "this.mills.add(10 * this.cents - await this.mills.get());"),
+        ("new PersistentMap<number, number>()", "this.mills.get(1)", "this.mills.set(1, 10 * this.cents);"),
+    ] {
+        let format_source = |version, step: &str| {
+            format_item(&format!(
+                "static version = {version}; cents = 5; mills = {initializer}; getMills() {{ return {read}; }}
+                 async migrate(from: number) {{ if (from < 2) {write} {step} }}"
+            ))
+            .replace("{ ...this }", "this.cents")
+        };
+        let (mut cluster, item) = roll_back_item("cents = 5; pay() { this.cents++; }", &format_source(2, ""));
+        for step in ["Boolean(this.mills);", &format!("if (Number(from) < 2) {write} Boolean(this.mills);")] {
+            cluster.expect_refusal(&format_source(3, step), "Item.mills may be stale");
+        }
+        cluster.deploy(&format_source(3, &format!("if (!this.mills) this.mills = {initializer};")));
+        expect_failure(
+            cluster.harness.call_on(item, "getMills", &[]),
+            ErrorCode::InvalidValue,
+            "`this.mills = this.mills`",
+        );
+        cluster.deploy(&format_source(3, write));
+        expect_json(cluster.harness.call_on(item, "getMills", &[]), "60");
+
+        let (mut cluster, item) = roll_back_item("cents = 5; pay() { this.cents++; }", &format_source(2, ""));
+        let aliased_write = write.replace("this.mills", "alias");
+        cluster
+            .deploy(&format_source(3, &format!("const alias = this.mills; {aliased_write} this.mills = this.mills;")));
+        expect_json(cluster.harness.call_on(item, "getMills", &[]), "60");
+    }
+}
+
+#[test]
+fn a_renumbered_enum_member_that_the_migration_has_left_is_not_read() {
+    for (declaration, fill, read, partial_step, step) in [
+        (
+            "= new PersistentMap<number, State>()",
+            "for (let key = 0; key < 1500; key++) $.set(key, key === 1400 ? State.Sold : State.Free);",
+            "await $.get(1400)",
+            "$.set(-1, State.Reserved);",
+            "$.set(1400, State.Sold);",
+        ),
+        (
+            "= new PersistentMap<State, number>()",
+            "$.set(State.Sold, 1); $.set(State.Free, 1);",
+            "(await $.scan())[1][0]",
+            "$.set(State.Free, 1);",
+            "$.delete(1); $.set(State.Sold, 1);",
+        ),
+        (
+            "= new PersistentMap<number, { state: State; kind: Kind; count: number }>()",
+            "for (const state of [State.Free, State.Sold]) $.set(state, { state, kind: Kind.Album, count: 1 });",
+            "(await $.get(1)).state",
+            "$.delete(2);",
+            "$.set(1, { ...await $.get(1), state: State.Sold });",
+        ),
+        (
+            "= new PersistentList<State>()",
+            "await $.append(State.Sold);",
+            "(await $.slice())[0]",
+            "await $.append(State.Free);",
+            "$ = new PersistentList(); await $.append(State.Sold);",
+        ),
+        (": State[] = []", "$.push(State.Free, State.Sold);", "$[1]", "$.push(State.Reserved);", "$[1] = State.Sold;"),
+        (": State = State.Free", "$ = State.Sold;", "$", "if ($ > 5) $ = State.Free;", "$ = State.Sold;"),
+    ] {
+        let format_source = |members, version, step: &str| {
+            let item = format_item(&format!(
+                "static version = {version}; states {declaration}; async fill() {{ {fill} }}
+                 async getState() {{ return {read}; }} async migrate() {{ {step} }}"
+            ));
+            format!("enum State {{ {members} }} enum Kind {{ Song, Album }} {}", item.replace('$', "this.states"))
+        };
+        let mut cluster = Cluster::new(&format_source("Free, Sold", 1, ""));
+        let items = [(); 2].map(|()| cluster.create_item());
+        items.iter().for_each(|&item| drop(cluster.harness.call_on(item, "fill", &[]).unwrap()));
+        cluster.deploy(&format_source("Free, Reserved, Sold", 2, partial_step));
+        let result = cluster.harness.call_on(items[0], "getState", &[]);
+        expect_failure(result, ErrorCode::InvalidValue, "still has the old value of State.Sold");
+        for (item, step, expected) in [(items[0], step, "2"), (items[1], "$ = $;", "1")] {
+            cluster.deploy(&format_source("Free, Reserved, Sold", 2, &format!("{partial_step} {step}")));
+            expect_json(cluster.harness.call_on(item, "getState", &[]), expected);
+        }
+    }
+}

@@ -77,6 +77,20 @@ fn a_migration_that_moves_in_two_deploys_runs_once() {
 }
 
 #[test]
+fn a_removed_step_that_returns_in_another_class_with_other_text_runs_once() {
+    let mut cluster = Cluster::new(&format_hierarchy("", ""));
+    let item = cluster.create_item();
+    cluster.deploy(&format_hierarchy(&format_version(2, TO_CENTS), ""));
+    cluster.expect_fields(item, r#"{"price": 500}"#);
+    let (base, step) =
+        (format_version(2, ""), "migrate(from: number) { if (from < 2) this.price = 100 * this.price; }");
+    cluster.deploy(&format_hierarchy(&base, ""));
+    cluster.expect_refusal(&format_hierarchy(&base, &format_version(2, step)), "set `static version = 3` in Item");
+    cluster.deploy(&format_hierarchy(&base, &format_version(3, step)));
+    cluster.expect_fields(item, r#"{"price": 500}"#);
+}
+
+#[test]
 fn a_migration_that_changes_as_it_moves_needs_a_higher_version() {
     let mut cluster = Cluster::new(&format_hierarchy(&format_version(2, TO_CENTS), ""));
     let item = cluster.create_item();
