@@ -141,6 +141,12 @@ The `review3` reviewer, a model, read every file of `crates/faults`, `crates/sim
 | `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
 | `rolled-back-disk` deletes the witness; `lose-mirrors`; the proxies; `holders.rs`, now in `recovery.rs` with a longer sweep | As strict |
 | The checkers of order, counters, messages, revocation and backups; the searches of both models; all other scenarios | As strict or stricter |
+| The setup of the two archive tests; the refusals in `http_api.rs` and `routing.test.ts` | As strict or stricter |
+
+All 28 mutations then ran at 00d0459. Seeds caught 20, each by seed 383, and scenarios caught 6. The process tests were not run on them.
+**`message-overtakes-undecided` and `outbox-ships-before-batches` survived** the scenarios of messages and streams, and the first also 200 s of seeds.
+Both disable the barrier that holds messages behind an undecided sender. By reading, the [lock of a channel](bug-message-order.md) now keeps later senders
+from committing, so only attempts that an earlier release prepared still need that barrier. `channel-not-locked` replaces both. No test is known to fail without the barrier.
 
 ## Large writers (f0a3a6b, a38eb58)
 
