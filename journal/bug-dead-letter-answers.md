@@ -29,5 +29,5 @@ leader had proposed an earlier copy.
 It now reports a timeout in that case, and the command says how to find out. Storing each resolution would give a definite answer, and was not built.
 Test: `retry_of_a_dead_letter_is_refused_only_if_no_leader_may_have_proposed_it`.
 
-The script no longer reaches its trigger: it finds the letter still there, so the refusal is true. The same happens with cut links instead of
-pauses, unless they return within the command, which then succeeds. The reason was not found, so only the test against mock nodes shows this fix.
+On three nodes the script lost its trigger: a node now [serves an operator](bug-node-with-outdated-secrets.md) only while it reaches the majority of
+some timeline. On five, with the same assertion, it and both variants fail with 0.2.0 and pass now.

@@ -1,7 +1,7 @@
 # An audit of the four rules of durability
 
 Most losses of confirmed data broke one of four rules. A model read the callers in `replication`, `storage`, `directory` and `node` against each.
-"Holds" is a result of reading. Each defect has a test that failed before its fix. The server, the record and the transaction layer were not audited.
+"Holds" is a result of reading. Each defect has a test that failed before its fix. The last section covers the other crates in part.
 
 ## 1. A disk cannot vouch for itself
 
@@ -44,3 +44,17 @@ Every replica leaves through `detach_replica`, and only `capture_replica` wipes 
 
 The size of an object is [checked by the leader that writes it](bug-object-size.md), in the transaction layer. In these crates, only the directory writes rows. The one whose size a user
 chooses is the bundle, which `check_application` limits on the directory's leader. Snapshots assume no size of a row.
+
+## Deletions in the other crates
+
+The `review3` reviewer, a model, checked the deletions of stored turns and backups in `server`, `record`, `backup` and `cli` against rules 2 and 3, by reading.
+The transaction layer has only its models and mutations, and rule 1 was not audited in these crates.
+
+| Caller | Result |
+|---|---|
+| The upload of a spool | It deletes a file after synced uploads and a second check of the marker. **A run that cannot be read is deleted with its file, also after a transient error.** That is logged and counted, and other replicas have the run. Not fixed |
+| The end of an archive | Holds: it needs an empty spool |
+| The end of a drain | Holds: the node is removed after the copy of its record, and silence makes the command say to keep the directory |
+| An adopted segment | Holds: it is synced before the answer. It then expires like any other |
+| A start of the record | Holds: it deletes only unacknowledged parts and an invalid tail |
+| A failed backup | Holds: it deletes only its own chunks |

@@ -18,7 +18,8 @@ export default class Shop extends Persistent {
 
 
 def check_promise():
-    with Cluster(SOURCE) as cluster:
+    # The leader serves an operator only while it reaches the majority of some timeline, which nodes 4 and 5 provide.
+    with Cluster(SOURCE, node_count=5) as cluster:
         def signal_followers(signal_number):
             for node_id in (2, 3):
                 cluster.processes[node_id].send_signal(signal_number)
