@@ -5,10 +5,13 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
-use vatline_client::{Client, Error};
+use vatline_client::{Client, Destination, Error};
 use vatline_model::{
     ErrorCode, TimelineId,
-    admin::directory::{ClusterStatus, DirectoryRequest, Location},
+    admin::{
+        AdminRequest,
+        directory::{ClusterStatus, DirectoryRequest, Location},
+    },
 };
 
 use crate::options::{ask_directory, explain_error};
@@ -19,6 +22,19 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this long without progress, the command says what to check. It also separates two searches for a cause.
 const STALL_TIME: Duration = Duration::from_secs(30);
+
+/// Returns the `id` for a move or drain. It waits through failovers.
+pub async fn allocate_request_id(client: &Client) -> anyhow::Result<u64> {
+    let (request, start_time) = (AdminRequest::Directory(DirectoryRequest::AllocateRequestId), Instant::now());
+    loop {
+        match client.send_admin_request(Destination::AnyNode, &request).await {
+            Err(error) if error.is_retryable() && start_time.elapsed() < OUTAGE_TIMEOUT => {
+                sleep(MAX_POLL_INTERVAL).await
+            }
+            result => return result.map_err(explain_error),
+        }
+    }
+}
 
 /// Calls `count_remaining` until it returns 0, through failovers, and shows a bar if standard error is a terminal.
 /// It fails if it makes no progress while a timeline that `is_awaited` stays without a majority.

@@ -12,7 +12,7 @@ use vatline_model::{
     DeployNumber, ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{Application, DeployReply, DirectoryRequest},
+        directory::{Application, DeployDescription, DeployReply, DirectoryRequest},
         transaction::TransactionRequest,
     },
     client::{CallKind, RequestBody, ResponseBody},
@@ -108,11 +108,11 @@ impl Client {
     /// After [`Error::Unresolved`] the code is installed or may be, as its message says. [`Error::Aborted`] is from the
     /// creation of the root, which follows the installation.
     pub async fn deploy(&self, application: Application) -> Result<DeployReply, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id: generate_request_id(), application });
+        let id = getrandom::u64().expect("the operating system provides random bytes");
         let start_time = Instant::now();
         let is_retried = |error: &Error| error.is_retryable() && start_time.elapsed() < self.timeout;
         let reply: DeployReply = loop {
-            match self.send_admin_request(Destination::AnyNode, &request).await {
+            match self.replace_latest_deploy(id, application.clone()).await {
                 Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
                 // It describes only the last copy of the request.
                 Err(error) if error.is_retryable() => {
@@ -142,11 +142,14 @@ impl Client {
         let request = AdminRequest::Directory(DirectoryRequest::CheckDeploy { application });
         self.send_admin_request(Destination::AnyNode, &request).await
     }
-}
 
-/// Returns an `id` for [`DirectoryRequest::Deploy`] or [`DirectoryRequest::StartMove`].
-pub fn generate_request_id() -> u64 {
-    getrandom::u64().expect("the operating system provides random bytes")
+    async fn replace_latest_deploy(&self, id: u64, application: Application) -> Result<DeployReply, Error> {
+        let request = AdminRequest::Directory(DirectoryRequest::DescribeDeploy);
+        let latest: Option<DeployDescription> = self.send_admin_request(Destination::AnyNode, &request).await?;
+        let previous = Some(latest.map_or(DeployNumber(0), |latest| latest.version));
+        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id, previous, application });
+        self.send_admin_request(Destination::AnyNode, &request).await
+    }
 }
 
 fn qualify_deploy_error(effect: &str, error: Error) -> Error {

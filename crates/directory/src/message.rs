@@ -155,14 +155,18 @@ pub enum Command {
     AddSparesThrough(TimelineId),
     /// No copy of the deploy with this nonce is stored afterwards. The reply is [`Reply::DeployStored`] if one was before.
     RefuseDeploy(u64),
-    /// `MoveTimeline` for the first command with `id`, and `CheckMove` for the others.
+    /// `MoveTimeline` if `id` is the highest so far for `timeline`, and otherwise `CheckMove`.
     StartMove {
         id: u64,
         timeline: TimelineId,
         replicas: Vec<NodeId>,
     },
     /// Like `DrainNode`, but the node stays a member until that command.
-    StartDrain(NodeId),
+    StartDrain {
+        id: u64,
+        node: NodeId,
+    },
+    AllocateRequestId,
 }
 
 /// A search that found nothing that the code of a deploy cannot read.
@@ -184,6 +188,7 @@ pub enum Reply {
     SearchEpoch(i64),
     /// This or another copy of the deploy has been stored.
     DeployStored(DeployNumber),
+    RequestId(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

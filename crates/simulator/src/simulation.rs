@@ -201,5 +201,5 @@ pub fn get_deploy_request(revision: u32) -> AdminRequest {
         classes: vec![Class { name: "Program".into(), id: ClassId(1), version: 1 }],
         root_class: "Program".into(),
     };
-    AdminRequest::Directory(DirectoryRequest::Deploy { id: revision.into(), application })
+    AdminRequest::Directory(DirectoryRequest::Deploy { id: revision.into(), previous: None, application })
 }

@@ -27,9 +27,9 @@ use vatline_server::{
 use super::cluster::get_default_domain;
 use crate::{
     local_cluster::LocalCluster,
-    options::{ClusterOptions, ask_directory, ask_nodes, list_node_ids},
+    options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_node_ids},
     output::{print_json, print_line},
-    progress::wait_for_moves,
+    progress::{allocate_request_id, wait_for_moves},
 };
 
 /// Longer than a node waits for the directory, so that its refusal arrives first.
@@ -113,7 +113,10 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let directory = ClusterDirectory::open(&arguments.cluster.directory)?;
     let client = arguments.cluster.create_operator_client()?;
     let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ConfirmMembers).await?;
-    let plan = plan_node(&arguments, &members)?;
+    let plan = match find_unfinished_plan(&arguments, &members, &directory)? {
+        Some(plan) => plan,
+        None => plan_node(&arguments, &members)?,
+    };
     let node = plan.member.id;
     let is_started = !arguments.is_start_skipped && plan.member.address.get_default_listen_address().ip().is_loopback();
     if is_started {
@@ -132,9 +135,15 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let others = members.into_iter().filter(|other| other.state != MemberState::Removed && other.member.id != node);
     let known_members: Vec<_> = others.map(|other| other.member).chain([member.clone()]).collect();
     directory.write_known_members(node, &known_members)?;
-    if let Err(error) = ask_directory::<Progress>(&client, DirectoryRequest::AddNode(member)).await {
+    let request = AdminRequest::Directory(DirectoryRequest::AddNode(member));
+    if let Err(error) = client.send_admin_request::<Progress>(Destination::AnyNode, &request).await {
         directory.unlist_node(node)?;
-        return Err(error.context(format!("cannot add node={node} with address={}", plan.member.address)));
+        let description = format!("node={node} with address={}", plan.member.address);
+        let effect = match error.is_retryable() {
+            true => format!("{description} may still become a member; repeat this command to finish adding it"),
+            false => format!("cannot add {description}"),
+        };
+        return Err(explain_error(error).context(effect));
     }
     if is_started {
         LocalCluster::new(directory).start_nodes(Some(node)).await?;
@@ -153,6 +162,26 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
             arguments.host
         ))
     }
+}
+
+/// Returns the plan of an earlier command with the same `arguments` that has failed, although its node became a member.
+fn find_unfinished_plan(
+    arguments: &AddArguments,
+    members: &[Membership],
+    directory: &ClusterDirectory,
+) -> anyhow::Result<Option<NodePlan>> {
+    let listed_nodes = directory.read_manifest()?.nodes;
+    let mut unlisted = members.iter().filter(|Membership { member, state }| {
+        *state == MemberState::Joining
+            && listed_nodes.iter().all(|listed| listed.id != member.id)
+            && directory.get_node_directory(member.id).exists()
+    });
+    Ok(unlisted.find_map(|Membership { member, .. }| {
+        // A default id was the highest at that time.
+        let is_earlier = |other: NodeId| other < member.id || other > member.id && arguments.id.is_some();
+        let earlier_members: Vec<_> = members.iter().filter(|other| is_earlier(other.member.id)).cloned().collect();
+        plan_node(arguments, &earlier_members).ok().filter(|plan| Member::from(&plan.member) == *member)
+    }))
 }
 
 /// Returns the `[archive]` section of the running nodes, since the cluster directory's copies may not have it.
@@ -200,8 +229,9 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     let mut other_nodes = list_node_ids(&client).await?;
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
+    let id = allocate_request_id(&client).await?;
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
-    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { node }).await?;
+    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { id, node }).await?;
 
     // A full spool stops checkpoints, and the last checkpoint fills it again.
     let is_reachable = empty_archive_spool(&client, node, other_nodes[0]).await?;

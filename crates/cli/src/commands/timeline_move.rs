@@ -12,7 +12,7 @@ use vatline_model::{
 use crate::{
     options::{ClusterOptions, locate_timeline},
     output::{format_list, print_json, print_line},
-    progress::wait_for_moves,
+    progress::{allocate_request_id, wait_for_moves},
 };
 
 #[derive(clap::Args)]
@@ -30,7 +30,7 @@ pub async fn run(Arguments { timeline, nodes, cluster }: Arguments) -> anyhow::R
     let client = cluster.create_operator_client()?;
     let timeline = TimelineId(timeline);
     let replicas: Vec<_> = nodes.iter().copied().map(NodeId).collect();
-    let id = vatline_client::generate_request_id();
+    let id = allocate_request_id(&client).await?;
     let mut request = AdminRequest::Directory(DirectoryRequest::StartMove { id, timeline, replicas: replicas.clone() });
     let is_awaited = |location: &Location| location.timeline == timeline;
     wait_for_moves(&client, &format!("moving timeline {timeline}"), is_awaited, async || {

@@ -150,3 +150,15 @@ fn a_deploy_without_the_majority_of_the_root_is_not_reported_as_refused() {
     });
     assert!(cluster.run_json(&["status"])["deploy"].as_u64() > Some(1));
 }
+
+#[test]
+fn a_repeated_add_finishes_one_whose_reply_was_lost() {
+    let cluster = TestCluster::start(1);
+    let add_node = |host| cluster.run_json(&["node", "add", "--no-start", "--host", host]);
+    let first_reply = add_node("127.0.0.2");
+    // The command does this after any failure of its request.
+    vatline_server::ClusterDirectory::open(&cluster.path).unwrap().unlist_node(vatline_model::NodeId(2)).unwrap();
+    assert_eq!(add_node("127.0.0.3")["id"], 3);
+    assert_eq!(add_node("127.0.0.2"), first_reply);
+    assert_eq!(add_node("127.0.0.2")["id"], 4);
+}

@@ -11,7 +11,7 @@ use vatline_model::{
 use super::{
     Leader,
     disks::{finish_recovery, register_disk},
-    repeats::{find_deploy_result, register_move, write_deploy_result},
+    repeats::{Subject, allocate_request_id, find_deploy_result, write_deploy_result},
 };
 use crate::{
     config::check_node_id,
@@ -99,11 +99,16 @@ impl Leader {
             }
             Command::RefuseDeploy(nonce) => write_deploy_result(timelines, nonce, None),
             Command::StartMove { id, timeline, replicas } => {
-                return match register_move(timelines, id) {
-                    true => self.move_timeline(timelines, timeline, &replicas),
-                    false => self.check_move(timeline, &replicas),
+                let subject = Subject::Move(timeline);
+                let result = match subject.read_last_request(timelines) {
+                    (last_id, Some(refusal)) if id == last_id => return Err(refusal),
+                    (last_id, _) if id <= last_id => return self.check_move(timeline, &replicas),
+                    _ => self.move_timeline(timelines, timeline, &replicas),
                 };
+                subject.write_last_request(timelines, id, result.as_ref().err());
+                return result;
             }
+            Command::AllocateRequestId => return Ok(Reply::RequestId(allocate_request_id(timelines))),
             Command::MoveTimeline { timeline, replicas } => return self.move_timeline(timelines, timeline, &replicas),
             Command::CheckMove { timeline, replicas } => return self.check_move(timeline, &replicas),
             Command::FinishMoves(moves) => self.finish_moves(timelines, &moves),
@@ -133,8 +138,15 @@ impl Leader {
             }
             Command::SetProfile(profile) => write_profile(&mut self.map, sender, profile),
             Command::AddNode(member) => return self.add_node(member),
-            Command::StartDrain(node) => {
-                self.drain_node(context, node)?;
+            Command::StartDrain { id, node } => {
+                let subject = Subject::Drain(node);
+                if let (last_id, Some(refusal)) = subject.read_last_request(timelines)
+                    && id <= last_id
+                {
+                    return Err(refusal);
+                }
+                self.drain_node(context, node)
+                    .inspect_err(|refusal| subject.write_last_request(timelines, id, Some(refusal)))?;
                 timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::from_value(&[]));
                 let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
                 return Ok(report_progress(if is_draining { self.map.count_hosted_timelines(node) } else { 0 }));

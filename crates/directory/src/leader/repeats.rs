@@ -1,13 +1,16 @@
 //! The ids of operators' requests that have ended. A copy can arrive at any time, as from a node that was paused, and must
 //! not undo a later request. So these rows are permanent.
 
-use vatline_model::{DeployNumber, Failure, Key, Row, TimelineId, Timelines, decode_counter, encode_counter};
+use vatline_model::{DeployNumber, Failure, Key, NodeId, Row, TimelineId, Timelines, decode_counter, encode_counter};
 
 use crate::{message::Reply, operations::refuse_request};
 
-/// A row's key is one of these bytes and the big-endian id. A deploy's value is its number, or 0 if it was refused.
+/// A row's key is one of these bytes and the big-endian id of the deploy, timeline or node. A deploy's value is its
+/// number, or 0 if it was refused.
 const DEPLOY_KEY_PREFIX: u8 = b'n';
 const MOVE_KEY_PREFIX: u8 = b'v';
+const DRAIN_KEY_PREFIX: u8 = b'x';
+const LAST_ID_KEY: &[u8] = b"i";
 
 fn encode_key(prefix: u8, id: u64) -> Key {
     Key::from(&[prefix][..]).with_suffix(&id.to_be_bytes())
@@ -28,12 +31,35 @@ pub fn write_deploy_result(timelines: &mut impl Timelines, nonce: u64, number: O
     timelines.write_row(TimelineId::DIRECTORY, encode_key(DEPLOY_KEY_PREFIX, nonce), row);
 }
 
-/// Returns false if `id` was already registered.
-pub fn register_move(timelines: &mut impl Timelines, id: u64) -> bool {
-    let key = encode_key(MOVE_KEY_PREFIX, id);
-    let is_new = timelines.read_row(TimelineId::DIRECTORY, &key).is_empty();
-    if is_new {
-        timelines.write_row(TimelineId::DIRECTORY, key, Row::from_value(&[]));
+pub fn allocate_request_id(timelines: &mut impl Timelines) -> u64 {
+    let id = decode_counter(timelines.read_row(TimelineId::DIRECTORY, &LAST_ID_KEY.into()).get_value()) + 1;
+    timelines.write_row(TimelineId::DIRECTORY, LAST_ID_KEY.into(), Row::from_value(&encode_counter(id)));
+    id as u64
+}
+
+/// Requests with the same subject are ordered by their ids, which come from [`allocate_request_id`].
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Move(TimelineId),
+    Drain(NodeId),
+}
+
+impl Subject {
+    /// Returns the id of the last request that has ended, or 0, and its refusal.
+    pub fn read_last_request(self, timelines: &mut impl Timelines) -> (u64, Option<Failure>) {
+        let row = timelines.read_row(TimelineId::DIRECTORY, &self.encode_key());
+        row.get_value().map_or((0, None), |value| serde_json::from_slice(value).expect("the directory wrote this row"))
     }
-    is_new
+
+    pub fn write_last_request(self, timelines: &mut impl Timelines, id: u64, refusal: Option<&Failure>) {
+        let value = serde_json::to_vec(&(id, refusal)).expect("a failure is serializable");
+        timelines.write_row(TimelineId::DIRECTORY, self.encode_key(), Row::from_value(&value));
+    }
+
+    fn encode_key(self) -> Key {
+        match self {
+            Self::Move(timeline) => encode_key(MOVE_KEY_PREFIX, timeline.0.into()),
+            Self::Drain(node) => encode_key(DRAIN_KEY_PREFIX, node.0.into()),
+        }
+    }
 }

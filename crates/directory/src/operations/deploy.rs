@@ -78,6 +78,8 @@ pub struct Deployment {
     root_object: ObjectId,
     /// `None` for a check, which ends before it changes anything.
     nonce: Option<u64>,
+    /// The only deploy that this one may replace.
+    expected_previous: Option<DeployNumber>,
     /// The deploy that this one replaces.
     previous: DeployNumber,
     /// For replacing `previous`.
@@ -116,6 +118,7 @@ impl Deployment {
         context: &Context,
         exchanges: &mut Exchanges,
         nonce: Option<u64>,
+        expected_previous: Option<DeployNumber>,
         application: Application,
         root_object: ObjectId,
     ) -> Self {
@@ -130,6 +133,7 @@ impl Deployment {
             application,
             root_object,
             nonce,
+            expected_previous,
             previous: DeployNumber(0),
             requester: call,
             search_epoch: 0,
@@ -157,7 +161,10 @@ impl Deployment {
                 return None;
             }
             Err(failure) => {
-                let is_final = !matches!(failure.code, ErrorCode::Timeout | ErrorCode::TimelineUnavailable);
+                let is_final = !matches!(
+                    failure.code,
+                    ErrorCode::Timeout | ErrorCode::TimelineUnavailable | ErrorCode::Overloaded
+                );
                 let has_result = matches!(self.step, Step::Synchronize(_) | Step::Install(_) | Step::Refuse { .. });
                 let Some(nonce) = self.nonce.filter(|_| is_final && !has_result) else { return Some(Err(failure)) };
                 let call = exchanges.start_call(context, Command::RefuseDeploy(nonce), CALL_TIMEOUT);
@@ -199,7 +206,7 @@ impl Deployment {
             Step::Synchronize(id) => match exchanges.take_reply(context, *id).transpose()? {
                 Some(Reply::SearchEpoch(epoch)) => {
                     self.search_epoch = epoch;
-                    self.compare_with_previous(context);
+                    self.compare_with_previous(context)?;
                 }
                 Some(Reply::DeployStored(number)) => self.start_installation(context, exchanges, number),
                 _ => {}
@@ -323,8 +330,12 @@ impl Deployment {
         Ok(None)
     }
 
-    fn compare_with_previous(&mut self, context: &mut Context) {
+    fn compare_with_previous(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.previous = context.map.deploy_number();
+        if let Some(expected) = self.expected_previous.filter(|&expected| expected != self.previous) {
+            let message = format!("another deploy has replaced version={expected} with version={}", self.previous);
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        }
         let deployed = context.map.deploy().map(|deploy| deploy.application.clone());
         let (application, number, (sender, receiver)) = (self.application.clone(), self.get_number(), mpsc::channel());
         vatline_model::run_in_background(move || {
@@ -332,6 +343,7 @@ impl Deployment {
         });
         self.step = Step::Plan(receiver);
         context.wake_now();
+        Ok(())
     }
 
     fn start_planned_deploy(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {

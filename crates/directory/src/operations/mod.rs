@@ -39,7 +39,7 @@ enum Operation {
     Locate(Locator),
     Deploy(Box<Deployment>),
     DeployCheck(Box<Deployment>),
-    /// A command whose reply is a `Progress`.
+    /// A command whose reply is a `Progress` or a `RequestId`.
     Command(ExchangeId),
     /// Waits until the cache is current.
     Catalog(ExchangeId, TimelineId),
@@ -76,87 +76,89 @@ impl Operations {
             return respond(context, connection, request_id, Err(Failure::new(ErrorCode::Overloaded, message)));
         }
         let mut start_command = |command| Operation::Command(exchanges.start_call(context, command, CALL_TIMEOUT));
-        let operation = match request {
-            DirectoryRequest::MoveTimeline { timeline, replicas } => {
-                start_command(Command::MoveTimeline { timeline, replicas })
-            }
-            DirectoryRequest::StartMove { id, timeline, replicas } => {
-                start_command(Command::StartMove { id, timeline, replicas })
-            }
-            DirectoryRequest::CheckMove { timeline, replicas } => {
-                start_command(Command::CheckMove { timeline, replicas })
-            }
-            DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
-            DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
-            DirectoryRequest::StartDrain { node } => start_command(Command::StartDrain(node)),
-            DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
-            DirectoryRequest::GetStatus => {
-                let nodes =
-                    if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
-                Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
-            }
-            DirectoryRequest::Deploy { id, application } => Operation::Deploy(Box::new(Deployment::start(
-                context,
-                exchanges,
-                Some(id),
-                application,
-                self.root_object,
-            ))),
-            DirectoryRequest::CheckDeploy { application } => Operation::DeployCheck(Box::new(Deployment::start(
-                context,
-                exchanges,
-                None,
-                application,
-                self.root_object,
-            ))),
-            DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => {
-                Operation::Catalog(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT), first_timeline)
-            }
-            DirectoryRequest::ReadCatalog { first_timeline, is_cached: true } => {
-                let catalog = encode_json(&build_catalog(&context.map, first_timeline));
-                return respond(context, connection, request_id, Ok(catalog));
-            }
-            DirectoryRequest::ListMembers => {
-                let members = encode_json(&context.map.members().collect::<Vec<_>>());
-                return respond(context, connection, request_id, Ok(members));
-            }
-            DirectoryRequest::ConfirmMembers => {
-                Operation::Members(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT))
-            }
-            DirectoryRequest::DescribeMap => {
-                let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
-                let members = members.map(|membership| membership.member.clone()).collect();
-                let description = MapDescription { version: context.map.version().0, members };
-                return respond(context, connection, request_id, Ok(encode_json(&description)));
-            }
-            DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
-                let has_majority = |replicas: &[NodeId]| {
-                    replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
-                };
-                // During a move, either configuration can be the one in force.
-                let found = context.map.live_assignments().find(|(timeline, assignment)| {
-                    *timeline != TimelineId::DIRECTORY
-                        && timelines.as_ref().is_none_or(|listed| listed.contains(timeline))
-                        && !(has_majority(assignment.replicas()) && has_majority(assignment.goal()))
-                });
-                let timeline = found.map(|(timeline, _)| timeline);
-                // A node without a map cannot exclude any vat.
-                let result = if context.map.timeline_count() == 0 {
-                    Err(Failure::new(ErrorCode::TimelineUnavailable, "the node has no map of the cluster yet"))
-                } else {
-                    Ok(encode_json(&timeline))
-                };
-                return respond(context, connection, request_id, result);
-            }
-            DirectoryRequest::DescribeDeploy => {
-                let description = context.map.deploy().map(|deploy| DeployDescription {
-                    version: deploy.number,
-                    root: deploy.root,
-                    classes: deploy.application.classes.clone(),
-                });
-                return respond(context, connection, request_id, Ok(encode_json(&description)));
-            }
-        };
+        let operation =
+            match request {
+                DirectoryRequest::MoveTimeline { timeline, replicas } => {
+                    start_command(Command::MoveTimeline { timeline, replicas })
+                }
+                DirectoryRequest::StartMove { id, timeline, replicas } => {
+                    start_command(Command::StartMove { id, timeline, replicas })
+                }
+                DirectoryRequest::CheckMove { timeline, replicas } => {
+                    start_command(Command::CheckMove { timeline, replicas })
+                }
+                DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
+                DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
+                DirectoryRequest::StartDrain { id, node } => start_command(Command::StartDrain { id, node }),
+                DirectoryRequest::AllocateRequestId => start_command(Command::AllocateRequestId),
+                DirectoryRequest::Locate { timeline } => {
+                    Operation::Locate(Locator::start(context, exchanges, timeline))
+                }
+                DirectoryRequest::GetStatus => {
+                    let nodes =
+                        if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
+                    Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
+                }
+                DirectoryRequest::Deploy { id, previous, application } => Operation::Deploy(Box::new(
+                    Deployment::start(context, exchanges, Some(id), previous, application, self.root_object),
+                )),
+                DirectoryRequest::CheckDeploy { application } => Operation::DeployCheck(Box::new(Deployment::start(
+                    context,
+                    exchanges,
+                    None,
+                    None,
+                    application,
+                    self.root_object,
+                ))),
+                DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => Operation::Catalog(
+                    exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT),
+                    first_timeline,
+                ),
+                DirectoryRequest::ReadCatalog { first_timeline, is_cached: true } => {
+                    let catalog = encode_json(&build_catalog(&context.map, first_timeline));
+                    return respond(context, connection, request_id, Ok(catalog));
+                }
+                DirectoryRequest::ListMembers => {
+                    let members = encode_json(&context.map.members().collect::<Vec<_>>());
+                    return respond(context, connection, request_id, Ok(members));
+                }
+                DirectoryRequest::ConfirmMembers => {
+                    Operation::Members(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT))
+                }
+                DirectoryRequest::DescribeMap => {
+                    let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
+                    let members = members.map(|membership| membership.member.clone()).collect();
+                    let description = MapDescription { version: context.map.version().0, members };
+                    return respond(context, connection, request_id, Ok(encode_json(&description)));
+                }
+                DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
+                    let has_majority = |replicas: &[NodeId]| {
+                        replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
+                    };
+                    // During a move, either configuration can be the one in force.
+                    let found = context.map.live_assignments().find(|(timeline, assignment)| {
+                        *timeline != TimelineId::DIRECTORY
+                            && timelines.as_ref().is_none_or(|listed| listed.contains(timeline))
+                            && !(has_majority(assignment.replicas()) && has_majority(assignment.goal()))
+                    });
+                    let timeline = found.map(|(timeline, _)| timeline);
+                    // A node without a map cannot exclude any vat.
+                    let result = if context.map.timeline_count() == 0 {
+                        Err(Failure::new(ErrorCode::TimelineUnavailable, "the node has no map of the cluster yet"))
+                    } else {
+                        Ok(encode_json(&timeline))
+                    };
+                    return respond(context, connection, request_id, result);
+                }
+                DirectoryRequest::DescribeDeploy => {
+                    let description = context.map.deploy().map(|deploy| DeployDescription {
+                        version: deploy.number,
+                        root: deploy.root,
+                        classes: deploy.application.classes.clone(),
+                    });
+                    return respond(context, connection, request_id, Ok(encode_json(&description)));
+                }
+            };
         self.running.push((connection, request_id, exchanges.credential, operation));
     }
 
@@ -182,6 +184,7 @@ impl Operations {
                     .map(|result| encode_result(result.map(|_| context.map.members().collect::<Vec<_>>()))),
                 Operation::Command(id) => exchanges.take_reply(context, *id).map(|result| match result? {
                     Reply::Progress(progress) => Ok(encode_json(&progress)),
+                    Reply::RequestId(id) => Ok(encode_json(&id)),
                     reply => refuse_request(format!("the directory sent an unexpected reply={reply:?}")),
                 }),
             };

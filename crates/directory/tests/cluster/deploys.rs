@@ -14,7 +14,7 @@ fn build_request(id: u64, bundle: &'static str, class_names: &[&str]) -> Directo
         .map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32), version: 1 })
         .collect();
     let application = Application { bundle: bundle.into(), classes, root_class: class_names[0].into() };
-    DirectoryRequest::Deploy { id, application }
+    DirectoryRequest::Deploy { id, previous: None, application }
 }
 
 fn deploy(cluster: &mut Cluster, bundle: &'static str, class_names: &[&str]) -> Result<DeployReply, Failure> {
@@ -156,7 +156,9 @@ fn a_deploy_cannot_lower_the_version_of_a_class() {
     let mut deploy_version = |id, version| {
         let classes = vec![Class { name: "Root".into(), id: ClassId(4), version }];
         let application = Application { bundle: "code".into(), classes, root_class: "Root".into() };
-        cluster.ask::<DeployReply>(DirectoryRequest::Deploy { id, application }).map(|reply| reply.version)
+        cluster
+            .ask::<DeployReply>(DirectoryRequest::Deploy { id, previous: None, application })
+            .map(|reply| reply.version)
     };
     assert_eq!(deploy_version(1, 2), Ok(DeployNumber(1)));
     let failure = deploy_version(2, 1).unwrap_err();
@@ -218,7 +220,7 @@ fn build_sender_request(id: u64, method_name: &str) -> DirectoryRequest {
         schema: Schema { declarations: vec![Declaration::default()], ..Schema::default() },
         has_library_state: false,
     };
-    DirectoryRequest::Deploy { id, application: bundle.to_application() }
+    DirectoryRequest::Deploy { id, previous: None, application: bundle.to_application() }
 }
 
 #[test]
@@ -445,4 +447,35 @@ fn a_late_copy_of_a_refused_deploy_is_refused() {
     }
     assert_installed(&mut cluster, 1, "one");
     deploy(&mut cluster, "two", &["Root"]).unwrap();
+}
+
+#[test]
+fn a_deploy_that_outlives_its_sender_does_not_replace_a_later_one() {
+    for delay_ms in 0..12 {
+        let mut cluster = Cluster::start(5, 7);
+        let DirectoryRequest::Deploy { id, application, .. } = build_request(1, "one", &["Root"]) else {
+            unreachable!()
+        };
+        cluster.send_request(NodeId(5), DirectoryRequest::Deploy { id, previous: Some(DeployNumber(0)), application });
+        cluster.run_for(SECOND / 1000 * delay_ms);
+        cluster.get_process(NodeId(5)).is_paused = true;
+        let version = deploy(&mut cluster, "two", &["Root"]).unwrap().version;
+        cluster.get_process(NodeId(5)).is_paused = false;
+        cluster.run_for(10 * SECOND);
+        assert_installed(&mut cluster, version.0, "two");
+    }
+}
+
+#[test]
+fn a_deploy_with_an_outdated_previous_version_can_be_repeated() {
+    let mut cluster = Cluster::start(3, 7);
+    deploy(&mut cluster, "one", &["Root"]).unwrap();
+    for (previous, expected) in [(0, Err(ErrorCode::Overloaded)), (1, Ok(2)), (0, Ok(2))] {
+        let DirectoryRequest::Deploy { id, application, .. } = build_request(1, "two", &["Root"]) else {
+            unreachable!()
+        };
+        let request = DirectoryRequest::Deploy { id, previous: Some(DeployNumber(previous)), application };
+        let result = cluster.ask::<DeployReply>(request);
+        assert_eq!(result.map(|reply| reply.version.0).map_err(|failure| failure.code), expected);
+    }
 }

@@ -291,11 +291,46 @@ fn a_late_copy_of_a_move_does_not_replace_a_later_move() {
 #[test]
 fn a_started_drain_removes_its_node_only_on_request() {
     let (mut cluster, node) = (Cluster::start(4, 1), NodeId(4));
-    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { node });
-    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { node });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, node });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, node });
     cluster.run_for(10 * SECOND);
     let status = cluster.get_status().nodes.pop().unwrap();
     assert_eq!((status.member.id, status.state, status.replica_count), (node, MemberState::Draining, 0));
     wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node });
     assert_eq!(cluster.get_status().nodes.len(), 3);
+}
+
+fn allocate_id(cluster: &mut Cluster) -> u64 {
+    cluster.ask(DirectoryRequest::AllocateRequestId).unwrap()
+}
+
+#[test]
+fn a_move_that_first_arrives_after_a_later_one_does_not_replace_it() {
+    let (mut cluster, timeline) = (Cluster::start(5, 1), TimelineId(1));
+    let [refused, earlier, later] = [4, 3, 5].map(|node_count| {
+        let replicas = (1..=node_count).map(NodeId).collect();
+        DirectoryRequest::StartMove { id: allocate_id(&mut cluster), timeline, replicas }
+    });
+    for _ in 0..2 {
+        let failure = cluster.ask::<Progress>(refused.clone()).unwrap_err();
+        assert!(failure.message.contains("cannot move to node_count=4"), "{failure}");
+    }
+    wait_for_completion(&mut cluster, later);
+    let failure = cluster.ask::<Progress>(earlier).unwrap_err();
+    assert!(failure.message.contains("replaced by a later move"), "{failure}");
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_replicas(timeline).len(), 5);
+}
+
+#[test]
+fn a_late_copy_of_a_refused_drain_is_refused() {
+    let (mut cluster, node) = (Cluster::start(3, 1), NodeId(3));
+    let request = DirectoryRequest::StartDrain { id: allocate_id(&mut cluster), node };
+    let refusal = cluster.ask::<Progress>(request.clone()).unwrap_err();
+    add_node(&mut cluster, 4);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.ask::<Progress>(request).unwrap_err(), refusal);
+    assert!(cluster.get_status().nodes.iter().all(|status| status.state == MemberState::Active));
+    let id = allocate_id(&mut cluster);
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id, node });
 }

@@ -26,13 +26,18 @@ pub enum DirectoryRequest {
     GetStatus,
     /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of a stored or
     /// finally refused deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
-    Deploy { id: u64, application: Application },
+    /// It is refused as `overloaded` if `previous` is given and is not the latest version, which is 0 at first. So a copy that
+    /// outlives its sender replaces no later deploy.
+    Deploy { id: u64, previous: Option<DeployNumber>, application: Application },
     /// Refused as `Deploy` would be, or else answered with the [`DeployNumber`] that it would get. It changes nothing.
     CheckDeploy { application: Application },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]. A repetition replaces any later move, so poll with `CheckMove`.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
-    /// Like `MoveTimeline`, but a further request with `id` is a `CheckMove`. So a late copy replaces no later move.
+    /// Answered with an `id` for `StartMove` or `StartDrain`, which exceeds all earlier ones.
+    AllocateRequestId,
+    /// Like `MoveTimeline` if `id` is the highest so far for `timeline`, and otherwise like `CheckMove`. So a late copy
+    /// replaces no later move.
     StartMove { id: u64, timeline: TimelineId, replicas: Vec<NodeId> },
     /// Answered with the [`Progress`] of a `MoveTimeline`, or refused if that was replaced or cannot finish. It changes nothing.
     CheckMove { timeline: TimelineId, replicas: Vec<NodeId> },
@@ -42,7 +47,8 @@ pub enum DirectoryRequest {
     /// [`Progress`]; repeat the request until that is complete.
     DrainNode { node: NodeId },
     /// Like `DrainNode`, but `node` stays a member until that request, so that its record is read until it has been copied.
-    StartDrain { node: NodeId },
+    /// After a refusal, only a request with a higher `id` starts the drain.
+    StartDrain { id: u64, node: NodeId },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
     /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.

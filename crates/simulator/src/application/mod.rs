@@ -124,7 +124,11 @@ impl ApplicationCluster {
 
 impl ScheduleRunner for ApplicationCluster {
     fn deploy_sources(&mut self, sources: &[(&str, &str)]) -> Result<Token> {
-        let deploy = DirectoryRequest::Deploy { id: self.rng.random(), application: compile_application(sources)? };
+        let deploy = DirectoryRequest::Deploy {
+            id: self.rng.random(),
+            previous: None,
+            application: compile_application(sources)?,
+        };
         let root = match self
             .send_operator_request(&RequestBody::Admin(serde_json::to_string(&AdminRequest::Directory(deploy))?))?
         {
