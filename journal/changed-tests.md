@@ -156,3 +156,12 @@ Checked by the `breakload3` tester, a model.
 |---|---|---|
 | `backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns` | One vat may commit 1,365 turns instead of 63, and they read instead of appending | Weaker by need: the larger share is the fix, and the limit is exactly the new share. Neither form can tell whether a small write is charged. The lower limit and the case of background turns are new |
 | `inline_lane_does_not_fill_a_string_above_its_limit` | It compared the times of both lanes. This tester replaced it with a count of the bytes written to the string | Stricter: 8,300 of 4,000,000 bytes instead of a tenth of the time. Without `string-fill.patch`, each of its three methods fills all |
+
+## With the [acknowledgement of uploads](bug-large-call-on-slow-uplink.md)
+
+`read_message` in `transport/tests.rs` skips the frames that equal an empty notification byte for byte. The `breakdir3` tester found it as strict: such a frame
+is no response and has no address, and every other frame still reaches the assertions.
+
+## With [unknown timelines](bug-follower-accepts-unknown-timelines.md)
+
+The mock of `failover/record.rs` now names timeline 1 only in answers to requests that include it. The assertions are unchanged.

@@ -409,7 +409,7 @@ impl Connection {
             if request_id == NOTIFICATION_REQUEST_ID
                 && let ResponseBody::Topology(topology) = body
             {
-                state.announced_topology = Some(topology);
+                state.announced_topology.get_or_insert_default().nodes.extend(topology.nodes);
                 self.output_available.notify_one();
             } else if let Some(sender) = state.pending.remove(&request_id) {
                 // The caller may have received its answer from another node, or have timed out.

@@ -65,7 +65,11 @@ impl RecordFollower {
     /// Moves the cursor past the turns of every transaction that has been acknowledged. It fails unless each followed timeline
     /// has a leader. A follower of all vats also needs each node that is not dead.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
+        if self.timelines.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
         let survey = self.client.find_record_end(self.timelines.as_deref()).await?;
+        self.refuse_unknown_timeline(&survey).await?;
         let backlogs = self.list_backlogs(&survey)?;
         if let Some((node, error)) = survey.failure.filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
@@ -92,9 +96,13 @@ impl RecordFollower {
 
     /// If it finds none, it fails unless each followed timeline has a majority among the answering nodes, and a leader.
     async fn find_backlogs(&mut self) -> Result<(), Error> {
+        if self.timelines.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
         let (mut led_timelines, mut map_node, start_time) = (BTreeSet::new(), None, Instant::now());
         loop {
             let survey = self.client.survey_turns(self.timelines.as_deref(), false, map_node).await?;
+            self.refuse_unknown_timeline(&survey).await?;
             self.backlogs = self.list_backlogs(&survey)?.into();
             if !self.backlogs.is_empty() {
                 return Ok(());
@@ -106,6 +114,18 @@ impl RecordFollower {
                 result => return result,
             }
         }
+    }
+
+    /// The surveyed maps can be stale, so it fails only if the directory confirms the absence.
+    async fn refuse_unknown_timeline(&self, survey: &TurnSurvey) -> Result<(), Error> {
+        if let Some(&highest) = self.timelines.iter().flatten().max()
+            && survey.replies.iter().all(|(_, reply)| highest.0 >= reply.leadership.timeline_count)
+            && let Err(error) = self.client.list_replica_nodes(highest).await
+            && !error.is_retryable()
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Adds to `led_timelines`, so that elections in different timelines at different times are no failure.

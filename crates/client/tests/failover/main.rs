@@ -487,3 +487,13 @@ async fn key_that_an_overloaded_node_refuses_is_unresolved() {
     let error = prepare_call_with_id(&cluster.create_client(), id, Duration::MAX).send().await.unwrap_err();
     assert!(matches!(error, Error::Unresolved(_)) && error.get_retry_delay().is_some(), "{error:?}");
 }
+
+#[tokio::test]
+async fn upload_acknowledgement_does_not_replace_an_announced_address() {
+    let cluster = MockCluster::start([Role::Leader; 3]).await;
+    let (client, seed) = (cluster.create_client(), cluster.state.lock().seeds.remove(0));
+    let announcement = vatline_model::client::Topology { nodes: vec![(seed.id, seed.address)], ..Default::default() };
+    cluster.state.lock().notifications = vec![announcement, Default::default()];
+    client.send_admin_json(Destination::AnyNode, "{}".into()).await.unwrap();
+    assert_eq!(client.send_admin_json(Destination::Node(seed.id), "{}".into()).await, Ok("1".into()));
+}

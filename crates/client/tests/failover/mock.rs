@@ -56,6 +56,8 @@ pub struct State {
     pub admin_delay: Duration,
     pub admin_request_count: usize,
     pub leader_probe_count: usize,
+    /// Sent before the next response.
+    pub notifications: Vec<Topology>,
     /// The default is all nodes.
     pub replica_count: Option<u32>,
     /// Added to the clock of every node.
@@ -159,6 +161,10 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
             state.lock().admin_request_count += 1;
             let delay = state.lock().admin_delay;
             tokio::time::sleep(delay).await;
+        }
+        let notifications = std::mem::take(&mut state.lock().notifications);
+        for body in notifications.into_iter().map(ResponseBody::Topology) {
+            write_frame(&mut stream, &Response { request_id: 0, body }).await?;
         }
         let answer = answer_request(node, body, &mut state.lock());
         if let Some(body) = answer {

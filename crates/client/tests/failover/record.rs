@@ -19,9 +19,12 @@ async fn start_cluster_with_deposed_leader(mut survey_count: u32, has_empty_disk
     let members = cluster.describe_members();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
         AdminRequest::Directory(DirectoryRequest::ListMembers) => Ok(members.clone()),
-        AdminRequest::Directory(DirectoryRequest::Locate { .. }) => Ok(json!({"timeline": 1, "replicas": [1, 2, 3]})),
-        AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { nodes, .. }) => {
-            Ok(json!((nodes.len() < 2).then_some(1)))
+        AdminRequest::Directory(DirectoryRequest::Locate { timeline: TimelineId(1) }) => {
+            Ok(json!({"timeline": 1, "replicas": [1, 2, 3]}))
+        }
+        AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { nodes, timelines }) => {
+            let is_listed = timelines.is_none_or(|listed| listed.contains(&TimelineId(1)));
+            Ok(json!((is_listed && nodes.len() < 2).then_some(1)))
         }
         AdminRequest::Record(RecordRequest::CountTurns { includes_pending, .. }) if node != 3 => {
             let (term, turn_count, is_leader) = match (node, survey_count) {
@@ -84,4 +87,16 @@ async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
     let outage = client.find_calls("order", None, TurnFilter::default()).await.unwrap().outage;
     let error = outage.expect("the search has succeeded without the second turn");
     assert!(error.to_string().contains("turn index=2"), "{error}");
+}
+
+#[tokio::test]
+async fn a_follower_refuses_unknown_timelines_in_a_list_of_any_length() {
+    let cluster = start_cluster_with_deposed_leader(0, false).await;
+    for timeline_count in [0, 1, 70] {
+        let timelines = (9000..).take(timeline_count).map(TimelineId).collect();
+        let mut follower = cluster.create_client().follow_record(RecordCursor::default(), Some(timelines));
+        let expected = if timeline_count == 0 { Ok(()) } else { Err(ErrorCode::InvalidRequest) };
+        assert_eq!(follower.read_turns(1, Duration::ZERO).await.map(drop).map_err(|error| error.code()), expected);
+        assert_eq!(follower.skip_to_end().await.map_err(|error| error.code()), expected);
+    }
 }
