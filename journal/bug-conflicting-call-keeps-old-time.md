@@ -22,7 +22,15 @@ refused instead, and the next round waits without a thread.
 
 **Costs.** A fetched row may be written later, so it is reserved whole and exclusively; a scan reserves all of its requested range. New rows are not
 prefetched, and each such fetch sends the timeline's whole lock set. `FetchMode::Reserve` has one more flag. Calls with at most one conflict only keep
-their lock sets longer. None of this was measured.
+their lock sets longer.
+
+24 quick and 3 slow callers updated entries under `Date.now() / 50` in three maps for 12 s, on 5 nodes of a debug build and a busy machine. Every sum was right.
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| Quick commits | 3,598, 3,865, 3,383 | 2,624 (and 13 `overloaded`), 3,084, 3,338 |
+| The slowest of them, in s | 0.34, 0.25, 0.35 | 1.06, 0.78, 0.89 |
+| Slow commits | 19, 24, 24 | 25, 27, 28 |
 
 **Queries.** A query that holds reservations still keeps its time. It commits nothing, and that time is between its request and its answer.
 

@@ -12,3 +12,10 @@
 **Cost:** scripts that restore must add the option.
 
 **Test:** `a_restore_needs_an_explicit_key_so_that_it_revives_no_replaced_token` (end to end), which fails with the binary of 0.2.0.
+
+## Revocations by the application
+
+The `review3` reviewer, a model, noted that a restore also undid `replaceRef` and `revoke`, and said nothing. Script: `backup/restore_silently_undoes_replace_ref`.
+
+Those are transactions, which a restore loses like any other after its snapshot. The backup and the key are the same whether or not one ran, so a
+restore can only refuse every old token, as `--new-cluster-key` does, or say so. It now says so. Test: `a_restore_warns_that_it_undoes_later_revocations`.

@@ -104,6 +104,17 @@ fn a_restore_needs_an_explicit_key_so_that_it_revives_no_replaced_token() {
 }
 
 #[test]
+fn a_restore_warns_that_it_undoes_later_revocations() {
+    let cluster = TestCluster::start(1);
+    let (backup, hosts_path) = (take_backup(&cluster, "backup"), cluster.path.join("hosts"));
+    fs::write(&hosts_path, "127.0.0.1\n").unwrap();
+    let key_option = format!("--cluster-key={backup}/cluster.key");
+    let output =
+        TestCluster::new().try_run(&["restore", &backup, &key_option, "--hosts-file", hosts_path.to_str().unwrap()]);
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("`replaceRef`"), "{output:?}");
+}
+
+#[test]
 fn an_unfinished_rotation_does_not_keep_the_next_from_replacing_the_credential() {
     let cluster = TestCluster::start(1);
     let (arguments, path) = (["rotate", "operator-credential", "--keep-old"], cluster.path.join("operator.credential"));
