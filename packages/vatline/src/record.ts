@@ -419,7 +419,8 @@ export class RecordFollower {
 
   async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {
     const connection = this.#router.getConnection(node);
-    const exchange = async () => ((await connection?.connect()) ? connection!.exchange(encodeAdminRequest(request)) : undefined);
+    const exchange = async () =>
+      connection && (await this.#router.connectToNode(connection)) ? connection.exchange(encodeAdminRequest(request)) : undefined;
     const response = await waitAtMost(timeoutMs, exchange());
     if (response?.type === "admin") return JSON.parse(response.json);
     if (response?.type === "refused") throw new RefusedError(response.failure);

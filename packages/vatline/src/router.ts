@@ -38,6 +38,9 @@ const OUTAGE_MONITOR_INTERVAL_MS = 250;
 /** The first and the longest delay between attempts to fetch the nodes after the loss of a connection. */
 const MIN_RECONNECT_DELAY_MS = 10;
 const MAX_RECONNECT_DELAY_MS = 1000;
+/** A request for one particular node tries a detour if the handshake takes longer. */
+const DETOUR_DELAY_MS = 250;
+const DETOUR_POLL_INTERVAL_MS = 10;
 
 export class Route {
   readonly timeline: number;
@@ -137,6 +140,21 @@ export class Router {
     const ready = connections.filter(({ isReady, node }) => isReady && !isAvoided(node));
     const candidates = ready.length > 0 ? ready : connections;
     return candidates[this.#nextNodeIndex++ % candidates.length]!;
+  }
+
+  /** Returns whether the node of `connection` is ready, directly or through another node. */
+  async connectToNode(connection: Connection): Promise<boolean> {
+    if (connection.isReady) return true;
+    const handshake = connection.connect();
+    if (await waitAtMost(DETOUR_DELAY_MS, handshake)) return true;
+    const relays = [...this.#connections.values()].filter(({ isReady, hasDetour }) => isReady && !hasDetour);
+    if (relays.length === 0) return handshake;
+    // A relay can have a cut link too.
+    const detourEnd = connection.runDetour(relays[Math.floor(Math.random() * relays.length)]!).then(() => true);
+    while (!connection.isReady) {
+      if (await waitAtMost(DETOUR_POLL_INTERVAL_MS, detourEnd)) return handshake;
+    }
+    return true;
   }
 
   /** Tries once to learn the addresses of all nodes. */

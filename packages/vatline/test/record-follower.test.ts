@@ -43,11 +43,11 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
   };
   const getConnection = (node: number) => ({
     node,
-    connect: async () => node !== deadNode,
     exchange: (body: Buffer) => exchange(node, body),
   });
   let choiceCount = 0;
-  const router = { getConnection, chooseConnection: () => getConnection(NODES[choiceCount++ % NODES.length]!) };
+  const connectToNode = async ({ node }: { node: number }) => node !== deadNode;
+  const router = { getConnection, connectToNode, chooseConnection: () => getConnection(NODES[choiceCount++ % NODES.length]!) };
   return new RecordFollower(router as unknown as Router, {});
 }
 

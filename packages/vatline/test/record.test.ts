@@ -13,6 +13,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Persistent } from "vatline";
 import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
 
+import { RecordFollower } from "../dist/record.js";
+import { Router } from "../dist/router.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
 interface Shop {
@@ -60,6 +62,20 @@ test("a follower reaches a node whose seed has an outdated address", async (cont
   context.after(() => follower.close());
   for (const deadline = Date.now() + 20_000; ; await sleep(100)) {
     if (await follower.findRecordEnd().catch((error) => assert.ok(Date.now() < deadline, error))) break;
+  }
+});
+
+test("a follower finds the end of the record around a cut link", async (context) => {
+  const config = await loadClientConfig(clusterDirectory);
+  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8").trim();
+  const router = new Router(config, Buffer.alloc(16), operatorCredential);
+  context.after(() => router.close());
+  // The certificate at that address is not the node's.
+  const { address } = config.seeds[0]!;
+  const connection = Object.assign(router.getConnection(config.seeds[2]!.id)!, { seedAddress: address });
+  Object.defineProperty(connection, "address", { get: () => address, set() {} });
+  for (const deadline = Date.now() + 20_000; ; await sleep(100)) {
+    if (await new RecordFollower(router, {}).findEnd().catch((error) => assert.ok(Date.now() < deadline, error))) break;
   }
 });
 
