@@ -5,6 +5,7 @@
 //!
 //! # Invariants
 //! - No node sees a version that is not committed.
+//! - A row that a command writes commits in the same entry as its edits, so those are written ahead of their proposal.
 //! - Every reply, a refusal too, waits for an entry that was proposed after its command arrived. So it reflects every
 //!   earlier command, and a deposed leader never answers.
 
@@ -106,7 +107,17 @@ impl Leader {
         let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
         let is_paused = matches!(command, Command::GrantSpares { .. }) && context.now < self.grants_paused_until;
         if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
+            let writes_rows = matches!(
+                command,
+                Command::Deploy { .. }
+                    | Command::StartMove { .. }
+                    | Command::MoveTimeline { .. }
+                    | Command::StartDrain { .. }
+            );
             let result = self.execute_command(context, timelines, sender, command);
+            if writes_rows {
+                self.write_edits(timelines);
+            }
             self.replies.insert((sender, id), (version, result));
         }
     }
@@ -145,10 +156,11 @@ impl Leader {
         }
         self.spares.check_old_grants(context, &self.map);
 
+        let has_new_version = self.map.has_edits() || self.map.version() > context.map.version();
         let has_work = self.map.has_edits() || self.spares.has_edits() || !self.replies.is_empty();
         if self.proposal.is_none() && has_work {
             let interval = VERSION_INTERVAL_PER_NODE * self.map.members().count() as u32;
-            if !self.map.has_edits() || context.poll_timer(&mut self.next_version_time, interval) {
+            if !has_new_version || context.poll_timer(&mut self.next_version_time, interval) {
                 self.propose_edits(context, timelines);
             } else {
                 context.wake_at(self.next_version_time);
@@ -156,11 +168,15 @@ impl Leader {
         }
     }
 
-    fn propose_edits(&mut self, context: &Context, timelines: &mut impl Timelines) {
+    fn write_edits(&mut self, timelines: &mut impl Timelines) {
         for (key, record) in self.map.seal_edits() {
             timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
         }
         self.spares.write_edits(timelines);
+    }
+
+    fn propose_edits(&mut self, context: &Context, timelines: &mut impl Timelines) {
+        self.write_edits(timelines);
         self.proposal = Some(Proposal {
             entry: timelines.request_commit(TimelineId::DIRECTORY, Timestamp::default(), Urgency::Immediate),
             is_committed: false,

@@ -2,6 +2,7 @@
 
 mod deploys;
 mod disks;
+mod failovers;
 mod harness;
 mod leaders;
 mod moves;
