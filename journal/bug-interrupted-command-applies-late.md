@@ -1,7 +1,7 @@
 # A paused node applied an interrupted deploy or move, or a refused drain
 
 **Finder:** the `breakdir3` tester, a model. **Scripts:** `clients/interrupted_deploy_reverts_later_deploy`, `clients/interrupted_move_reverts_later_move`
-(it showed the bug in 2 of 5 runs) and `clients/refused_drain_starts_later`.
+(it showed the bug in 3 of 6 runs) and `clients/refused_drain_starts_later`.
 
 **Symptom:** a command waited for a paused node, and was interrupted. The operator then deployed other code, or moved the vat to 5 replicas. When the node resumed,
 the earlier request replaced that. A drain that another node had refused started once the operator had added a node, as the refusal asked.

@@ -395,6 +395,13 @@ export class RecordFollower {
     removeDeposedLeaders(replies);
     const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
     this.#mapNode = newest.node;
+    const unknownTimeline = this.#timelines?.find((timeline) => timeline >= newest.leadership.timeline_count);
+    if (unknownTimeline !== undefined) {
+      // The map can be stale, so only the directory can confirm the absence.
+      await this.#askNode(newest.node, { directory: { locate: { timeline: unknownTimeline } } }, COUNT_TIMEOUT_MS).catch((error) => {
+        if (!isRetryable(error)) throw error;
+      });
+    }
     return {
       backlogs: [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline),
       replies,

@@ -79,6 +79,11 @@ test("a follower finds the end of the record around a cut link", async (context)
   }
 });
 
+test("a follower refuses a timeline that does not exist", async () => {
+  const batches = client.followRecord({ timelines: [9_000_000], signal: AbortSignal.timeout(25_000) });
+  await assert.rejects(batches.next(), { code: "invalid_request" });
+});
+
 test("the example pays once and indexes every title while it and a leader are killed", async (context) => {
   const [provider, lines] = [startExample("provider.ts"), [] as string[]];
   createInterface(provider.stdout).on("line", (line) => lines.push(line));
