@@ -424,3 +424,22 @@ Five runs at 82d46c2, with no other work on the machine and up to three at a tim
 |---|---|---|---|---|---|
 | Operations | 75,005 | 75,003 | 75,394 | 75,003 | 75,002 |
 | Committed at the first answer | 53,121 | 51,595 | 55,811 | 54,070 | 53,328 |
+
+## A refusal after an outage, at 9eb6dac
+
+`promises_hold_under_process_faults` failed `availability` once at a load average of 90, with 54% of its calls shed. A download that does not use the
+lost timeline 2 was refused for the window of that timeline's stream. It was sent 9.6 s into the outage of 10 s, and was answered at 14.7 s, after 1.4 s in the window.
+No such refusal arrived between 1.4 s and the end of the outage. So the call probably joined the stream after its sequencer had returned. The check judges an
+exchange by its start, and cannot tell that from a call which the lost timeline held. It is unchanged, since an exemption would weaken it.
+
+## The loads of disks, backups and secrets, at 90da3a3
+
+They ran side by side at a load average near 90, each once, and found no violation.
+
+| Load | Seed | Checked |
+|---|---|---|
+| `replication/storage_faults_load.py`, faults of processes, copies and links | 3101 | 1,471 writes and 1,484 reads |
+| The same, on loop devices | 3102 | 1,221 writes and 1,233 reads |
+| `backup/backup_load.py` | Random | 9 restores of 17,297 calls |
+| `access/rotation_load.py`, with and without `--faults` | 3101 | 6,428 calls, 102 interrupted rotations, 1,445 uses of old secrets |
+| `access/revocation_load.py --faults` | 3101 | 5,170 calls and 7,390 refusals in 49 epochs |
