@@ -146,7 +146,10 @@ impl ClusterDirectory {
         let _lock = self.lock_manifest()?;
         let (client_config, manifest) = (ClientConfig::load(&self.path)?, self.read_manifest()?);
         let id = node.member.id;
-        ensure!(manifest.nodes.iter().all(|listed| listed.id != id), "{MANIFEST_FILE} already has node_id={id}");
+        ensure!(
+            manifest.nodes.iter().all(|listed| listed.id != id),
+            "{MANIFEST_FILE} already has node_id={id}; if its `node add` was interrupted, run `vatline node drain {id}` first"
+        );
         check_addresses_unused(node, &client_config, &manifest)?;
         self.write_nodes(std::slice::from_ref(node), archive, client_config, manifest)
     }

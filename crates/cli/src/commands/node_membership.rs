@@ -227,6 +227,14 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     let client = cluster.create_operator_client()?;
     // The drained node cannot report its own removal, because nobody talks to it any more.
     let mut other_nodes = list_node_ids(&client).await?;
+    if !other_nodes.contains(&node) && unlist_unannounced_node(&client, &cluster, node).await? {
+        return if cluster.is_json {
+            print_json(&json!({"id": node, "state": MemberState::Removed, "is_stopped": false, "is_spool_empty": true,
+                "is_record_copied": true}))
+        } else {
+            print_line(format!("Node {node} never became a member, and is removed from cluster.json."))
+        };
+    }
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
     let id = allocate_request_id(&client).await?;
@@ -269,6 +277,21 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     } else {
         print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
     }
+}
+
+/// Returns true if an interrupted `node add` had left `node` in the cluster directory, without making it a member.
+async fn unlist_unannounced_node(client: &Client, cluster: &ClusterOptions, node: NodeId) -> anyhow::Result<bool> {
+    if !ClusterDirectory::exists(&cluster.directory) {
+        return Ok(false);
+    }
+    let directory = ClusterDirectory::open(&cluster.directory)?;
+    let members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
+    let is_unannounced = members.iter().all(|known| known.member.id != node)
+        && directory.read_manifest()?.nodes.iter().any(|listed| listed.id == node);
+    if is_unannounced {
+        directory.unlist_node(node)?;
+    }
+    Ok(is_unannounced)
 }
 
 /// Repeats `request` until `node` has no replicas. Afterwards the first of `other_nodes` is one that has answered.

@@ -90,3 +90,16 @@ fn a_certificate_rotation_does_not_omit_a_node_that_is_being_added() {
     cluster.assert_failure(&["rotate", "certificates"], "these nodes do not answer: 2");
     assert_eq!(cluster.run_json(&["rotate", "certificates", "--force"])["excluded_nodes"][0], 2);
 }
+
+#[test]
+fn a_drain_removes_the_node_of_an_interrupted_add() {
+    let (cluster, port) = (TestCluster::start(1), reserve_ports(2));
+    let plan = vatline_server::NodePlan::new(vatline_model::NodeId(2), "127.0.0.1", port.into(), "").unwrap();
+    vatline_server::ClusterDirectory::open(&cluster.path).unwrap().add_node(&plan, None).unwrap();
+    let add_arguments = ["node", "add", "--no-start", "--port", &port.to_string()];
+    cluster.assert_failure(&add_arguments, "already has node_id=2");
+    cluster.run(&["node", "drain", "2"]);
+    cluster.assert_failure(&["node", "drain", "2"], "node=2 is not a member");
+    cluster.run(&["rotate", "certificates"]);
+    cluster.run(&add_arguments);
+}
