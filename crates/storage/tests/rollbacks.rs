@@ -1,6 +1,6 @@
 //! Starts on snapshots of the data directory's device, while the log's witness remains.
 
-use std::{fs, path::PathBuf};
+use std::{fs, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -9,7 +9,7 @@ use vatline_storage::{DataDirectory, DataDirectoryOptions, DiskCondition, LogBat
 
 struct LogSnapshot {
     segments: Vec<(Vec<u8>, PathBuf)>,
-    branch_id: Value,
+    boot_record: Value,
 }
 
 struct WitnessedDirectory {
@@ -37,6 +37,19 @@ impl WitnessedDirectory {
         log.commit_batches(&[batch]).map(|_| condition)
     }
 
+    fn append_and_take_snapshot(&self) -> LogSnapshot {
+        self.append_record().unwrap();
+        self.take_snapshot()
+    }
+
+    /// Returns the path of the witness.
+    fn assert_refused(&self) -> PathBuf {
+        match self.append_record() {
+            Err(StorageError::RolledBack { witness_path, .. }) => witness_path,
+            result => panic!("unexpected result={result:?}"),
+        }
+    }
+
     fn read_boot_record(&self) -> Value {
         serde_json::from_slice(&fs::read(self.path.join("active/boot.json")).unwrap()).unwrap()
     }
@@ -44,14 +57,16 @@ impl WitnessedDirectory {
     fn take_snapshot(&self) -> LogSnapshot {
         let paths = fs::read_dir(self.path.join("active/log")).unwrap().map(|entry| entry.unwrap().path());
         let segments = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
-        LogSnapshot { segments, branch_id: self.read_boot_record()["branch_id"].take() }
+        LogSnapshot { segments, boot_record: self.read_boot_record() }
     }
 
     /// It keeps the current boot marker, because the marker of a device's snapshot is valid too.
     fn restore_snapshot(&self, snapshot: &LogSnapshot) {
         snapshot.segments.iter().for_each(|(contents, path)| fs::write(path, contents).unwrap());
         let mut record = self.read_boot_record();
-        record["branch_id"] = snapshot.branch_id.clone();
+        for field in ["branch_id", "ancestor_branch_ids"] {
+            record[field] = snapshot.boot_record[field].clone();
+        }
         fs::write(self.path.join("active/boot.json"), record.to_string()).unwrap();
     }
 }
@@ -59,10 +74,7 @@ impl WitnessedDirectory {
 #[test]
 fn start_on_an_older_snapshot_hides_no_other_rollback() {
     let directory = WitnessedDirectory::new(true);
-    let snapshots = [(); 6].map(|()| {
-        directory.append_record().unwrap();
-        directory.take_snapshot()
-    });
+    let snapshots = [(); 6].map(|()| directory.append_and_take_snapshot());
     let start_on_snapshot = |snapshot: &LogSnapshot| {
         directory.restore_snapshot(snapshot);
         let condition = directory.append_record().unwrap();
@@ -80,20 +92,67 @@ fn start_on_an_older_snapshot_hides_no_other_rollback() {
 #[test]
 fn unreplicated_log_that_is_rolled_back_is_refused_until_its_witness_is_deleted() {
     let directory = WitnessedDirectory::new(false);
-    let [old_snapshot, current_snapshot] = [(); 2].map(|()| {
-        directory.append_record().unwrap();
-        directory.take_snapshot()
-    });
-    let get_witness_path = || match directory.append_record() {
-        Err(StorageError::RolledBack { witness_path, .. }) => witness_path,
-        result => panic!("unexpected result={result:?}"),
-    };
+    let [old_snapshot, current_snapshot] = [(); 2].map(|()| directory.append_and_take_snapshot());
     directory.restore_snapshot(&old_snapshot);
-    assert_eq!(get_witness_path(), get_witness_path());
+    assert_eq!(directory.assert_refused(), directory.assert_refused());
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 
     directory.restore_snapshot(&old_snapshot);
-    fs::remove_file(get_witness_path()).unwrap();
+    fs::remove_file(directory.assert_refused()).unwrap();
     assert_eq!([(); 2].map(|()| directory.append_record().unwrap()), [DiskCondition::Intact; 2]);
+}
+
+#[test]
+fn rollback_is_refused_only_if_the_witnessed_log_had_a_sole_replica() {
+    let directory = WitnessedDirectory::new(true);
+    let set_unreplicated = |value| DataDirectory::set_unreplicated(&directory.path, value).unwrap();
+    let replicated_snapshot = directory.append_and_take_snapshot();
+    set_unreplicated(true);
+    let unreplicated_snapshot = directory.append_and_take_snapshot();
+    set_unreplicated(false);
+    directory.restore_snapshot(&replicated_snapshot);
+    directory.assert_refused();
+
+    directory.restore_snapshot(&unreplicated_snapshot);
+    directory.append_record().unwrap();
+    set_unreplicated(true);
+    directory.restore_snapshot(&unreplicated_snapshot);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+}
+
+#[test]
+fn longer_log_is_refused_after_an_accepted_rollback_has_abandoned_it() {
+    let directory = WitnessedDirectory::new(false);
+    let [old_snapshot, .., abandoned_snapshot] = [(); 4].map(|()| directory.append_and_take_snapshot());
+    directory.restore_snapshot(&old_snapshot);
+    fs::remove_file(directory.assert_refused()).unwrap();
+    let current_snapshot = directory.append_and_take_snapshot();
+    directory.restore_snapshot(&abandoned_snapshot);
+    directory.assert_refused();
+    directory.restore_snapshot(&current_snapshot);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
+}
+
+#[test]
+fn current_log_passes_the_witness_of_a_former_machine_and_needs_no_boot_record() {
+    let mut directory = WitnessedDirectory::new(false);
+    directory.append_record().unwrap();
+    for name in ["second", "third", "witness", "second"] {
+        directory.options.witness_directory = Some(directory.path.with_file_name(name));
+        assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
+    }
+    fs::remove_file(directory.path.join("active/boot.json")).unwrap();
+    assert_eq!([(); 2].map(|()| directory.append_record().unwrap()), [DiskCondition::Copied; 2]);
+}
+
+#[test]
+fn read_only_witness_still_reveals_a_rollback() {
+    let directory = WitnessedDirectory::new(false);
+    let [old_snapshot, current_snapshot] = [(); 2].map(|()| directory.append_and_take_snapshot());
+    directory.restore_snapshot(&old_snapshot);
+    fs::set_permissions(directory.assert_refused(), fs::Permissions::from_mode(0o444)).unwrap();
+    directory.assert_refused();
+    directory.restore_snapshot(&current_snapshot);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 }

@@ -31,9 +31,25 @@ struct BootRecord {
 pub(super) struct BootState {
     /// Set when a start finds a copy, and kept until replication has taken note.
     pub is_copy: bool,
-    /// It changes when a start finds the log rolled back.
+    /// It changes when a start finds the log rolled back, or finds no witness.
     #[serde(default)]
     pub branch_id: u64,
+    #[serde(default)]
+    pub ancestor_branch_ids: Vec<u64>,
+    /// The record is missing or invalid.
+    #[serde(skip)]
+    pub is_branch_unknown: bool,
+}
+
+impl BootState {
+    pub fn begin_branch(&mut self, branch_id: u64) {
+        self.ancestor_branch_ids.push(std::mem::replace(&mut self.branch_id, branch_id));
+    }
+
+    /// Returns true if the log is known to have no record that was written in `branch_id`.
+    pub fn lacks_branch(&self, branch_id: u64) -> bool {
+        !self.is_branch_unknown && branch_id != self.branch_id && !self.ancestor_branch_ids.contains(&branch_id)
+    }
 }
 
 /// Leaves out the device number, which can change at a reboot.
@@ -49,7 +65,7 @@ struct Fingerprint {
 pub(super) fn read_boot_state(directory: &Path) -> Result<BootState, StorageError> {
     let record = files::read_optional(&directory.join(RECORD_NAME))?;
     let Some(record) = record.and_then(|json| serde_json::from_slice::<BootRecord>(&json).ok()) else {
-        return Ok(BootState { is_copy: true, branch_id: 0 });
+        return Ok(BootState { is_copy: true, branch_id: 0, ancestor_branch_ids: Vec::new(), is_branch_unknown: true });
     };
     let fingerprint = read_fingerprint(directory, &record.marker_name);
     let is_copy = record.state.is_copy || !fingerprint.is_ok_and(|fingerprint| fingerprint == record.fingerprint);

@@ -27,7 +27,7 @@ use vatline_model::NodeId;
 
 use crate::{
     FileDisk, LogOptions, LogSequence, LogWriter, StateReader, StateStore, StorageError, files,
-    log::{LogWitness, parse_segment_name},
+    log::{LogWitness, parse_segment_name, read_witness},
     open_log,
     state::{LsmStore, list_unknown_files},
 };
@@ -145,7 +145,7 @@ impl DataDirectory {
         }
         files::sync_directory(path)?;
         identity::check_and_upgrade_identity(&active_path, options)?;
-        let BootState { is_copy, branch_id } = boot::read_boot_state(&active_path)?;
+        let mut state = boot::read_boot_state(&active_path)?;
 
         move_unknown_files(path)?;
         let lock = lock.try_clone().map_err(StorageError::wrap_io("duplicate the lock of", path))?;
@@ -155,49 +155,59 @@ impl DataDirectory {
         if log.had_corrupt_tail {
             tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
         }
-        let new_branch_id = detect_rollback(path, options, &mut log, branch_id)?;
+        log.get_handle().set_unreplicated(path.join(UNREPLICATED_NAME).exists());
+        state.is_copy |= detect_rollback(path, options, &mut log, &mut state)?;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
             DiskCondition::Fresh
-        } else if is_copy || new_branch_id.is_some() || log.had_corrupt_tail {
+        } else if state.is_copy || log.had_corrupt_tail {
             DiskCondition::Copied
         } else {
             DiskCondition::Intact
         };
-        let branch_id = new_branch_id.unwrap_or(branch_id);
-        boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, branch_id })?;
+        boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, ..state })?;
         Ok(Self { condition, log, store: Arc::new(store) })
     }
 }
 
-/// Attaches the witness to `log`. If it has seen records that `log` lacks, returns the id of the branch that begins.
+/// Attaches the witness to `log`, and returns true if it has seen records that `log` lacks. `state` gets a new branch
+/// unless the witness confirms its present one.
 fn detect_rollback(
     path: &Path,
     options: &DataDirectoryOptions,
     log: &mut LogWriter,
-    branch_id: u64,
-) -> Result<Option<u64>, StorageError> {
-    let Some(directory) = &options.witness_directory else { return Ok(None) };
-    let (witness, witnessed_sequence) = match LogWitness::open(directory, log.log_id(), branch_id) {
-        Ok(opened) => opened,
-        Err(error) => {
-            tracing::error!(%error, ?directory, "cannot open the log's witness, so only peers can detect a rollback");
-            return Ok(None);
-        }
+    state: &mut BootState,
+) -> Result<bool, StorageError> {
+    let Some(directory) = &options.witness_directory else { return Ok(false) };
+    let witness_path = directory.join(format!("{:016x}", log.log_id()));
+    let log_error = |error: &io::Error| {
+        tracing::error!(%error, ?directory, "cannot open the log's witness, so only peers can detect a rollback");
     };
-    let durable_sequence = log.get_handle().get_durable_sequence();
-    let witness = log.witness.insert(witness);
-    if durable_sequence >= witnessed_sequence {
-        return Ok(None);
+    let witnessed_log = read_witness(&witness_path).inspect_err(log_error).ok().flatten();
+    let mut is_rolled_back = false;
+    if let Some(witnessed) = &witnessed_log {
+        let durable_sequence = log.get_handle().get_durable_sequence();
+        let witnessed_sequence = witnessed.get_expected_sequence(state.branch_id);
+        is_rolled_back = durable_sequence < witnessed_sequence;
+        let is_unreplicated = witnessed.is_unreplicated || !options.is_replicated;
+        if is_unreplicated && (is_rolled_back || state.lacks_branch(witnessed.branch_id)) {
+            let reason = if is_rolled_back {
+                format!("durable_sequence={durable_sequence}, but witnessed_sequence={witnessed_sequence}")
+            } else {
+                "the node has since run on another copy of it".into()
+            };
+            return Err(StorageError::RolledBack { path: path.to_owned(), witness_path, reason });
+        }
+        if is_rolled_back {
+            tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+        }
     }
-    if !options.is_replicated {
-        let (path, witness_path) = (path.to_owned(), witness.path.clone());
-        return Err(StorageError::RolledBack { path, witness_path, durable_sequence, witnessed_sequence });
+    if is_rolled_back || witnessed_log.is_none() {
+        state.begin_branch(generate_id(path)?);
     }
-    tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
-    witness.branch_id = generate_id(path)?;
-    Ok(Some(witness.branch_id))
+    log.witness = LogWitness::open(&witness_path, state.branch_id, witnessed_log.as_ref()).inspect_err(log_error).ok();
+    Ok(is_rolled_back)
 }
 
 /// Durably creates the directory `path` if necessary, and locks it.

@@ -21,6 +21,11 @@ impl LogHandle {
         self.pool.get_durable_sequence()
     }
 
+    /// Sets whether the log has the only replica of a timeline. Its witness notes that from the next sync on.
+    pub fn set_unreplicated(&self, is_unreplicated: bool) {
+        self.pool.set_unreplicated(is_unreplicated);
+    }
+
     /// Returns the sequence of the oldest record that can be read.
     pub fn get_first_sequence(&self) -> LogSequence {
         self.pool.lock_state().used[0].first_sequence

@@ -31,7 +31,7 @@ pub use format::MIN_FRAME_BYTES;
 pub(crate) use format::parse_segment_name;
 pub use handle::LogHandle;
 pub use recovery::open_log;
-pub(crate) use witness::LogWitness;
+pub(crate) use witness::{LogWitness, read_witness};
 pub use writer::LogWriter;
 
 #[derive(Clone, Debug)]

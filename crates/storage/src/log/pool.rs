@@ -9,7 +9,7 @@ use std::{
     io,
     sync::{
         Arc, Condvar, Mutex, MutexGuard,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -38,6 +38,7 @@ pub(super) struct SegmentPool {
     pub disk: Arc<dyn Disk>,
     pub options: LogOptions,
     durable_sequence: AtomicU64,
+    is_unreplicated: AtomicBool,
     state: Mutex<PoolState>,
     state_changed: Condvar,
     task_finished: Condvar,
@@ -74,8 +75,16 @@ impl SegmentPool {
         let mut state = PoolState { used, spares, truncation_point, recent_bytes: 0, error: None, is_closed: false };
         state.recent_bytes = state.get_spare_bytes();
         let durable_sequence = AtomicU64::new(durable_sequence.0);
-        let (state_changed, task_finished) = Default::default();
-        Self { disk, options, durable_sequence, state: Mutex::new(state), state_changed, task_finished }
+        let (is_unreplicated, state_changed, task_finished) = Default::default();
+        Self {
+            disk,
+            options,
+            durable_sequence,
+            is_unreplicated,
+            state: Mutex::new(state),
+            state_changed,
+            task_finished,
+        }
     }
 
     pub(super) fn lock_state(&self) -> MutexGuard<'_, PoolState> {
@@ -88,6 +97,14 @@ impl SegmentPool {
 
     pub(super) fn set_durable_sequence(&self, sequence: LogSequence) {
         self.durable_sequence.store(sequence.0, Ordering::Release);
+    }
+
+    pub(super) fn is_unreplicated(&self) -> bool {
+        self.is_unreplicated.load(Ordering::Acquire)
+    }
+
+    pub(super) fn set_unreplicated(&self, is_unreplicated: bool) {
+        self.is_unreplicated.store(is_unreplicated, Ordering::Release);
     }
 
     /// Blocks until `spare_count` spares exist, which is at most [`MIN_SPARE_COUNT`].

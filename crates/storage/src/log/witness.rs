@@ -4,44 +4,67 @@
 //! kernel runs, and a lower bound after a power loss. It never exceeds what the log has had, so its loss is harmless.
 //!
 //! A log that continues after a rollback reuses sequences, so it gets a new *branch* id, which its data directory stores.
-//! The file has three little-endian `u64`: the sequence of the latest branch, its id, and the highest sequence of any branch.
+//! So does a log that finds no witness. The file has four little-endian `u64`: the fields of [`WitnessedLog`].
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use super::LogSequence;
 
-pub(crate) struct LogWitness {
-    pub path: PathBuf,
-    /// The branch of the open log.
+pub(crate) struct WitnessedLog {
+    sequence: u64,
     pub branch_id: u64,
+    /// The highest sequence of any branch.
+    max_sequence: u64,
+    /// See [`super::LogHandle::set_unreplicated`].
+    pub is_unreplicated: bool,
+}
+
+impl WitnessedLog {
+    /// Returns the sequence that a log of `branch_id` has unless it was rolled back.
+    pub fn get_expected_sequence(&self, branch_id: u64) -> LogSequence {
+        LogSequence(if branch_id == self.branch_id { self.sequence } else { self.max_sequence })
+    }
+}
+
+/// Returns `None` if the file at `path` is absent or empty.
+pub(crate) fn read_witness(path: &Path) -> io::Result<Option<WitnessedLog>> {
+    let contents = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
+    let [sequence, branch_id, max_sequence, unreplicated_flag] =
+        std::array::from_fn(|index| contents.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes));
+    let is_unreplicated = unreplicated_flag != 0;
+    Ok((sequence > 0).then_some(WitnessedLog { sequence, branch_id, max_sequence, is_unreplicated }))
+}
+
+pub(crate) struct LogWitness {
+    path: PathBuf,
+    /// The branch of the open log.
+    branch_id: u64,
     max_sequence: u64,
     file: File,
     has_failed: bool,
 }
 
 impl LogWitness {
-    /// Opens or creates the file of `log_id` in `directory`. It also returns the sequence that a log of `branch_id` has
-    /// unless it was rolled back.
-    pub fn open(directory: &Path, log_id: u64, branch_id: u64) -> io::Result<(Self, LogSequence)> {
-        fs::create_dir_all(directory)?;
-        let (path, mut contents) = (directory.join(format!("{log_id:016x}")), Vec::new());
-        let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        file.read_to_end(&mut contents)?;
-        let [sequence, latest_branch_id, max_sequence] =
-            std::array::from_fn(|index| contents.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes));
-        let expected_sequence = if branch_id == latest_branch_id { sequence } else { max_sequence };
-        Ok((Self { path, branch_id, max_sequence, file, has_failed: false }, LogSequence(expected_sequence)))
+    /// Opens or creates the file at `path`, whose contents are `previous`.
+    pub fn open(path: &Path, branch_id: u64, previous: Option<&WitnessedLog>) -> io::Result<Self> {
+        fs::create_dir_all(path.parent().expect("the path has a file name"))?;
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let max_sequence = previous.map_or(0, |previous| previous.max_sequence);
+        Ok(Self { path: path.to_owned(), branch_id, max_sequence, file, has_failed: false })
     }
 
     /// Logs the first of consecutive errors.
-    pub fn write_sequence(&mut self, sequence: LogSequence) {
+    pub fn write_sequence(&mut self, sequence: LogSequence, is_unreplicated: bool) {
         self.max_sequence = self.max_sequence.max(sequence.0);
-        let contents = [sequence.0, self.branch_id, self.max_sequence].map(u64::to_le_bytes);
+        let contents = [sequence.0, self.branch_id, self.max_sequence, is_unreplicated.into()].map(u64::to_le_bytes);
         let result = self.file.write_all_at(contents.as_flattened(), 0);
         let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
         if let (Err(error), false) = (result, had_failed) {

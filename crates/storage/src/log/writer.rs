@@ -88,7 +88,9 @@ impl LogWriter {
         }
         if self.pool.get_durable_sequence() < self.written_sequence {
             self.segment.sync_data().inspect_err(|_| self.has_failed = true)?;
-            self.witness.iter_mut().for_each(|witness| witness.write_sequence(self.written_sequence));
+            if let Some(witness) = &mut self.witness {
+                witness.write_sequence(self.written_sequence, self.pool.is_unreplicated());
+            }
             self.pool.set_durable_sequence(self.written_sequence);
         }
         Ok(self.written_sequence)
