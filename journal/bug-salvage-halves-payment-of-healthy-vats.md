@@ -20,3 +20,8 @@ If the sequencer's and the mirror's disks are lost before a branch has logged it
 [was rejected](bug-hot-object-blocks-without-directory.md).
 
 So the script still fails if the mirror's survivor lags too. The salvage listed every partial payment of those runs as uncertain.
+
+**Later runs.** With a current mirror, a second tester omitted the sequencer's vat in three salvages, and took the directory's majority in three. No payment between healthy vats was partial or lost.
+
+**Duration.** A salvage that lacks every replica of a vat waits 20 s for one, and 3 s for each round of requests to the lost nodes. With 3 and with 108 such vats, omitting them took 30 and 31 s.
+With 3, the refusal without `--omit-missing-timelines` took 79 s, because it makes three attempts.

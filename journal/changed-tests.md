@@ -112,6 +112,7 @@ and CI gained seed 4. Like its original, it stops at the first failing seed, so 
 
 Two nodes now [refuse a rolled-back log](bug-single-node-serves-rolled-back-data.md). So `a_refuted_disk_keeps_its_only_copy_for_a_salvage`, `a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk`,
 `replication/refuted_disk_discards_only_copy` and `backup/salvage_reports_whole_payment_as_partial` delete the witness, as the refusal says. Their assertions are unchanged.
+A tester compared all four by reading, and ran them. They are as strict: each restores a copy of the files, which the boot marker reveals without the witness, so the node takes the same path.
 
 ## With [the first upload to the archive](bug-first-upload-to-mount-point.md)
 
