@@ -8,7 +8,7 @@ use vatline_model::{NodeId, Now, TimelineId, Timestamp, admin::transaction::Tran
 
 use crate::{
     Host, Output, Requester, Settings,
-    admission::{Backpressure, ChannelMemory},
+    admission::{Backpressure, ChannelMemory, UploadMemory},
     clock::Clock,
     leader::{Gated, HistoryAccount},
     read_order::KnownClocks,
@@ -33,6 +33,7 @@ pub(crate) struct Services {
     pub history: HistoryAccount,
     pub backpressure: Backpressure,
     pub channel_memory: ChannelMemory,
+    pub upload_memory: UploadMemory,
     /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
     pub stepping_leaders: VecDeque<TimelineId>,
 }
@@ -55,6 +56,7 @@ impl Services {
             history: HistoryAccount::default(),
             backpressure: Backpressure::default(),
             channel_memory: ChannelMemory::default(),
+            upload_memory: UploadMemory::default(),
             stepping_leaders: VecDeque::new(),
         }
     }

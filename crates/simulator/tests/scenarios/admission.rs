@@ -93,6 +93,29 @@ fn outcome_requests_and_repeats_are_answered_while_new_calls_are_refused() -> Te
 }
 
 #[test]
+fn waiting_repeats_are_bounded_in_bytes_and_in_number() -> TestResult {
+    for (limit_bytes, max_running_count) in [(256 << 10, 1000), (1 << 30, 40)] {
+        let mut simulation = start_cluster_with(|settings| {
+            settings.transaction.memory = MemoryBudget::new(limit_bytes, || 0);
+            settings.transaction.max_running_transactions = max_running_count;
+        })?;
+        let leader = simulation.find_leader(B)?;
+        simulation.cluster.set_paused(leader, true);
+        let (program, task) = submit_transfer(&mut simulation);
+        let mut tasks = vec![task];
+        tasks.extend((0..100).map(|_| simulation.clients.submit_repeat(simulation.time(), program)));
+        simulation.run_for(Duration::from_millis(30))?;
+        let running_count = sum_reports(&simulation, None, |report| report.running_transaction_count);
+        assert!((2..=21).contains(&running_count), "running_count={running_count}");
+        simulation.cluster.set_paused(leader, false);
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 101]);
+        assert_eq!(get_length(&mut simulation, B, 0)?, 1);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn messages_and_timers_wait_for_memory() -> TestResult {
     let (mut simulation, usage) = start_cluster_with_memory()?;
     let create_send = |index: u64| {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{TimelineId, Timestamp, TurnEffect, TurnView};
+use vatline_model::{MemoryBudget, TimelineId, Timestamp, TurnEffect, TurnView};
 use vatline_simulator::{
     Simulation,
     cluster::Crash,
@@ -35,6 +35,24 @@ fn a_large_attempt_has_bounded_frames_and_outlasts_the_recovery_timeout() -> Tes
     assert!(max_frame_bytes < Some(2 << 20), "max_frame_bytes={max_frame_bytes:?}");
     assert_eq!(count_recoveries(&mut simulation), initial_count);
     simulation.verify()
+}
+
+/// With the smaller budget, each upload alone exceeds the bound.
+#[test]
+fn concurrent_uploads_above_the_bound_of_their_receiver_commit_in_turn() -> TestResult {
+    for (limit_bytes, is_retry_expected) in [(1 << 30, false), (64 << 20, true)] {
+        let mut simulation =
+            start_cluster_with(|settings| settings.transaction.memory = MemoryBudget::new(limit_bytes, || 0))?;
+        let count_attempts = |simulation: &Simulation| sum_reports(simulation, None, |report| report.attempts_total);
+        let initial_count = count_attempts(&simulation);
+        let tasks = [(A, 0..8000), (C, 8000..16_000)].map(|(root, elements)| {
+            let steps = elements.map(|element| Step::Insert { set: Set::Rows(B), element });
+            simulation.submit_call(root, steps.collect()).1
+        });
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 2]);
+        assert_eq!(count_attempts(&simulation) - initial_count > 2, is_retry_expected);
+    }
+    Ok(())
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod fair_queue;
 mod rule;
 #[cfg(test)]
 mod tests;
+mod upload_memory;
 mod window;
 
 pub(crate) use backpressure::{Backpressure, MessageOrigin, PROGRESS_INTERVAL};
@@ -29,4 +30,5 @@ pub(crate) use byte_share::ByteShare;
 pub(crate) use channel_memory::{ChannelMemory, MAX_SMALL_SHIPMENT_BYTES};
 pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
 pub(crate) use rule::{AdmissionRule, Overload};
+pub(crate) use upload_memory::{UploadMemory, UploadShare};
 pub(crate) use window::CongestionWindow;

@@ -85,6 +85,10 @@ impl RowFootprint {
 }
 
 impl Footprint {
+    pub(crate) fn estimate_heap_bytes(&self) -> usize {
+        self.get_step_cost() * BYTES_PER_COST
+    }
+
     pub fn compute_commit_cost(&self) -> usize {
         let row_costs = self.rows.iter().map(|(_, row)| row.get_commit_cost());
         row_costs.sum::<usize>() + self.scans.get_step_cost() + self.sends.len() * WRITE_COST

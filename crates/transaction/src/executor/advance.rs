@@ -38,9 +38,8 @@ impl Executor {
             if let Some(body) = answer {
                 return self.finish(context, transaction, body, Durability::Proposed);
             }
-            if let Some(original) = self.find_original(&transaction) {
-                original.repeats.push(transaction.id);
-                return self.suspend(context, transaction, Phase::Repeating);
+            if self.find_original(&transaction).is_some() {
+                return self.queue_repeat(context, transaction);
             }
             let key = claim.get_key();
             if leader.is_prepared(&key) {

@@ -60,7 +60,7 @@ use self::{
 };
 use crate::{
     Requester, Settings,
-    admission::{CongestionWindow, FairQueue},
+    admission::{ByteShare, CongestionWindow, FairQueue},
     cells::{Fetched, Footprints},
     claim::Claim,
     outcomes::{OutcomeId, Verdict},
@@ -198,8 +198,8 @@ struct Transaction {
     extension_end: Duration,
     /// It is in [`Executor::originals`].
     is_original: bool,
-    /// Later requests with the same id.
-    repeats: Vec<TaskId>,
+    /// Later requests with the same id, each with its part of [`Executor::repeat_bytes`].
+    repeats: Vec<(TaskId, ByteShare)>,
 }
 
 impl Transaction {
@@ -262,6 +262,7 @@ pub(crate) struct Executor {
     resumed: VecDeque<TaskId>,
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
+    repeat_bytes: ByteShare,
     attempts: BTreeMap<AttemptId, Attempt>,
     large_attempts: large_attempts::LargeAttempts,
     fetch_window: fetch_window::FetchWindow,
@@ -287,6 +288,7 @@ impl Executor {
             seeds: BufReader::with_capacity(SEED_BUFFER_BYTES, seeds),
             turns: create_turn_queue(settings),
             jobs: JobQueue::new(),
+            repeat_bytes: ByteShare::default(),
             draining_handler: None,
             next_review_at: Duration::ZERO,
             waiting: FxHashMap::default(),

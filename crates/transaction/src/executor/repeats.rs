@@ -3,10 +3,10 @@
 //! The lock on the id would keep them from both committing. But a client repeats exactly when the cluster is slow, and
 //! each copy would add its own reservations and abort a batch.
 
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, client::ResponseBody};
 
-use super::{Executor, Origin, Phase, Transaction};
-use crate::{claim::Claim, outcomes::OutcomeId};
+use super::{Executor, Origin, Phase, Transaction, answers::Durability};
+use crate::{claim::Claim, context::Context, outcomes::OutcomeId};
 
 impl Transaction {
     fn get_call_id(&self) -> Option<(TimelineId, OutcomeId)> {
@@ -24,6 +24,26 @@ impl Executor {
         self.waiting.get_mut(original).map(Box::as_mut)
     }
 
+    /// Suspends `repeat` until its original has finished. Above the node's bounds, its client must send it again.
+    pub(super) fn queue_repeat(&mut self, context: &mut Context, mut repeat: Box<Transaction>) {
+        let arguments = self.find_original(&repeat).expect("a repeat has an original").invocation.arguments.clone();
+        let mut byte_count = size_of::<Transaction>() + repeat.invocation.method.len() + repeat.idempotency_key.len();
+        if repeat.invocation.arguments == arguments {
+            repeat.invocation.arguments = arguments;
+        } else {
+            byte_count += repeat.invocation.arguments.len();
+        }
+        let (share, settings) = (self.repeat_bytes.create_share(byte_count), &context.services.settings);
+        if share.get_total_bytes() > settings.memory.get_limit_bytes() / 32
+            || share.count_shares() - 1 > settings.max_running_transactions / 2
+        {
+            // A refusal would deny the effect that the original can still have.
+            return self.finish(context, repeat, ResponseBody::Interrupted { leader: None }, Durability::Durable);
+        }
+        self.find_original(&repeat).expect("a repeat has an original").repeats.push((repeat.id, share));
+        self.suspend(context, repeat, Phase::Repeating);
+    }
+
     pub(super) fn register_original(&mut self, transaction: &mut Transaction) {
         if let Some(id) = transaction.get_call_id().filter(|_| !transaction.is_original) {
             transaction.is_original = *self.originals.entry(id).or_insert(transaction.id) == transaction.id;
@@ -34,7 +54,7 @@ impl Executor {
     pub(super) fn resume_repeats(&mut self, transaction: &Transaction) {
         let Some(id) = transaction.get_call_id().filter(|_| transaction.is_original) else { return };
         self.originals.remove(&id);
-        for task in &transaction.repeats {
+        for (task, _) in &transaction.repeats {
             self.waiting.get_mut(task).expect("a repeat waits until it is resumed").phase = Phase::Ready;
             self.resumed.push_back(*task);
         }

@@ -18,6 +18,7 @@ use vatline_model::{Key, KeySpace, Row, Timestamp, Urgency, drop_in_background};
 use super::{Freshness, Gated, Leader, apply::ApplyOrigin, locks::Owner};
 use crate::{
     Host,
+    admission::UploadShare,
     cells::{Footprint, PartCursor},
     codec::{decode_row, encode_row, get_attempt_key},
     record::TurnRecorder,
@@ -82,6 +83,8 @@ struct Application {
 #[derive(Default)]
 pub(super) struct LargeFootprints {
     uploads: BTreeMap<AttemptId, Upload>,
+    /// Each lasts from the first part of an upload until the step after its validation.
+    upload_shares: BTreeMap<AttemptId, UploadShare>,
     /// Only the first can have begun.
     validations: VecDeque<Validation>,
     applications: VecDeque<Application>,
@@ -109,13 +112,33 @@ impl Leader {
     pub fn handle_prepare_part(
         &mut self,
         services: &mut Services,
-        host: &Host,
+        host: &mut Host,
         attempt: AttemptId,
         index: u32,
         part: Footprint,
     ) {
+        // The executor has admitted the commits of its own node.
+        if attempt.executor != services.node && !self.admit_part(services, host, attempt, &part) {
+            return;
+        }
         services.router.reply(attempt.executor, Reply::PartReceived { attempt, timeline: self.timeline, index });
         self.update_upload(services, host, attempt, |upload| drop(upload.early_parts.insert(index, part)));
+    }
+
+    /// Votes to abort unless the node has room for `part`. Without its receipt, no participant gets a prepare to log.
+    fn admit_part(&mut self, services: &mut Services, host: &mut Host, attempt: AttemptId, part: &Footprint) -> bool {
+        let share = self.large_footprints.get_or_insert_default().upload_shares.entry(attempt).or_default();
+        let memory = &services.settings.memory;
+        let is_admitted =
+            share.add_bytes(memory, part.estimate_heap_bytes(), host.timelines.is_log_backlogged(self.timeline))
+                && services.upload_memory.admit_upload(memory, attempt, share);
+        if !is_admitted {
+            self.discard_upload(attempt);
+            if self.manager.admit_prepare(attempt, &mut Vec::new()) == Admission::New {
+                self.vote_aborted(services, host, attempt, Refusal::Unready);
+            }
+        }
+        is_admitted
     }
 
     pub(super) fn handle_large_prepare(&mut self, services: &mut Services, host: &Host, prepare: Prepare) {
@@ -147,7 +170,9 @@ impl Leader {
     }
 
     pub(super) fn discard_upload(&mut self, attempt: AttemptId) {
-        if let Some(upload) = self.large_footprints.as_mut().and_then(|large| large.uploads.remove(&attempt)) {
+        let Some(large) = &mut self.large_footprints else { return };
+        large.upload_shares.remove(&attempt);
+        if let Some(upload) = large.uploads.remove(&attempt) {
             drop_in_background(upload);
         }
     }
@@ -176,6 +201,9 @@ impl Leader {
     /// Applies or validates one part.
     pub fn run_part_step(&mut self, services: &mut Services, host: &mut Host) {
         let Some(large) = &mut self.large_footprints else { return };
+        large.upload_shares.retain(|attempt, _| {
+            large.uploads.contains_key(attempt) || large.validations.iter().any(|other| other.attempt == *attempt)
+        });
         if let Some(application) = large.applications.pop_front() {
             self.apply_next_part(services, host, application);
         } else if let Some(validation) = large.validations.pop_front() {
