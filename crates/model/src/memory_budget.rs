@@ -16,7 +16,6 @@ use crate::{ErrorCode, Failure};
 const MAX_EXECUTION_BYTES: usize = 512 << 20;
 /// Pressure never ends an execution up to this size. The admission of new work bounds their sum.
 const MAX_SMALL_EXECUTION_BYTES: usize = 16 << 20;
-const SHORTAGE_SUFFIX: &str = "exceeds 3/8 of memory_limit_bytes, and the node has no spare memory";
 
 /// The seed of an invocation, which all parts of its execution know.
 type ExecutionId = [u8; 16];
@@ -45,20 +44,21 @@ struct SharedBudget {
 struct LargeExecutions {
     /// The one that continues under high pressure.
     exempt: Weak<ExecutionId>,
-    /// The size of each large heap, and of each large set of fetched rows.
-    parts: Vec<(ExecutionId, Weak<AtomicUsize>)>,
+    /// The size of each large heap, and of each large set of fetched rows. Each has [`Exemption::is_heap`].
+    parts: Vec<(ExecutionId, bool, Weak<AtomicUsize>)>,
 }
 
 impl LargeExecutions {
-    fn register_part(&mut self, execution: ExecutionId, byte_count: usize) -> Arc<AtomicUsize> {
+    /// It replaces the same part of an earlier execution of the invocation, which another thread may still be freeing.
+    fn register_part(&mut self, execution: ExecutionId, is_heap: bool, byte_count: usize) -> Arc<AtomicUsize> {
         let size = Arc::new(AtomicUsize::new(byte_count));
-        self.parts.retain(|(_, size)| size.strong_count() > 0);
-        self.parts.push((execution, Arc::downgrade(&size)));
+        self.parts.retain(|(id, kind, size)| size.strong_count() > 0 && (*id, *kind) != (execution, is_heap));
+        self.parts.push((execution, is_heap, Arc::downgrade(&size)));
         size
     }
 
     fn sum_parts(&self, execution: ExecutionId) -> usize {
-        let sizes = self.parts.iter().filter(|(id, _)| *id == execution).filter_map(|(_, size)| size.upgrade());
+        let sizes = self.parts.iter().filter(|(id, ..)| *id == execution).filter_map(|(.., size)| size.upgrade());
         sizes.map(|size| size.load(Ordering::Relaxed)).sum()
     }
 
@@ -74,6 +74,14 @@ impl LargeExecutions {
 pub struct Exemption {
     holder: Option<Arc<ExecutionId>>,
     size: Option<Arc<AtomicUsize>>,
+    is_heap: bool,
+}
+
+impl Exemption {
+    /// The default is for fetched rows.
+    pub fn for_heap() -> Self {
+        Self { is_heap: true, ..Self::default() }
+    }
 }
 
 impl MemoryBudget {
@@ -110,29 +118,21 @@ impl MemoryBudget {
 
     /// Returns true if three quarters of the limit are used. A follower then takes large entries one at a time.
     pub fn is_overdrawn(&self) -> bool {
-        self.predict_overdraft(0)
-    }
-
-    fn predict_overdraft(&self, added_bytes: usize) -> bool {
-        self.get_used_bytes().saturating_add(added_bytes) >= self.0.limit_bytes / 4 * 3
+        self.get_used_bytes() >= self.0.limit_bytes / 4 * 3
     }
 
     /// Returns the limit on the heap of one execution, and on the rows that it fetches.
     pub fn get_max_execution_bytes(&self) -> usize {
-        MAX_EXECUTION_BYTES.min(self.get_guaranteed_bytes())
-    }
-
-    /// Returns the size, of heap and rows together, up to which the exempt execution goes before new work.
-    fn get_guaranteed_bytes(&self) -> usize {
-        self.0.limit_bytes / 8 * 3
+        MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 8 * 3)
     }
 
     /// Decides on `execution`, whose `part` grows to `byte_count` by allocating `added_bytes`.
     ///
     /// The first large execution to meet high pressure is exempt for as long as its parts exist, so that they do not all
-    /// end together. Up to half of the limit it may exhaust the budget: that stops new work, which would otherwise end
-    /// each of its repeats. Beyond that it uses only spare memory. Beyond its guaranteed size a shortage is `limit_exceeded`,
-    /// since no repeat may ever fit; see [`Self::make_shortage_retryable`].
+    /// end together. It may exhaust the budget: that stops new work, which would otherwise end each of its repeats. It fits
+    /// while all other usage is below 3/8 of the limit.
+    ///
+    /// The result is `limit_exceeded` only for the execution's own size, and `overloaded` whenever other usage matters.
     pub fn admit_growth(
         &self,
         execution: ExecutionId,
@@ -146,36 +146,27 @@ impl MemoryBudget {
         if byte_count <= MAX_SMALL_EXECUTION_BYTES {
             return Ok(());
         }
-        part.size.get_or_insert_with(|| self.lock_executions().register_part(execution, byte_count));
+        part.size.get_or_insert_with(|| self.lock_executions().register_part(execution, part.is_heap, byte_count));
+        let max_bytes = self.0.limit_bytes / 2;
+        // The first condition spares most allocations the lock.
+        if byte_count + self.get_max_execution_bytes() > max_bytes
+            && let total_bytes = self.lock_executions().sum_parts(execution)
+            && total_bytes > max_bytes
+        {
+            let message = format!(
+                "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, half of memory_limit_bytes"
+            );
+            return Err(Failure::new(ErrorCode::LimitExceeded, message));
+        }
         if self.predict_pressure(added_bytes) == MemoryPressure::Low {
             return Ok(());
         }
         part.holder = part.holder.take().or_else(|| self.lock_executions().request_exemption(execution));
         part.holder.as_ref().ok_or_else(|| self.describe_shortage())?;
-        if self.predict_pressure(added_bytes + self.0.limit_bytes / 32) < MemoryPressure::Exhausted {
-            return Ok(());
-        }
-        let (total_bytes, max_bytes) = (self.lock_executions().sum_parts(execution), self.0.limit_bytes / 2);
-        if total_bytes > max_bytes {
-            let message = format!(
-                "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, and the node has no spare memory"
-            );
-            Err(Failure::new(ErrorCode::LimitExceeded, message))
-        } else if !self.predict_overdraft(added_bytes) {
-            Ok(())
-        } else if total_bytes > self.get_guaranteed_bytes() {
-            let message = format!("heap_and_fetched_bytes={total_bytes} {SHORTAGE_SUFFIX}");
-            Err(Failure::new(ErrorCode::LimitExceeded, message))
-        } else {
-            Err(self.describe_shortage())
-        }
-    }
-
-    /// Turns `failure` into `overloaded` if [`Self::admit_growth`] has returned it for an execution within half of the limit.
-    pub fn make_shortage_retryable(failure: &mut Failure) {
-        if failure.code == ErrorCode::LimitExceeded && failure.message.ends_with(SHORTAGE_SUFFIX) {
-            failure.code = ErrorCode::Overloaded;
-        }
+        let used_bytes = self.get_used_bytes().saturating_add(added_bytes);
+        let has_room = used_bytes < self.0.limit_bytes / 4 * 3
+            || used_bytes.saturating_sub(self.lock_executions().sum_parts(execution)) < self.0.limit_bytes / 8 * 3;
+        if has_room { Ok(()) } else { Err(self.describe_shortage()) }
     }
 
     fn lock_executions(&self) -> MutexGuard<'_, LargeExecutions> {
@@ -235,34 +226,24 @@ mod tests {
     }
 
     #[test]
-    fn an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried() {
-        static USED_BYTES: AtomicUsize = AtomicUsize::new(LIMIT_BYTES / 10 * 7);
-        let budget = MemoryBudget::new(LIMIT_BYTES, || USED_BYTES.load(Ordering::Relaxed));
-        let [mut rows, mut heap] = [Exemption::default(), Exemption::default()];
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut rows), None);
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
-        USED_BYTES.store(LIMIT_BYTES, Ordering::Relaxed);
-        for (heap_bytes, expected) in
-            [(LIMIT_BYTES / 4, ErrorCode::Overloaded), (LIMIT_BYTES / 4 + 1, ErrorCode::LimitExceeded)]
-        {
-            let mut failure = budget.admit_growth([1; 16], heap_bytes, 0, &mut heap).unwrap_err();
-            assert_eq!(failure.code, ErrorCode::LimitExceeded);
-            MemoryBudget::make_shortage_retryable(&mut failure);
-            assert_eq!(failure.code, expected);
+    fn only_the_size_of_an_execution_decides_whether_its_failure_is_final() {
+        for other_bytes in (0..=16).map(|index| LIMIT_BYTES / 32 * index) {
+            let budget = MemoryBudget::new(LIMIT_BYTES, move || LIMIT_BYTES / 2 + other_bytes);
+            let (mut rows, mut heap) = (Exemption::default(), Exemption::for_heap());
+            assert_ne!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut rows), Some(ErrorCode::LimitExceeded));
+            let expected = (other_bytes >= LIMIT_BYTES / 8 * 3).then_some(ErrorCode::Overloaded);
+            assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), expected);
+            assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut heap), Some(ErrorCode::LimitExceeded));
+            drop(rows);
+            assert_ne!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut heap), Some(ErrorCode::LimitExceeded));
         }
     }
 
     #[test]
-    fn an_execution_beyond_half_of_the_limit_fails_for_good_before_the_budget_is_exhausted() {
-        static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
-        let budget = MemoryBudget::new(LIMIT_BYTES, || USED_BYTES.load(Ordering::Relaxed));
-        let [mut rows, mut heap] = [Exemption::default(), Exemption::default()];
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut rows), None);
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
-        USED_BYTES.store(LIMIT_BYTES / 100 * 65, Ordering::Relaxed);
-        assert!(!budget.is_exhausted());
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), Some(ErrorCode::LimitExceeded));
-        drop(rows);
-        assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut heap), None);
+    fn the_rows_of_an_earlier_execution_do_not_count_toward_the_limit() {
+        let budget = MemoryBudget::new(LIMIT_BYTES, || LIMIT_BYTES / 10 * 7);
+        for rows in &mut [Exemption::default(), Exemption::default()] {
+            assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 3, rows), None);
+        }
     }
 }

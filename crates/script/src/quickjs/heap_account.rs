@@ -12,7 +12,7 @@ pub struct HeapAccount {
 
 impl HeapAccount {
     pub fn new(memory: &MemoryBudget, invocation: &Invocation) -> Self {
-        Self { memory: memory.clone(), seed: invocation.seed, exemption: Exemption::default(), shortage: None }
+        Self { memory: memory.clone(), seed: invocation.seed, exemption: Exemption::for_heap(), shortage: None }
     }
 
     /// Returns whether the execution may grow to `byte_count` by allocating `added_bytes`.

@@ -1,7 +1,7 @@
 //! Executions that are too long for the protocol thread. On their own thread they can block for rows, so they run once.
 
 use vatline_model::{
-    Engine, Execution, Failure, Invocation, Key, MemoryBudget, Row, RowAddress, Scan, TimelineId, drop_in_background,
+    Engine, Execution, Failure, Invocation, Key, Row, RowAddress, Scan, TimelineId, drop_in_background,
 };
 
 use super::{Executor, Job, Phase, Transaction};
@@ -26,7 +26,6 @@ pub struct BackgroundJob {
     claim: Option<Claim>,
     idempotency_key: String,
     max_step_cost: usize,
-    can_wait_for_memory: bool,
     cache: Fetched,
 }
 
@@ -124,12 +123,7 @@ impl BackgroundJob {
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
     pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
-        let (mut execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
-        if self.can_wait_for_memory
-            && let Execution::Failed(failure) = &mut execution
-        {
-            MemoryBudget::make_shortage_retryable(failure);
-        }
+        let (execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
         let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
         let Some(verdict) = get_verdict(&result.execution) else { return result };
         // This thread frees or converts whatever grows with the execution.
@@ -167,7 +161,6 @@ impl Executor {
             claim,
             idempotency_key: transaction.idempotency_key.clone(),
             max_step_cost: context.services.settings.max_step_cost,
-            can_wait_for_memory: transaction.can_wait_for_memory(context.host.now.monotonic),
             cache,
         };
         let (flow, is_repeated) = (transaction.get_flow(), std::mem::replace(&mut transaction.has_had_job, true));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use vatline_model::{ErrorCode, Failure, Lane, MemoryBudget, Row, RowAddress, TimelineId};
+use vatline_model::{ErrorCode, Failure, Lane, Row, RowAddress, TimelineId};
 
 use super::{
     Executor, JobId, Phase, Transaction,
@@ -174,13 +174,7 @@ impl Executor {
                 let scanned_rows = scans.iter().flatten().map(|(_, row)| row);
                 let byte_count = rows.iter().chain(scanned_rows).map(Row::get_byte_count).sum();
                 let memory = &context.services.settings.memory;
-                let mut admission = transaction.cache.account.add_bytes(memory, &transaction.invocation, byte_count);
-                if let Err(failure) = &mut admission
-                    && transaction.can_wait_for_memory(context.host.now.monotonic)
-                {
-                    MemoryBudget::make_shortage_retryable(failure);
-                }
-                match admission {
+                match transaction.cache.account.add_bytes(memory, &transaction.invocation, byte_count) {
                     Ok(()) if transaction.job.is_none() && transaction.cache.account.needs_thread(memory) => {
                         transaction.invalidate_cache();
                         transaction.lane = Lane::Background;

@@ -18,15 +18,6 @@ const TIMER_RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETRY_SPACING_FACTOR: u32 = 3;
 /// The clock does not advance within a step, which can run many handlers.
 const MIN_RETRY_SPACING: Duration = Duration::from_millis(1);
-/// A longer shortage may be permanent, as that of a node with many replicas, and would block the channel forever.
-const MAX_MEMORY_WAIT: Duration = Duration::from_secs(600);
-
-impl Transaction {
-    /// Returns true if a shortage must delay this execution, although it exceeds the guaranteed share of the memory budget.
-    pub(super) fn can_wait_for_memory(&self, now: Duration) -> bool {
-        matches!(self.get_claim(), Some(Claim::Inbox { .. })) && now < self.started_at + MAX_MEMORY_WAIT
-    }
-}
 
 impl Executor {
     /// Runs a transaction again after its sleep. A handler can sleep without end, so it yields if others need its room.
