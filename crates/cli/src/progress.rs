@@ -7,7 +7,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::sleep;
 use vatline_client::{Client, Destination, Error};
 use vatline_model::{
-    ErrorCode, TimelineId,
+    ErrorCode, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest, Location},
@@ -23,6 +23,24 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After this long without progress, the command says what to check. It also separates two searches for a cause.
 const STALL_TIME: Duration = Duration::from_secs(30);
 
+/// Why a timeline cannot move.
+#[derive(Clone, Copy, PartialEq)]
+enum Obstacle {
+    NoMajority,
+    UnreachableDestination(NodeId),
+}
+
+impl Obstacle {
+    fn describe_remedy(self) -> String {
+        match self {
+            Self::NoMajority => "has no majority. Start the nodes that `vatline status` lists as unreachable".into(),
+            Self::UnreachableDestination(node) => {
+                format!("has no replica that reaches node={node}. Move it to other nodes, or repair those links")
+            }
+        }
+    }
+}
+
 /// Returns the `id` for a move or drain. It waits through failovers.
 pub async fn allocate_request_id(client: &Client) -> anyhow::Result<u64> {
     let (request, start_time) = (AdminRequest::Directory(DirectoryRequest::AllocateRequestId), Instant::now());
@@ -37,7 +55,7 @@ pub async fn allocate_request_id(client: &Client) -> anyhow::Result<u64> {
 }
 
 /// Calls `count_remaining` until it returns 0, through failovers, and shows a bar if standard error is a terminal.
-/// It fails if it makes no progress while a timeline that `is_awaited` stays without a majority.
+/// It fails if it makes no progress while a timeline that `is_awaited` keeps one [`Obstacle`].
 pub async fn wait_for_moves(
     client: &Client,
     description: &str,
@@ -46,9 +64,12 @@ pub async fn wait_for_moves(
 ) -> anyhow::Result<()> {
     let find_blocked_timeline = async || {
         let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await.ok()?;
-        for timeline in status.unavailable_timelines {
+        let outages = status.unavailable_timelines.into_iter().map(|timeline| (timeline, Obstacle::NoMajority));
+        let cuts =
+            status.blocked_moves.into_iter().map(|(timeline, node)| (timeline, Obstacle::UnreachableDestination(node)));
+        for (timeline, obstacle) in outages.chain(cuts) {
             if is_awaited(&ask_directory(client, DirectoryRequest::Locate { timeline }).await.ok()?) {
-                return Some(timeline);
+                return Some((timeline, obstacle));
             }
         }
         None
@@ -59,7 +80,7 @@ pub async fn wait_for_moves(
 async fn poll_moves(
     description: &str,
     stall_time: Duration,
-    mut find_blocked_timeline: impl AsyncFnMut() -> Option<TimelineId>,
+    mut find_blocked_timeline: impl AsyncFnMut() -> Option<(TimelineId, Obstacle)>,
     mut count_remaining: impl AsyncFnMut() -> Result<u32, Error>,
 ) -> anyhow::Result<()> {
     let style = ProgressStyle::with_template("{msg} {bar:30} {pos}/{len} timelines, {elapsed}")?;
@@ -92,10 +113,11 @@ async fn poll_moves(
         }
         if Instant::now() >= stall_deadline {
             let previous_timeline = std::mem::replace(&mut blocked_timeline, find_blocked_timeline().await);
-            if let Some(timeline) = blocked_timeline.filter(|_| blocked_timeline == previous_timeline) {
+            if let Some((timeline, obstacle)) = blocked_timeline.filter(|_| blocked_timeline == previous_timeline) {
                 bail!(
-                    "cannot finish {description}: timeline={timeline} has no majority. Start the nodes that `vatline \
-                     status` lists as unreachable; the moves then continue, and repeating the command waits for them"
+                    "cannot finish {description}: timeline={timeline} {}; the moves then continue, and repeating the \
+                     command waits for them",
+                    obstacle.describe_remedy()
                 );
             }
             stall_deadline = Instant::now() + stall_time;
@@ -123,7 +145,8 @@ mod tests {
             [([Some(7), None, Some(7), Some(8)], false), ([None, Some(7), Some(7), None], true)]
         {
             let (mut blocked_ids, mut remaining_counts) = (blocked_ids.into_iter(), [1, 1, 1, 1, 0].into_iter());
-            let find_blocked_timeline = async || blocked_ids.next().unwrap().map(TimelineId);
+            let find_blocked_timeline =
+                async || blocked_ids.next().unwrap().map(|id| (TimelineId(id), Obstacle::NoMajority));
             let count_remaining = async || Ok(remaining_counts.next().unwrap());
             let result = poll_moves("moving", Duration::ZERO, find_blocked_timeline, count_remaining).await;
             assert_eq!(

@@ -257,6 +257,7 @@ pub struct StatusAnswer {
     pub led_timelines: Vec<TimelineId>,
     /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
     pub missing_timelines: Vec<TimelineId>,
+    pub suspected_nodes: Vec<NodeId>,
     pub has_map: bool,
     pub version: String,
     pub degradation: Option<Degradation>,

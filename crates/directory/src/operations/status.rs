@@ -45,7 +45,16 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         leaderless_timeline_count += 1;
     }
     let mut hosted_timelines = BTreeMap::<NodeId, Vec<TimelineId>>::new();
+    let mut blocked_moves = Vec::new();
     for (timeline, assignment) in map.live_assignments() {
+        for node in
+            assignment.goal().iter().filter(|node| !assignment.replicas().contains(node) && answers.contains_key(node))
+        {
+            let mut sources = assignment.replicas().iter().filter_map(|node| answers.get(node)).peekable();
+            if sources.peek().is_some() && sources.all(|answer| answer.suspected_nodes.contains(node)) {
+                blocked_moves.push((timeline, *node));
+            }
+        }
         assignment.hosts().iter().for_each(|&node| hosted_timelines.entry(node).or_default().push(timeline));
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
@@ -103,6 +112,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         oldest_prepare_age_ms: reports().map(|report| report.oldest_prepare_age_ms).max().unwrap_or(0),
         leaderless_timeline_count,
         moving_timeline_count: map.moving_timelines().len() as u32,
+        blocked_moves,
         deploy: map.deploy_number(),
         contended_cells,
         record: vatline_model::admin::record::RecordReport::combine(

@@ -174,6 +174,9 @@ pub struct ClusterStatus {
     /// Timelines that no reachable node leads, whether or not they have a majority.
     pub leaderless_timeline_count: u32,
     pub moving_timeline_count: u32,
+    /// Each moving timeline with a running destination that none of its replicas reaches.
+    #[serde(default)]
+    pub blocked_moves: Vec<(TimelineId, NodeId)>,
     pub deploy: DeployNumber,
     /// The most contended cells of the cluster, in descending order.
     pub contended_cells: Vec<ContendedCell>,

@@ -7,7 +7,7 @@ use vatline_model::{
     Degradation, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{ClusterStatus, DirectoryRequest, MemberState},
+        directory::{ClusterStatus, DirectoryRequest, MemberState, Progress},
         replication::ReplicationReport,
     },
     client::ResponseBody,
@@ -302,4 +302,31 @@ fn move_ends_although_the_link_from_the_leader_to_a_destination_is_cut() -> Test
         simulation.verify()?;
     }
     Ok(())
+}
+
+#[test]
+fn status_names_a_destination_that_no_replica_reaches() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(7));
+    simulation.deploy(3)?;
+    simulation.move_timeline(TimelineId::DIRECTORY, &[1, 2, 3].map(NodeId))?;
+    let (voters, destination) = ([4, 5, 6].map(NodeId), NodeId(7));
+    simulation.move_timeline(A, &voters)?;
+    for voter in voters {
+        simulation.cluster.network.block_link(voter, destination);
+        simulation.cluster.network.block_link(destination, voter);
+    }
+    let request = DirectoryRequest::MoveTimeline { timeline: A, replicas: [4, 5, 7].map(NodeId).into() };
+    simulation.request_admin::<Progress>(Route::AnyNode, &AdminRequest::Directory(request))?;
+    let list_blocked_moves = |simulation: &mut Simulation, node| {
+        let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
+        simulation.request_admin(Route::Node(NodeId(node)), &request).map(|status: ClusterStatus| status.blocked_moves)
+    };
+    for node in 1..=7 {
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(list_blocked_moves(&mut simulation, node)?, [(A, destination)], "node={node}");
+    }
+    simulation.move_timeline(A, &[4, 5, 1].map(NodeId))?;
+    assert_eq!(list_blocked_moves(&mut simulation, 1)?, []);
+    simulation.cluster.network.heal();
+    simulation.verify()
 }
