@@ -300,7 +300,6 @@ pub(crate) async fn send_to_node(
             let _ = timeout(HANDSHAKE_WAIT, connection.connect()).await;
             if target.is_some()
                 && !connection.is_ready()
-                && !connection.has_key_proof()
                 && let Some(relay) = router.choose_other_connection(&[connection.node])
             {
                 let _ = timeout(RESEND_DELAY, relay.connect()).await;

@@ -86,6 +86,10 @@ impl Handler for Dispatcher {
         }
     }
 
+    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>) {
+        self.access.key_proofs.insert(connection, digests);
+    }
+
     fn handle_request(
         &mut self,
         now: Instant,

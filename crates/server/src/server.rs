@@ -21,7 +21,7 @@ use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
 use crate::{
     background::{BackgroundPool, CreateEngine},
     clock::Clock,
-    config::Config,
+    config::{Config, NetworkConfig, StorageConfig},
     console_log::ConsoleLog,
     credential::generate_random_bytes,
     disk_threads::DiskThreads,
@@ -34,7 +34,7 @@ use crate::{
     record::RecordService,
     reply_thread::ReplyThread,
     secrets::InstalledSecrets,
-    transport::Transport,
+    transport::{CONNECTION_STATE_BYTES, Transport},
 };
 
 const RECORD_DIRECTORY: &str = "record";
@@ -107,8 +107,10 @@ pub struct Server {
 }
 
 /// Lowers the sizes that the server owns to their shares of the memory budget.
-fn limit_buffer_sizes(Config { network, storage, .. }: &mut Config, limit_bytes: usize) {
+fn limit_buffer_sizes(network: &mut NetworkConfig, storage: &mut StorageConfig, limit_bytes: usize) {
     network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(limit_bytes / 8);
+    network.max_client_connections =
+        network.max_client_connections.min((limit_bytes / 8 / CONNECTION_STATE_BYTES) as u64);
     storage.block_cache_bytes = storage.block_cache_bytes.min(limit_bytes as u64 / 8);
 }
 
@@ -116,7 +118,7 @@ impl Server {
     /// Recovers the data directory, and returns when the node listens. It may not have joined the cluster yet.
     pub fn start(mut config: Config, options: ServerOptions) -> anyhow::Result<Self> {
         config.validate()?;
-        limit_buffer_sizes(&mut config, options.memory.get_limit_bytes());
+        limit_buffer_sizes(&mut config.network, &mut config.storage, options.memory.get_limit_bytes());
         process::raise_file_descriptor_limit();
         let secrets = InstalledSecrets::load(&config)?;
         let http_secrets = secrets.watch_http_secrets();
@@ -319,5 +321,19 @@ fn describe_listen_error(address: SocketAddr, error: io::Error) -> anyhow::Error
             address.port()
         ),
         _ => anyhow!("cannot listen on {address}: {error}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_memory_budget_limits_the_number_of_clients() {
+        for (limit_bytes, expected_count) in [(512 << 20, 1638), (4 << 30, 10_000)] {
+            let (mut network, mut storage) = Default::default();
+            limit_buffer_sizes(&mut network, &mut storage, limit_bytes);
+            assert_eq!(network.max_client_connections, expected_count);
+        }
     }
 }

@@ -50,11 +50,6 @@ impl Connection {
         state.status != Status::Ready && state.has_open_detour()
     }
 
-    /// Returns true if the client proves the cluster key, which holds only for a direct connection.
-    pub fn has_key_proof(&self) -> bool {
-        self.connector.key_proof.is_some()
-    }
-
     pub(super) fn send_on_detour(&self, body: &RequestBody) -> Option<PendingResponse> {
         let relay = {
             let mut state = self.state.lock();

@@ -60,7 +60,7 @@ pub enum Waiter {
 pub struct Access {
     pub confirmations: Confirmations<Waiter>,
     /// The digests of the proofs of cluster keys that each operator connection has presented.
-    key_proofs: BTreeMap<ConnectionId, Vec<CredentialDigest>>,
+    pub key_proofs: BTreeMap<ConnectionId, Vec<CredentialDigest>>,
     /// The requests that found [`MAX_WAITER_COUNT`] waiters.
     excess_requests: Vec<(ConnectionId, u64)>,
 }
@@ -158,9 +158,14 @@ impl Dispatcher {
     }
 
     fn has_cluster_key(&self, connection: ConnectionId) -> bool {
-        let mut keys = self.secrets.secrets().key_ring.iter_accepted_keys();
-        let Some(digests) = self.access.key_proofs.get(&connection) else { return false };
-        keys.any(|key| digests.contains(&CredentialDigest::from_credential(&key.derive_proof())))
+        !self.list_valid_key_proofs(connection).is_empty()
+    }
+
+    fn list_valid_key_proofs(&self, connection: ConnectionId) -> Vec<CredentialDigest> {
+        let keys = self.secrets.secrets().key_ring.iter_accepted_keys();
+        let Some(digests) = self.access.key_proofs.get(&connection) else { return Vec::new() };
+        let valid_digests = keys.map(|key| CredentialDigest::from_credential(&key.derive_proof()));
+        valid_digests.filter(|digest| digests.contains(digest)).collect()
     }
 
     fn serve_operator_request(
@@ -210,6 +215,8 @@ impl ProtocolThread {
         let digests = &mut self.dispatcher.access.key_proofs;
         digests.retain(|&other, _| self.transport.is_connection_open(other));
         digests.insert(connection, proofs.iter().map(|proof| CredentialDigest::from_credential(proof)).collect());
+        // Each distinct list costs its destination a virtual connection, so invented proofs are omitted.
+        self.transport.set_key_proofs(connection, self.dispatcher.list_valid_key_proofs(connection));
     }
 
     /// Queues the probes that are due, and ends the waits that are over.

@@ -25,6 +25,8 @@ const BACKLOG_BYTES: usize = 4 << 20;
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// What a connection occupies before its first byte, rounded up.
 const SILENT_CONNECTION_BYTES: usize = 4096;
+/// What a connection can occupy besides its counted buffers: its keys, and one incomplete TLS record.
+pub const CONNECTION_STATE_BYTES: usize = 40 << 10;
 /// The most requests of one client before the next client is served.
 const REQUEST_QUANTUM: usize = 64;
 /// A call of this size is checked and queued within microseconds, so the clock is not read after it.
@@ -214,28 +216,31 @@ impl Transport {
         Ok(())
     }
 
-    /// Closes the oldest connections that have sent nothing, until the others fit in half of `max_client_buffer_bytes`.
-    fn limit_silent_connections(&mut self) {
-        let max_count = self.config.max_client_buffer_bytes / 2 / SILENT_CONNECTION_BYTES;
-        let is_silent = |connection: &&Connection| {
-            connection.role == Role::Accepted
-                && connection.stream.tls.is_handshaking()
-                && connection.stream.get_buffered_bytes() == 0
-                && !connection.is_queued_for_read
-        };
+    /// Closes the oldest connections without a hello, until the state of the others fits in half of `max_client_buffer_bytes`.
+    pub(super) fn limit_unfinished_handshakes(&mut self) {
         let connections = self.connections.iter().map(|(_, connection)| connection);
-        let mut ids: Vec<_> = connections.filter(is_silent).map(|connection| connection.id).collect();
-        ids.sort_unstable();
-        for &id in &ids[..ids.len().saturating_sub(max_count)] {
-            // Like a handshake timeout, an I/O error is not logged.
-            self.close_connection(id, &io::Error::from(io::ErrorKind::OutOfMemory).into());
+        let estimate_bytes = |Connection { id, stream, .. }: &Connection| {
+            let is_silent = stream.tls.is_handshaking() && stream.get_buffered_bytes() == 0;
+            (*id, if is_silent { SILENT_CONNECTION_BYTES } else { CONNECTION_STATE_BYTES })
+        };
+        let mut sizes: Vec<_> =
+            connections.filter(|connection| connection.role == Role::Accepted).map(estimate_bytes).collect();
+        sizes.sort_unstable();
+        let mut total_bytes = 0;
+        for (id, byte_count) in sizes.into_iter().rev() {
+            total_bytes += byte_count;
+            if total_bytes > self.config.max_client_buffer_bytes / 2 {
+                // Like a handshake timeout, an I/O error is not logged.
+                self.close_connection(id, &io::Error::from(io::ErrorKind::OutOfMemory).into());
+            }
         }
     }
 
     /// Shrinks the buffers of clients and of unfinished handshakes, and then closes the connections with the largest ones,
-    /// until all together fit in `max_client_buffer_bytes`.
+    /// until all allocations together fit in `max_client_buffer_bytes`.
+    ///
+    /// The spare capacity of the largest does not count, so that one connection can use the whole limit.
     pub(super) fn enforce_client_memory_limit(&mut self) {
-        self.limit_silent_connections();
         let max_bytes = self.config.max_client_buffer_bytes;
         let is_counted = |connection: &Connection| matches!(connection.role, Role::Client { .. } | Role::Accepted);
         let counted = self.connections.iter().filter(|(_, connection)| is_counted(connection));
@@ -244,20 +249,22 @@ impl Transport {
         if allocations.sum::<usize>() <= max_bytes {
             return;
         }
-        for (_, connection) in self.connections.iter_mut().filter(|(_, connection)| is_counted(connection)) {
-            connection.stream.release_buffers();
+        let mut sizes = Vec::new();
+        for (_, Connection { id, stream, .. }) in
+            self.connections.iter_mut().filter(|(_, connection)| is_counted(connection))
+        {
+            stream.release_buffers();
+            sizes.push((stream.get_buffered_bytes(), stream.get_spare_bytes(), *id));
         }
-        loop {
-            let buffers = self
-                .connections
-                .iter()
-                .filter(|(_, connection)| is_counted(connection))
-                .map(|(_, connection)| (connection.stream.get_buffered_bytes(), connection.id));
-            let (total_bytes, largest) = buffers
-                .fold((0, None), |(total_bytes, largest), buffer| (total_bytes + buffer.0, largest.max(Some(buffer))));
-            let Some((_, id)) = largest.filter(|_| total_bytes > max_bytes) else { return };
-            let message = format!("client_buffer_bytes={total_bytes} exceeds max_client_buffer_bytes={max_bytes}");
-            self.close_connection(id, &StreamError::Protocol(message));
+        sizes.sort_unstable();
+        let mut total_bytes = 0;
+        for (buffered_bytes, spare_bytes, id) in sizes {
+            total_bytes += buffered_bytes;
+            if total_bytes > max_bytes {
+                let message = format!("client_buffer_bytes={total_bytes} exceeds max_client_buffer_bytes={max_bytes}");
+                self.close_connection(id, &StreamError::Protocol(message));
+            }
+            total_bytes += spare_bytes;
         }
     }
 }

@@ -40,6 +40,7 @@ use slab::Slab;
 use vatline_link::{PacketKind, Side};
 use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client::Request};
 
+pub use self::clients::CONNECTION_STATE_BYTES;
 use self::{
     datagrams::{DATAGRAM_TOKEN, Datagrams},
     forwarding::Forwarding,
@@ -74,6 +75,8 @@ pub trait Handler {
     /// An error closes the connection.
     fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String>;
     fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent);
+    /// Precedes each forwarded request whose client has proved cluster keys to its relay.
+    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>);
     fn handle_request(
         &mut self,
         now: Instant,
@@ -111,6 +114,8 @@ struct Connection {
     role: Role,
     /// That of the credential which an operator has presented.
     operator_digest: Option<CredentialDigest>,
+    /// See [`Transport::set_key_proofs`].
+    key_proofs: Vec<CredentialDigest>,
     stream: FramedStream,
     remote_address: SocketAddr,
     created_at: Instant,
@@ -441,6 +446,7 @@ impl Transport {
             role,
             stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.losses.clone()),
             operator_digest: None,
+            key_proofs: Vec::new(),
             remote_address,
             created_at: self.now,
             last_received_at: self.now,

@@ -108,6 +108,8 @@ pub struct FramedStream {
     input_allocation_bytes: usize,
     /// What the socket has delivered, if the TLS handshake is unfinished. rustls may hold all of it.
     handshake_bytes: usize,
+    /// What waits inside rustls because the socket is full.
+    ciphertext_bytes: usize,
     /// False once a read has drained the socket, until the next readiness event.
     is_readable: bool,
     /// A short read does not prove that the socket is drained if an end of file or an error follows the data.
@@ -136,6 +138,7 @@ impl FramedStream {
             input: BytesMut::new(),
             input_allocation_bytes: 0,
             handshake_bytes: 0,
+            ciphertext_bytes: 0,
             is_readable: false,
             is_closing: false,
             has_close_notify: false,
@@ -171,7 +174,7 @@ impl FramedStream {
 
     pub fn get_buffered_bytes(&self) -> usize {
         let link_bytes = self.link.as_ref().map_or(0, |link| link.get_buffered_bytes());
-        self.handshake_bytes + self.input.len() + self.get_output_bytes() + link_bytes
+        self.handshake_bytes + self.ciphertext_bytes + self.input.len() + self.get_output_bytes() + link_bytes
     }
 
     /// Returns what the buffers occupy beyond [`Self::get_buffered_bytes`].
@@ -282,12 +285,14 @@ impl FramedStream {
                 plaintext.consume_bytes(accepted_bytes);
             }
             if !self.tls.wants_write() {
+                self.ciphertext_bytes = 0;
                 return Ok(total_bytes);
             }
             match self.tls.write_tls(&mut self.socket) {
                 Ok(byte_count) => total_bytes += byte_count,
                 // `NotConnected` is how some systems report a connection that is still being established.
                 Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected) => {
+                    self.ciphertext_bytes = self.tls.process_new_packets()?.tls_bytes_to_write();
                     return Ok(total_bytes);
                 }
                 Err(error) => return Err(error.into()),

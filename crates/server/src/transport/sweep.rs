@@ -26,6 +26,7 @@ impl Transport {
             self.sweep_connections();
         }
         self.enforce_client_memory_limit();
+        self.limit_unfinished_handshakes();
     }
 
     /// Linux acknowledges at once on a connection whose last delayed acknowledgement shared no packet with a reply. On a large

@@ -25,6 +25,7 @@ struct Recorder {
     frames: Vec<(NodeId, Vec<u8>)>,
     peer_events: Vec<(NodeId, PeerEvent)>,
     requests: Vec<(ConnectionId, bool, Request)>,
+    key_proofs: Vec<(ConnectionId, Vec<CredentialDigest>)>,
 }
 
 impl Handler for Recorder {
@@ -35,6 +36,10 @@ impl Handler for Recorder {
 
     fn handle_peer_event(&mut self, _now: Instant, peer: NodeId, event: PeerEvent) {
         self.peer_events.push((peer, event));
+    }
+
+    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>) {
+        self.key_proofs.push((connection, digests));
     }
 
     fn handle_request(
@@ -529,6 +534,56 @@ fn silent_connections_count_toward_the_client_buffer_limit() {
 }
 
 #[test]
+fn connections_that_send_one_byte_count_with_their_tls_state() {
+    let config = NetworkConfig { max_client_buffer_bytes: 320 << 10, ..build_on_demand_config() };
+    let mut endpoints = [Endpoint::new(&CertificateAuthority::generate().unwrap(), 1, config)];
+    let sockets = [(); 10].map(|()| TcpStream::connect(&endpoints[0].address).unwrap());
+    sockets.iter().for_each(|mut socket| socket.write_all(&[22]).unwrap());
+    run_until(&mut endpoints, |endpoints| {
+        endpoints[0].transport.connection_sequence == 10 && endpoints[0].transport.connections.len() <= 4
+    });
+    // The handshake timeout would close all of them.
+    assert_eq!(endpoints[0].transport.connections.len(), 4);
+}
+
+/// Returns an endpoint, and `client_count` clients that it has welcomed.
+fn connect_idle_clients(client_count: usize) -> (Endpoint, Vec<BlockingClient>) {
+    let mut clients = Vec::new();
+    let endpoint = run_clients(ResponseBody::Done, |connect| {
+        clients.resize_with(client_count, connect);
+        clients.iter_mut().for_each(|client| _ = client.exchange_hello(PROTOCOL_VERSION, None).unwrap());
+    });
+    (endpoint, clients)
+}
+
+#[test]
+fn spare_capacity_counts_toward_the_client_buffer_limit() {
+    let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(4);
+    for (_, connection) in &mut transport.connections {
+        // The second frame doubles the capacity.
+        connection.stream.output.push_frame(&[0; 100_000]);
+        connection.stream.output.push_frame(&[0; 10_000]);
+    }
+    for (max_bytes, expected_count) in [(450_000, 2), (120_000, 1)] {
+        transport.config.max_client_buffer_bytes = max_bytes;
+        transport.enforce_client_memory_limit();
+        assert_eq!(transport.connections.len(), expected_count);
+    }
+}
+
+#[test]
+fn ciphertext_for_a_full_socket_counts_as_buffered() {
+    let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(1);
+    let stream = &mut transport.connections[0].stream;
+    while !stream.tls.wants_write() {
+        stream.output.push_frame(&[0; 100_000]);
+        stream.write_socket(Instant::now(), |_, _, _| {}).unwrap();
+    }
+    assert!(stream.output.is_empty());
+    assert_ne!(stream.get_buffered_bytes(), 0);
+}
+
+#[test]
 fn unfinished_handshakes_count_toward_the_client_buffer_limit() {
     let config = NetworkConfig { max_client_buffer_bytes: 10_000, ..build_on_demand_config() };
     let endpoint = run_clients_with_config(config, ResponseBody::Done, |connect| {
@@ -592,6 +647,16 @@ fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination
     };
     assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
     assert_eq!(exchange(&mut endpoints, 9, &ping, &answer_ping), (1, Ok(ResponseBody::NotLeader { leader: None })));
+
+    // A client without a proof of the cluster key must not share the connection of one with it.
+    let (keyless_id, digests) = (virtual_id.get(), vec![CredentialDigest::from_credential("proof")]);
+    let relay = &mut endpoints[0].transport;
+    let (_, connection) =
+        relay.connections.iter().find(|(_, connection)| connection.operator_digest.is_some()).unwrap();
+    relay.set_key_proofs(connection.id, digests.clone());
+    assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
+    assert_ne!(virtual_id.get(), keyless_id);
+    assert!(endpoints[1].recorder.key_proofs == [(virtual_id.get().unwrap(), digests)]);
 
     let destination = &mut endpoints[1].transport;
     assert!(destination.is_connection_open(virtual_id.get().unwrap()));
