@@ -7,7 +7,7 @@
 
 **Fix:** after a failed search, a client pings the leader through a replica that names it. While the pings are answered, requests take that detour, and the
 direct connection is tried again. The relay passes the bytes over its peer connection with the digest of the operator's credential. The leader checks
-that and the tokens. A proof of the cluster key does not pass. The relay's pending requests count against a quarter of `max_client_buffer_bytes`, which
+that and the tokens. The relay's pending requests count against a quarter of `max_client_buffer_bytes`, which
 follows the memory budget, and both nodes refuse with `overloaded` once 4 MiB wait for the other.
 
 The transaction layer's detours could not be reused: they carry that layer's messages between two nodes, and a client is no node.
@@ -21,5 +21,11 @@ client now sends one on the detour too. In the TypeScript client, a request in f
 
 **Cost:** one more hop on a detour, and one more lock of the connection for each request of the Rust client.
 
-**Not covered:** requests for one particular node open no detour if they come from the TypeScript follower of the record or from a client that proves the cluster key.
-Nor do calls of a vat with one replica.
+**Requests for one particular node** at first took no detour from two kinds of client:
+
+| Client | Fix | Test |
+|---|---|---|
+| The TypeScript follower | After 250 ms without a handshake it tries a random ready node as its relay | "a follower finds the end of the record around a cut link" |
+| One that proves the cluster key, as does any command whose directory has `cluster.key` | The relay passes on the digests of the proofs that it accepts, and the destination checks them against its own keys. Such clients get a virtual connection of their own | `requests_pass_around_a_cut_link`, and the test of forwarding above |
+
+A vat with one replica is reached through the node that supplied its placement: see "a request passes through a node that is no replica".

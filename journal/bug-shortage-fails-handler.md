@@ -8,13 +8,14 @@ became a dead letter.
 **Cause.** [The fix for endless repeats](bug-execution-overloaded-forever.md) made the first shortage final for an execution above 3/8 of the budget, at a usage of 63.5%.
 New work starts until 66.7%, so nothing made room for it.
 
-**Fix.** Up to half of the budget, the one large execution continues until 75%, so new work stops first. If it still does not fit, a handler is repeated for up to
-10 minutes. A call gets `limit_exceeded` then, because no node could tell for how long its client has been repeating it.
+**First attempt.** A handler within half of the budget was repeated for 10 minutes. A final failure still depended on other work: for a call above 3/8, for a longer shortage, and above one half.
 
-**What remains.** Above 3/8 the result can still depend on other usage, as the table of limits says: for a call while other work holds over a quarter of the budget, for a
-handler if that lasts 10 minutes, and for either above one half. Both ways to remove that dependence are worse. A fixed limit of 3/8 always fails programs that commit on 0.2.0. Waiting
-without end blocks the channel forever on a node whose replicas and block cache take their 3/8.
+**Fix.** Heap and rows together have a fixed limit of half of the budget, which is checked at any usage. Every shortage is `overloaded`. The one large execution continues while all
+other usage is below 3/8, which is the share of replicas and the block cache, so a permanent usage within the documented bounds does not block it.
 
-**Cost.** Such a handler holds up its channel while it waits.
+**Rejected.** A limit of 3/8 fails more programs that commit on 0.2.0. One of 5/8 would fail almost none, but could never fit beside that 3/8, and so would block a channel forever.
 
-**Tests.** `an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried`; the old rule gives `limit_exceeded` at its second assertion. Only the script covers the repeats in the executor.
+**Cost.** An execution between one half and 63.5% of the budget could commit on an idle node of 0.2.0, and now always fails. That needs a budget under 2 GiB. Usage can reach 7/8
+instead of 3/4. A handler holds up its channel for as long as a shortage lasts.
+
+**Tests.** `only_the_size_of_an_execution_decides_whether_its_failure_is_final` and `the_rows_of_an_earlier_execution_do_not_count_toward_the_limit`.

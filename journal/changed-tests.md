@@ -166,3 +166,8 @@ is no response and has no address, and every other frame still reaches the asser
 ## With [unknown timelines](bug-follower-accepts-unknown-timelines.md)
 
 The mock of `failover/record.rs` now names timeline 1 only in answers to requests that include it. The assertions are unchanged.
+
+## With the [fixed limit on heap and rows](bug-shortage-fails-handler.md)
+
+`an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried` and `an_execution_beyond_half_of_the_limit_fails_...` asserted final failures that depended on other usage.
+`only_the_size_of_an_execution_decides_whether_its_failure_is_final` replaces both.

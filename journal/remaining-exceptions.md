@@ -20,16 +20,13 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | Silent sockets before a handshake | [Reproduced and fixed](bug-silent-connections.md) |
 | Column names have no cost | True, and fixed: they count toward the cost of a step. Test: `column_names_count_toward_the_step_cost_and_not_the_commit_cost`. The effect on real steps was not measured |
 | A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now warns |
-| Waiting repeats of one id have no bound | By reading, each holds one of `max_running_transactions`. They have no bound in bytes of their own |
-| Uploads of parts have no bound | By reading, only their timeout and the budgets of their senders bound them. Not reproduced |
+| Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
 
 ## Gaps without a script
 
 Each was found by reading, and nobody has reproduced it.
 
 - A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk.
-- [Some requests take no detour](bug-client-cut-off-from-leader.md) around a cut link.
-- A move to [a node that is cut off from all voters](bug-move-waits-for-cut-link.md) neither ends nor fails.
 
 ## The testers' loads
 
