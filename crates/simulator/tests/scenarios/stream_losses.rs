@@ -14,6 +14,7 @@ use vatline_simulator::{
     checker::Violation,
     clients::{Route, TaskId},
     cluster::ClusterOptions,
+    workload::Step,
 };
 
 use crate::{stream_faults::*, streams::*, support::*};
@@ -231,5 +232,36 @@ fn cut_is_undecided_until_the_entry_that_chooses_its_batches_is_committed() -> T
     hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, false));
     simulation.run_for(SECOND)?;
     assert_eq!(read_status(&mut simulation)?, Some(CutStatus::Decided));
+    Ok(())
+}
+
+#[test]
+fn timer_waits_for_a_message_behind_an_undecided_branch_unless_that_is_overdue() -> TestResult {
+    for is_decidable in [true, false] {
+        let mut simulation = start_separated_cluster()?;
+        let [source, destination] = get_parties(2);
+        let [undecided_send, message, timer] = [(0, 10), (0, 11), (1, 12)].map(|(delay_ms, index)| {
+            let handler = simulation.generator.create_program(vec![append(destination, index)]);
+            Step::Send { sender: get_field(source, index).object, destination, delay_ms, handler }
+        });
+        submit_purchase(&mut simulation, 1, Duration::ZERO, vec![undecided_send]);
+        assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) == 2)?);
+        let root_nodes = get_replicas(&simulation, get_buyer(1));
+        cut_power(&mut simulation, &root_nodes);
+        let task = submit_purchase(&mut simulation, 2, Duration::ZERO, vec![message, timer]);
+        expect_commit(&mut simulation, task)?;
+        simulation.run_for(100 * MILLISECOND)?;
+        let read_lengths = |simulation: &mut Simulation| {
+            Ok::<_, Violation>([get_length(simulation, destination, 11)?, get_length(simulation, destination, 12)?])
+        };
+        assert_eq!(read_lengths(&mut simulation)?, [0, 0]);
+        if !is_decidable {
+            let lost_nodes = [HOT, DIRECTORY].map(|timeline| get_replicas(&simulation, timeline)).concat();
+            cut_power(&mut simulation, &lost_nodes);
+        }
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(read_lengths(&mut simulation)?, [is_decidable.into(), 1]);
+        simulation.verify()?;
+    }
     Ok(())
 }

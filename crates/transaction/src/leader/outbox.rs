@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, TimelineId, Timestamp, Urgency};
 
-use super::{Gated, Leader};
+use super::{Gated, Leader, locks::LockGrant};
 use crate::{
     Host,
     admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
@@ -53,10 +53,10 @@ impl Channel {
         self.reship_count >= 2
     }
 
-    /// Returns a lower bound of the undelivered messages, unless they are stalled or wait for an undecided attempt.
+    /// Returns a lower bound of the undelivered messages, unless they wait for an undecided attempt.
     fn get_active_position(&self) -> Option<Position> {
         let queued_position = matches!(self.flow_state, FlowState::Queued).then_some(self.acknowledged);
-        self.shipped.first().copied().or(queued_position).filter(|_| !self.is_stalled())
+        self.shipped.first().copied().or(queued_position)
     }
 }
 
@@ -239,11 +239,21 @@ impl Leader {
                 self.send_shipment(services, host, id, services.channel_memory.can_ship(&services.settings, false));
             }
         }
+        // No event marks the time at which an attempt that holds back timers becomes overdue.
+        let id = ChannelId::for_timers(destination);
+        if let Some(channel) = self.channels.get_mut(&id)
+            && channel.shipped.is_empty()
+            && host.now.monotonic >= channel.reship_at
+        {
+            let interval = services.timeouts().delivery_interval;
+            channel.reship_at = host.now.monotonic + interval;
+            self.schedule(services, host, interval, LeaderTimer::Reship(id));
+        }
     }
 
     /// Unless the node `has_room`, the channel is queued instead, or sends only if its whole shipment is small.
     fn send_shipment(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, has_room: bool) {
-        let barrier = self.find_barrier(id);
+        let barrier = self.find_barrier(services, host, id);
         let is_ready = |channel: &&mut Channel| !matches!(channel.flow_state, FlowState::Queued);
         let Some(channel) = self.channels.get_mut(&id).filter(is_ready) else { return };
         let range = KeyRange {
@@ -287,13 +297,18 @@ impl Leader {
     }
 
     /// Returns the position before which a shipment of channel `id` must end.
-    fn find_barrier(&self, id: ChannelId) -> Option<Position> {
-        if id.is_for_timers {
-            return self.channels.get(&ChannelId::for_messages(id.peer))?.get_active_position();
-        }
+    fn find_barrier(&self, services: &Services, host: &Host, id: ChannelId) -> Option<Position> {
         let undecided = self.locks.iter_prepared().map(|(_, grant)| grant);
         let senders = undecided.filter(|grant| grant.footprint.iter_destinations().any(|other| other == id.peer));
-        senders.map(|grant| Position { timestamp: grant.timestamp, index: 0 }).min()
+        let find_first_sender = || senders.min_by_key(|grant| grant.timestamp);
+        let get_position = |grant: &LockGrant| Position { timestamp: grant.timestamp, index: 0 };
+        if !id.is_for_timers {
+            return find_first_sender().map(get_position);
+        }
+        let messages = self.channels.get(&ChannelId::for_messages(id.peer)).filter(|channel| !channel.is_stalled())?;
+        // The messages behind an overdue attempt count as stalled.
+        let is_recent = |grant: &&LockGrant| host.now.monotonic < grant.time + services.timeouts().streamed_attempt;
+        messages.get_active_position().or_else(|| find_first_sender().filter(is_recent).map(get_position))
     }
 
     pub(super) fn schedule_first_timer(&mut self, services: &mut Services, host: &mut Host) {
