@@ -171,3 +171,13 @@ The mock of `failover/record.rs` now names timeline 1 only in answers to request
 
 `an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried` and `an_execution_beyond_half_of_the_limit_fails_...` asserted final failures that depended on other usage.
 `only_the_size_of_an_execution_decides_whether_its_failure_is_final` replaces both.
+
+## Recovered batches, the record's end, archives, timers and deadlines (03ee68e, e976d21, b25ba08, ff8c2db, a7b72e3, f8bbc23)
+
+Checked by the `breakcore4` tester, a model. These commits only add tests, except for the following.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The two tests of a deposed leader in `failover/record.rs`, and the mock of `record-follower.test.ts` | The mocks report voters, and one test also runs with an empty disk | Stricter |
+| `the_first_upload_of_a_node_waits_for_the_shared_volume` | Its three nodes have a host each | As strict |
+| The mock of the Rust client | It offers a clock, so the client sends deadlines | The assertions are unchanged. No mock now stands for a node of 0.2.0, which gets durations |

@@ -37,6 +37,8 @@ struct Search {
     pending_entry: Option<LogEntryNumber>,
     /// The prepared attempts that may precede the retirement.
     earlier_attempts: Vec<Key>,
+    /// How many of the retired classes had objects when the row was last written.
+    stored_class_count: usize,
 }
 
 #[derive(Default)]
@@ -105,19 +107,33 @@ impl Retirement {
         self.classes.keys().filter_map(parse_deploys).any(|deploys| deploys.contains(&deploy.0))
     }
 
-    /// Starts the search of the led `timeline`. Returns true once it can create no further object of a retired class.
+    /// Starts the search of the led `timeline`. Returns true once it can create no further object of a retired class,
+    /// and the decisions and deletions that led there are committed.
     pub fn poll_search(&mut self, timelines: &mut impl Timelines, timeline: TimelineId) -> bool {
         let row = self.encode_row();
         let is_stored = timelines.read_row(timeline, &get_key()) == row;
+        let counts = timelines.read_row(timeline, &Key::new(KeySpace::ClassCount));
+        let stored_class_count =
+            self.classes.keys().filter(|class| decode_counter(counts.get_column(class)) > 0).count();
         let entry = self.timelines.entry(timeline).or_default();
-        let Some(Search { pending_entry, earlier_attempts }) = entry.as_mut().filter(|_| is_stored) else {
+        let Some(search) = entry.as_mut().filter(|_| is_stored) else {
             let scan = Scan::forward(KeyRange::from_space(KeySpace::Prepared), u32::MAX);
             let earlier_attempts = timelines.scan_rows(timeline, &scan).into_iter().map(|(key, _)| key).collect();
-            *entry = Some(Search { pending_entry: Some(write_row(timelines, timeline, row)), earlier_attempts });
+            let pending_entry = Some(write_row(timelines, timeline, row));
+            *entry = Some(Search { pending_entry, earlier_attempts, stored_class_count });
             return false;
         };
-        earlier_attempts.retain(|key| !timelines.read_row(timeline, key).is_empty());
-        pending_entry.is_none() && earlier_attempts.is_empty()
+        let had_attempts = !search.earlier_attempts.is_empty();
+        search.earlier_attempts.retain(|key| !timelines.read_row(timeline, key).is_empty());
+        if !search.earlier_attempts.is_empty() {
+            return false;
+        }
+        // The rows include uncommitted writes, which a later leader can lack.
+        if had_attempts || stored_class_count != search.stored_class_count {
+            search.stored_class_count = stored_class_count;
+            search.pending_entry = Some(write_row(timelines, timeline, row));
+        }
+        search.pending_entry.is_none()
     }
 
     #[inline]

@@ -479,3 +479,25 @@ fn a_deploy_with_an_outdated_previous_version_can_be_repeated() {
         assert_eq!(result.map(|reply| reply.version.0).map_err(|failure| failure.code), expected);
     }
 }
+
+#[test]
+fn a_deploy_does_not_rely_on_an_uncommitted_class_count() {
+    // The delays cover one interval between two surveys.
+    for delay in (0..10).map(|index| index * SECOND / 50) {
+        let mut cluster = Cluster::start(5, 10);
+        deploy(&mut cluster, "one", &["Root", "Account"]).unwrap();
+        let (vat, prepared_key) = (TimelineId(2), Key::new(KeySpace::Prepared).with_suffix(b"attempt"));
+        assert!(cluster.write_row(vat, prepared_key.clone(), Row::from_value(b"destroys an account")));
+        let leader = cluster.find_leader(vat).unwrap();
+        let request = cluster.send_request(leader, build_request(1, "two", &["Root"]));
+        cluster.run_for(SECOND + delay);
+        set_class_count(&mut cluster, vat, "Account", 1);
+
+        let followers = cluster.get_replicas(vat).into_iter().filter(|&node| node != leader);
+        followers.for_each(|node| cluster.get_process(node).is_paused = true);
+        write_class_count(&mut cluster, vat, "Account", 0);
+        assert!(cluster.write_row(vat, prepared_key, Row::default()));
+        let failure = cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+        assert_eq!(failure.code, ErrorCode::TimelineUnavailable, "delay={delay:?}");
+    }
+}
