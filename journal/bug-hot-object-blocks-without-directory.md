@@ -85,7 +85,7 @@ nodes it kept a saturated mirror saturated, and the slowest purchase of one seed
 | 8,000 fresh simulator seeds, on three successive builds | No failure |
 | 2,000 seeds of a patched build that drops appends, ends streams and switches quorums at random | No violation of safety. Seed 7200461 made no progress, because the patch ended its streams faster than a branch could prepare |
 | `streams/random_programs.py` on 5, 6 and 9 nodes, under kills and pauses | No violation in 21,150 calls |
-| The ignored search `ballots_of_two_branches_agree` | Stopped after 7 minutes, without a counterexample. So only the walks cover two ballots with two participants. The other ignored searches were not run again |
+| The ignored searches, at bef013f | `ballots_of_two_branches_agree` passed with 33,339,518 states, and `one_branch_survives_any_two_faults` with 10,135,531. `two_attempts_survive_any_fault` exhausted a limit of 14 GB without a verdict, and `two_streams_survive_any_fault` did not run |
 
 A partition that spreads around the hot leader on 200 simulated nodes still leaves a median of over 1 s at offset 7 s in 2 of 6 seeds, and did so in those seeds before. In the one that we traced, the old
 leader kept its majority until offset 6 s. Its successor was then saturated by the fetches of waiting queries, and opened its stream 0.8 s after its election.

@@ -142,6 +142,7 @@ The `review3` reviewer, a model, read every file of `crates/faults`, `crates/sim
 | `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
 | `rolled-back-disk` deletes the witness; `lose-mirrors`; the proxies; `holders.rs`, now in `recovery.rs` with a longer sweep | As strict |
 | The checkers of order, counters, messages, revocation and backups; the searches of both models; all other scenarios | As strict or stricter |
+| The simulator's requests have the new fields `previous` and `includes_mirror` | As strict |
 | The setup of the two archive tests; the refusals in `http_api.rs` and `routing.test.ts` | As strict or stricter |
 
 All 28 mutations then ran at 00d0459. Seeds caught 20, each by seed 383, and scenarios caught 6. The process tests were not run on them.
