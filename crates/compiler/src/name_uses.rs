@@ -20,6 +20,10 @@ use crate::{
 
 /// The members of counters, collections and arrays that only read them.
 const READING_MEMBERS: [&str; 8] = ["get", "getLength", "getSize", "has", "length", "scan", "size", "slice"];
+/// The keys of the dependencies that belong to a whole module. No code has an empty span.
+const STATEMENTS_SPAN: Span = Span::new(0, 0);
+const INITIALIZERS_SPAN: Span = Span::new(2, 2);
+const EXPORTS_SPAN: Span = Span::new(1, 1);
 /// The methods that JavaScript calls although no code names them.
 const IMPLICIT_METHODS: [&str; 4] = ["constructor", "toJSON", "toString", "valueOf"];
 /// The methods of counters, collections, arrays, maps and sets that change them.
@@ -79,6 +83,12 @@ enum Dependency<'a> {
     },
     Enum(&'a TSEnumDeclaration<'a>),
     Destructuring(&'a VariableDeclarator<'a>),
+    /// The top-level statements of libraries that can change a value of a module.
+    Statements,
+    /// The top-level variables of libraries whose initializers can fill a container of a module.
+    Initializers,
+    /// The exports of a module whose namespace is used as an object.
+    Exports,
 }
 
 pub(crate) struct NameCollector<'a, 'b> {
@@ -93,7 +103,7 @@ pub(crate) struct NameCollector<'a, 'b> {
     location: Location<'a>,
     pending_code: Vec<(Location<'a>, Code<'a>)>,
     visited_spans: BTreeSet<(usize, Span)>,
-    /// The classes, enums and destructured constants that the code names. They add sources, but no uses of fields.
+    /// The classes, enums, modules and destructured constants that the code names. They add sources, but no uses of fields.
     definitions: BTreeMap<(usize, Span), Dependency<'a>>,
     /// That of a property in the expression that is being visited.
     current_use: NameUse,
@@ -174,12 +184,35 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         }
     }
 
-    /// Adds the destructuring that declares the constant that `expression` denotes. An alias can denote any of its module.
-    fn add_destructurings(&mut self, module_index: usize, expression: &Expression<'a>) {
-        let name = expression
-            .get_identifier_reference()
-            .map(|identifier| identifier.name.as_str())
-            .or_else(|| expression.get_member_expr()?.static_property_name());
+    /// `name` is the one by which the code denotes `definition`.
+    fn add_definition(&mut self, definition: Definition<'a>, name: Option<&str>) {
+        let Some(module_index) = definition.get_module_index() else { return };
+        let location = Location { module_index, class_name: "" };
+        self.definitions.insert((module_index, STATEMENTS_SPAN), Dependency::Statements);
+        if matches!(definition, Definition::Constant(_, _, value) if value.is_none_or(is_container)) {
+            self.definitions.insert((module_index, INITIALIZERS_SPAN), Dependency::Initializers);
+        }
+        match definition {
+            Definition::Function(_, function) => {
+                let implementation = self.graph.modules[module_index].find_implementation(function);
+                self.pending_code.push((location, Code::Function(implementation.unwrap_or(function))));
+            }
+            Definition::Constant(_, _, Some(value)) => self.pending_code.push((location, Code::Expression(value))),
+            Definition::Constant(_, _, None) => self.add_destructurings(module_index, name),
+            Definition::Class(_, class) => self.add_class(module_index, class),
+            Definition::Enum(_, declaration) => {
+                let parts = self.graph.modules[module_index].iter_merged_enums(declaration);
+                self.definitions.extend(parts.map(|part| ((module_index, part.span), Dependency::Enum(part))));
+            }
+            Definition::Namespace(_) => {
+                self.definitions.insert((module_index, EXPORTS_SPAN), Dependency::Exports);
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds the destructuring that declares the constant `name`. An alias can denote any of its module.
+    fn add_destructurings(&mut self, module_index: usize, name: Option<&str>) {
         let declares_name = |declarator: &VariableDeclarator| {
             declarator.id.get_binding_identifiers().iter().any(|id| Some(id.name.as_str()) == name)
         };
@@ -194,9 +227,50 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         self.location = Location { module_index, class_name: "" };
         match dependency {
             Dependency::Class { class, is_persistent } => self.queue_used_members(module_index, class, is_persistent),
+            Dependency::Statements | Dependency::Initializers | Dependency::Exports
+                if !self.visited_spans.insert((module_index, span)) => {}
+            Dependency::Statements => self.queue_statements(module_index),
+            Dependency::Initializers => self.queue_initializers(module_index),
+            Dependency::Exports => {
+                for (name, definition) in self.graph.list_exports(module_index) {
+                    self.names.sources.push(name);
+                    self.add_definition(definition, Some(name));
+                }
+            }
             _ if !self.add_source(module_index, span) => {}
             Dependency::Enum(declaration) => self.visit_ts_enum_declaration(declaration),
             Dependency::Destructuring(declarator) => self.visit_variable_declarator(declarator),
+        }
+    }
+
+    /// Queues the top-level statements of the module at `module_index`, and of each module that imports a value of it.
+    fn queue_statements(&mut self, module_index: usize) {
+        for module in self.graph.list_runtime_modules().filter(|module| !module.statements.is_empty()) {
+            if module.index == module_index || self.graph.imports_value(module.index, module_index) {
+                let location = Location { module_index: module.index, class_name: "" };
+                self.pending_code
+                    .extend(module.statements.iter().map(|statement| (location, Code::Statement(statement))));
+            }
+        }
+    }
+
+    /// Queues the calls that initialize a variable of the library module at `module_index`, or of one that imports from it.
+    fn queue_initializers(&mut self, module_index: usize) {
+        let graph = self.graph;
+        for module in
+            graph.list_runtime_modules().filter(|module| module.is_library && graph.modules[module_index].is_library)
+        {
+            if module.index != module_index && !graph.imports_value(module.index, module_index) {
+                continue;
+            }
+            let location = Location { module_index: module.index, class_name: "" };
+            for (_, definition) in module.list_definitions() {
+                if let Definition::Constant(_, _, Some(value)) = definition
+                    && value.is_call_like_expression()
+                {
+                    self.pending_code.push((location, Code::Expression(value)));
+                }
+            }
         }
     }
 
@@ -269,18 +343,15 @@ impl<'a, 'b> NameCollector<'a, 'b> {
 
     fn visit_reachable_expression(&mut self, expression: &Expression<'a>) {
         let resolve = |expression| self.graph.resolve_expression(self.location.module_index, expression);
-        let locate = |module_index| Location { module_index, class_name: "" };
         match (resolve(expression), expression) {
-            (Some(Definition::Function(index, function)), _) => {
-                self.pending_code.push((locate(index), Code::Function(function)))
-            }
-            (Some(Definition::Constant(index, _, Some(value))), _) => {
-                self.pending_code.push((locate(index), Code::Expression(value)))
-            }
-            (Some(Definition::Constant(index, _, None)), _) => self.add_destructurings(index, expression),
-            (Some(Definition::Class(index, class)), _) => self.add_class(index, class),
-            (Some(Definition::Enum(index, declaration)), _) => {
-                self.definitions.insert((index, declaration.span), Dependency::Enum(declaration));
+            (Some(definition), _) if definition.get_module_index().is_some() => {
+                let member = expression.get_member_expr();
+                let name = expression.get_identifier_reference().map(|identifier| identifier.name.as_str());
+                self.add_definition(definition, name.or_else(|| member?.static_property_name()));
+                // `namespace.name` uses no other export.
+                if member.is_some() {
+                    return;
+                }
             }
             (_, Expression::StaticMemberExpression(member))
                 if let Some(value) = print_enum_member(self.graph, self.location.module_index, member) =>
@@ -319,6 +390,10 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         self.add_member(member, name_use);
         self.add_nested_write(member);
     }
+}
+
+fn is_container(value: &Expression) -> bool {
+    matches!(value, Expression::ObjectExpression(_) | Expression::ArrayExpression(_) | Expression::NewExpression(_))
 }
 
 impl<'a> Visit<'a> for NameCollector<'a, '_> {

@@ -97,6 +97,7 @@ impl<'a> Graph<'a> {
                 has_code: false,
                 is_library: false,
                 destructurings: Vec::new(),
+                statements: program.body.iter().filter(|item| has_effect(item)).collect(),
                 dependencies,
                 type_dependencies,
                 bindings: BTreeMap::new(),
@@ -182,6 +183,26 @@ impl<'a> Graph<'a> {
 
     pub fn resolve_export(&self, index: usize, name: &'a str, meaning: Meaning) -> Option<Definition<'a>> {
         self.search_exports(index, name, meaning, &mut VisitedExports::new())
+    }
+
+    /// Returns whether a top-level name of the module at `index` denotes a value of the module at `source_index`.
+    pub fn imports_value(&self, index: usize, source_index: usize) -> bool {
+        let mut definitions =
+            self.modules[index].bindings.keys().filter_map(|name| self.resolve_name(index, name, Meaning::Value));
+        definitions.any(|definition| definition.get_module_index() == Some(source_index))
+    }
+
+    /// Returns the values that the module at `index` exports, by name.
+    pub fn list_exports(&self, index: usize) -> BTreeMap<&'a str, Definition<'a>> {
+        let (mut pending_indexes, mut indexes) = (vec![index], BTreeSet::new());
+        while let Some(module) = pending_indexes.pop().map(|index| &self.modules[index]) {
+            if indexes.insert(module.index) {
+                pending_indexes
+                    .extend(module.star_exports.iter().filter_map(|specifier| module.dependencies.get(specifier)));
+            }
+        }
+        let names = indexes.into_iter().flat_map(|index| self.modules[index].exports.keys());
+        names.filter_map(|&name| Some((name, self.resolve_export(index, name, Meaning::Value)?))).collect()
     }
 
     /// Resolves `name` or `namespace.name` in an expression. Returns `None` for a local variable.
@@ -331,6 +352,12 @@ impl<'a> Graph<'a> {
             self.resolve_binding(index, Binding::Imported { specifier, name: Some(name) }, meaning, visited)
         })
     }
+}
+
+fn has_effect(statement: &Statement) -> bool {
+    !statement.is_declaration()
+        && !statement.is_module_declaration()
+        && !matches!(statement, Statement::EmptyStatement(_))
 }
 
 fn get_import_source<'a>(statement: &'a Statement<'a>) -> Option<(&'a StringLiteral<'a>, ImportOrExportKind)> {

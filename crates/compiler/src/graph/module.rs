@@ -120,6 +120,8 @@ pub(crate) struct SourceModule<'a> {
     pub is_library: bool,
     /// The top-level declarations with a pattern.
     pub destructurings: Vec<&'a VariableDeclarator<'a>>,
+    /// The top-level statements that are no declarations. Only a library may have any.
+    pub statements: Vec<&'a Statement<'a>>,
     /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
     pub dependencies: BTreeMap<&'a str, usize>,
     /// The declaration files of those dependencies that are JavaScript.
@@ -159,6 +161,25 @@ impl<'a> SourceModule<'a> {
                 Binding::Declared(definition) => Some((*name, *definition)),
                 _ => None,
             })
+        })
+    }
+
+    /// Returns the last declaration of the name of `function`, which has the body if it is overloaded.
+    pub fn find_implementation(&self, function: &Function<'a>) -> Option<&'a Function<'a>> {
+        self.bindings.get(function.id.as_ref()?.name.as_str())?.iter().rev().find_map(|binding| match binding {
+            Binding::Declared(Definition::Function(_, function)) => Some(*function),
+            _ => None,
+        })
+    }
+
+    /// Iterates over the declarations that merge with `declaration`, including itself.
+    pub fn iter_merged_enums(
+        &self,
+        declaration: &'a TSEnumDeclaration<'a>,
+    ) -> impl Iterator<Item = &'a TSEnumDeclaration<'a>> {
+        self.bindings[declaration.id.name.as_str()].iter().filter_map(|binding| match binding {
+            Binding::Declared(Definition::Enum(_, part)) => Some(*part),
+            _ => None,
         })
     }
 

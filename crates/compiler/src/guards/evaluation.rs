@@ -248,8 +248,11 @@ impl<'a> GuardBuilder<'a, '_> {
         index: usize,
         declaration: &'a TSEnumDeclaration<'a>,
     ) -> Vec<(String, GuardId)> {
-        let scoping = &self.graph.modules[index].scoping;
-        let members = declaration.body.members.iter().map(|member| {
+        let module = &self.graph.modules[index];
+        let scoping = &module.scoping;
+        let members =
+            module.iter_merged_enums(declaration).flat_map(|part| std::iter::repeat(part).zip(&part.body.members));
+        let members = members.map(|(declaration, member)| {
             let name = member.id.static_name();
             let symbol =
                 declaration.body.scope_id.get().and_then(|scope| scoping.get_binding(scope, name.as_str().into()));

@@ -109,7 +109,11 @@ impl<'a> SourceCollector<'a, '_> {
                     self.add_node(index, *declarator, Self::visit_variable_declarator);
                 }
             }
-            Definition::Enum(index, declaration) => self.add_node(index, declaration, Self::visit_ts_enum_declaration),
+            Definition::Enum(index, declaration) => {
+                for part in self.graph.modules[index].iter_merged_enums(declaration) {
+                    self.add_node(index, part, Self::visit_ts_enum_declaration);
+                }
+            }
             Definition::Alias(index, alias) => self.add_node(index, alias, Self::visit_ts_type_alias_declaration),
             Definition::Interface(index, interface) => self.add_syntax(index, Syntax::Interface(interface)),
             Definition::Namespace(Some(index)) => {

@@ -294,3 +294,50 @@ fn initializers_and_older_steps_keep_their_static_fields_enums_and_classes() {
         }
     }
 }
+
+#[test]
+fn an_initializer_depends_on_namespaces_merged_enums_and_the_statements_of_packages() {
+    for (declarations, rate) in [
+        ("import * as rates from './rates.ts';", "rates[this.region]"),
+        ("import * as rates from './index.ts';", "Object.values(rates)[0]"),
+        ("import * as fees from './fees.ts';", "fees.europe"),
+        ("enum Rate { Free } enum Rate { Base = RATE }", "Rate.Base"),
+        ("import { rates } from './node_modules/tariffs/index.js';", "rates.europe"),
+        ("import { fees } from './node_modules/tariffs/fees.js';", "fees.europe"),
+        ("import { tiers } from './node_modules/tariffs/registry.js';", "tiers[0]"),
+        ("function getRate(): number; function getRate(region?: string) { return RATE; }", "getRate()"),
+    ] {
+        let source = format!(
+            "import {{ Persistent }} from 'vatline'; {declarations}
+             export default class Root extends Persistent {{ region = 'europe'; price = 5; fee: number = this.price * {rate}; }}"
+        );
+        let describe_initializers = |rate, other| {
+            let files = [
+                ("app.ts", &*source),
+                ("index.ts", "export * from './rates.ts';"),
+                ("rates.ts", "export const europe = RATE; const other = OTHER;"),
+                ("fees.ts", "export const europe = RATE, other = OTHER;"),
+                ("node_modules/tariffs/index.js", "export const rates = {}; rates.europe = RATE;"),
+                ("node_modules/tariffs/registry.js", "export const tiers = [], count = tiers.push(RATE);"),
+                ("node_modules/tariffs/table.js", "export const fees = {};"),
+                (
+                    "node_modules/tariffs/fees.js",
+                    "import { fees } from './table.js'; fees.europe = RATE; export { fees };",
+                ),
+            ];
+            let files = files.map(|(name, text)| (name, text.replace("RATE", rate).replace("OTHER", other)));
+            let files = files.each_ref().map(|(name, text)| (*name, text.as_str()));
+            vatline_compiler::compile_sources(&files).unwrap().schema.initializers
+        };
+        assert_ne!(describe_initializers("2", "8"), describe_initializers("3", "8"), "rate={rate}");
+        assert_eq!(describe_initializers("2", "8"), describe_initializers("2", "9"), "rate={rate}");
+    }
+}
+
+#[test]
+fn a_renumbered_member_of_a_merged_enum_needs_a_migration() {
+    let item = format_item("state: State = State.Free;");
+    let cluster = &mut Cluster::new(&format!("enum State {{ Free }} enum State {{ Sold = 1 }} {item}"));
+    cluster.create_item();
+    cluster.expect_refusal(&format!("enum State {{ Free }} enum State {{ Reserved = 1, Sold }} {item}"), "State.Sold");
+}
