@@ -67,7 +67,7 @@ pub(super) fn transfer_versions(
             format!(
                 "{owner} continues the versions of {previous_owner}, and its objects have version {previous_version}; \
                  set `static version = {min_version}` in {owner}, and put each step of `migrate` under a condition on \
-                 `fromVersion`"
+                 `fromVersion`; that of a new step must hold for {previous_version}, or those objects skip it"
             )
         } else {
             let moves_migration = relation.is_some() && shape.get_migration(previous_owner).is_none();
