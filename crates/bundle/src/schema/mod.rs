@@ -17,6 +17,7 @@ mod paths;
 mod pending_migrations;
 mod plan;
 mod refinement;
+mod rewrites;
 mod skipped_versions;
 mod source_changes;
 

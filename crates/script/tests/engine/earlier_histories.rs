@@ -131,3 +131,70 @@ fn an_object_of_format_1_that_has_missed_a_computed_initializer_aborts() {
     cluster.deploy(&second);
     items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
 }
+
+fn plan_first_deploy(mut earlier: Bundle, later: &Bundle) -> Result<(), String> {
+    earlier.schema.has_earlier_format = true;
+    let plan = DeployPlan::new(&later.to_application(), Some(&earlier.to_application()), DeployNumber(2));
+    plan.map(drop).map_err(|error| error.to_string())
+}
+
+#[test]
+fn the_first_deploy_needs_the_unchanged_imports_and_exports() {
+    let compile_edited = |old_text, new_text| {
+        let files = [
+            (
+                "app.ts",
+                "import { Persistent } from 'vatline'; import { rate } from './index.ts'; export default class Root extends Persistent { getRate() { return rate; } }",
+            ),
+            ("index.ts", "export { rate, fee } from './europe.ts'; export { rate as other } from './asia.ts';"),
+            ("europe.ts", "const low = 1, high = 2; export { low as rate, high as fee };"),
+            ("asia.ts", "export const rate = 3, fee = 4;"),
+        ];
+        let files = files.map(|file| <[_; 2]>::from(file).map(|text| text.replace(old_text, new_text)));
+        vatline_compiler::compile_sources(&files.each_ref().map(|[name, text]| (&**name, &**text))).unwrap()
+    };
+    for (old_text, new_text) in [
+        ("import { rate }", "import { fee as rate }"),
+        ("low as rate, high as fee", "high as rate, low as fee"),
+        ("europe.ts'; export { rate as other } from './asia", "asia.ts'; export { rate as other } from './europe"),
+    ] {
+        let message = plan_first_deploy(compile_edited("", ""), &compile_edited(old_text, new_text)).unwrap_err();
+        assert!(message.contains("port of `"), "{message}");
+    }
+    plan_first_deploy(compile_edited("", ""), &compile_edited("europe.ts", "renamed.ts")).unwrap();
+}
+
+#[test]
+fn the_rewrites_of_a_later_compiler_are_no_change_of_the_source() {
+    let source = "const CENTS = 100; enum Price { Unknown = -1, Album = Math.max(CENTS, 1) }
+        const Tariff = class { #rate = 1; getRate() { return this.#rate; } };
+        function createGetter() { let getter; (getter as any) = () => String.raw`</script>`; return getter; }
+        export class Base extends Persistent { static version = 2; migrate(from: number) {} }
+        export default class Root extends Base {
+          static version = 3; async migrate(from: number) { await super.migrate(Math.min(from, 2)); }
+        }";
+    let call = "super.migrate(Math.min(from, 2))";
+    let guarded_call = format!("(this[{:?}] ? {call} : void 0)", vatline_bundle::BASE_MIGRATION_PROPERTY);
+    let compile_earlier = |later_code: &str, earlier_code| {
+        let mut bundle = compile_source(source);
+        let code = &mut bundle.modules[0].code;
+        assert!(code.contains(later_code), "later_code={later_code} code={code}");
+        *code = code.replace(later_code, earlier_code);
+        bundle
+    };
+    for (later_code, earlier_code) in [
+        (&*guarded_call, call),
+        (&guarded_call, "void 0"),
+        (
+            r#"typeof (Price["Unknown"] = -1) === "string" || (Price[Price["Unknown"]] = "Unknown")"#,
+            r#"Price[Price["Unknown"] = -1] = "Unknown""#,
+        ),
+        ("this.#rate", r##"this["#anonymous.rate"]"##),
+        ("(0, () => String.raw`</script>`)", r"() => String.raw`<\/script>`"),
+    ] {
+        plan_first_deploy(compile_earlier(later_code, earlier_code), &compile_source(source)).unwrap();
+    }
+    let edited = compile_source(&source.replace("from, 2", "from, 1"));
+    let message = plan_first_deploy(compile_earlier(&guarded_call, call), &edited).unwrap_err();
+    assert!(message.contains("changes `async migrate(from)` in Root"), "{message}");
+}
