@@ -182,3 +182,7 @@ Checked by the `breakcore4` tester, a model. These commits only add tests, excep
 | The two tests of a deposed leader in `failover/record.rs`, and the mock of `record-follower.test.ts` | The mocks report voters, and one test also runs with an empty disk | Stricter |
 | `the_first_upload_of_a_node_waits_for_the_shared_volume` | Its three nodes have a host each | As strict |
 | The mock of the Rust client | It offers a clock, so the client sends deadlines | The assertions are unchanged. No mock now stands for a node of 0.2.0, which gets durations |
+
+## Replays, deploy checks and retries (e6ca386, fbce387, 81ddab6, 6dddd52, 5e0f85f, a0e1d60)
+
+Checked by the `breakapps4` tester, a model. As strict: these commits only add tests, imports and two methods of a test's class.

@@ -1,8 +1,10 @@
 //! Finds the enum members that a deploy has renumbered and that a migration has left as they were. Such a value can
 //! have the new type, so no check of its type notices it.
 
+use std::collections::BTreeMap;
+
 use vatline_bundle::{Content, Guard, GuardId, ValueType};
-use vatline_value::{Value, split_annotation};
+use vatline_value::{Text, Value, split_annotation};
 
 use crate::layout::EntryKey;
 
@@ -22,6 +24,9 @@ enum Selector<'a> {
     MapKey,
     MapValue,
 }
+
+/// The numbers and strings of a cell before and after a migration, by the stored and the deployed guards of their paths.
+type Scalars<'v> = BTreeMap<[Vec<GuardId>; 2], [Vec<&'v Value>; 2]>;
 
 impl<'a> Renumbering<'a> {
     pub fn list_changes(stored: &'a Content, deployed: &'a Content) -> Vec<Self> {
@@ -43,10 +48,11 @@ impl<'a> Renumbering<'a> {
         types.into_iter().map(create_change).filter(|change| !change.member_names.is_empty()).collect()
     }
 
-    /// Returns the name of a member that the cell `before` has, and whose value the cell `after` has at the same path.
+    /// Returns the name of a member that the cell `before` has, and whose old value the cell `after` still has.
     pub fn find_in_cell(&self, before: &[u8], after: &[u8]) -> Option<&'a str> {
         let decode_cell = |cell| Value::decode(split_annotation(cell).1).ok();
-        self.find_member([&[ValueType::ROOT]; 2], &decode_cell(before)?, &decode_cell(after)?)
+        let (before, after) = (decode_cell(before)?, decode_cell(after)?);
+        self.find_member([&[ValueType::ROOT]; 2], &before, &after).or_else(|| self.find_moved_member([&before, &after]))
     }
 
     /// Returns the name of a member in an unchanged entry. `key` lacks the prefix of the collection.
@@ -56,7 +62,7 @@ impl<'a> Renumbering<'a> {
         }
         let key = match EntryKey::decode(key)? {
             EntryKey::Number(number) => Value::Number(number),
-            EntryKey::String(text) => Value::String(vatline_value::Text::from_cesu8(text)),
+            EntryKey::String(text) => Value::String(Text::from_cesu8(text)),
         };
         self.find_member([&[ValueType::ROOT]; 2], &key, &key)
     }
@@ -75,28 +81,119 @@ impl<'a> Renumbering<'a> {
                 return pairs.find_map(|(index, (before, after))| descend(Selector::Index(index), before, after));
             }
             (Value::Object(before), Value::Object(after)) => {
+                let has_enum = |name: &str| self.may_have_enum_properties(name, [&stored, &deployed]);
+                let is_key = |key: &Text, value: &Guard| is_property_name(key.as_wtf8(), value);
+                if let Some(name) = self.find_key([before, after], has_enum, is_key) {
+                    return Some(name);
+                }
                 let after = rustc_hash::FxHashMap::from_iter(after.iter().map(|(name, value)| (name.as_wtf8(), value)));
                 return before.iter().find_map(|(name, before)| {
                     descend(Selector::Property(name.as_wtf8()), before, after.get(name.as_wtf8())?)
                 });
             }
             (Value::Map(before), Value::Map(after)) => {
-                return before.iter().zip(after).filter(|(before, after)| before.0 == after.0).find_map(
-                    |(before, after)| {
-                        descend(Selector::MapKey, &before.0, &after.0)
-                            .or_else(|| descend(Selector::MapValue, &before.1, &after.1))
-                    },
-                );
+                let stored = list_alternatives(self.stored, &select_guards(&stored, Selector::MapKey));
+                let deployed = list_alternatives(self.deployed, &select_guards(&deployed, Selector::MapKey));
+                let has_enum = |name: &str| self.may_have_enum(name, &stored, &deployed);
+                return self.find_key([before, after], has_enum, is_literal).or_else(|| {
+                    let after =
+                        rustc_hash::FxHashMap::from_iter(after.iter().map(|(key, value)| (key.encode().ok(), value)));
+                    before
+                        .iter()
+                        .find_map(|(key, before)| descend(Selector::MapValue, before, after.get(&key.encode().ok())?))
+                });
             }
             (Value::Number(number), _) if before == after => Guard::NumberLiteral(*number),
             (Value::String(text), _) if before == after => Guard::StringLiteral(text.as_str()?.into()),
             _ => return None,
         };
+        self.member_names
+            .iter()
+            .copied()
+            .find(|name| self.stored.enum_members[*name] == literal && self.may_have_enum(name, &stored, &deployed))
+    }
+
+    /// Returns a member whose old value is still a key, and whose entry is not at its new value.
+    fn find_key<K>(
+        &self,
+        [before, after]: [&[(K, Value)]; 2],
+        has_enum: impl Fn(&str) -> bool,
+        is_key: impl Fn(&K, &Guard) -> bool,
+    ) -> Option<&'a str> {
+        let find_entries =
+            |key| [before, after].map(|entries| Some(&entries.iter().find(|entry| is_key(&entry.0, key))?.1));
         self.member_names.iter().copied().find(|name| {
-            self.stored.enum_members[*name] == literal
-                && stored.contains(&&literal)
-                && self.may_have_enum(name, &stored, &deployed)
+            let [Some(original), Some(remaining)] = find_entries(&self.stored.enum_members[*name]) else {
+                return false;
+            };
+            let moved = self.get_new_value(name).map(|key| find_entries(key)[1]);
+            (moved == Some(None) || (remaining == original && moved.flatten() != Some(original))) && has_enum(name)
         })
+    }
+
+    /// Returns a member whose old value remains at any index or key, while its new value is rarer than the old one was.
+    fn find_moved_member(&self, values: [&Value; 2]) -> Option<&'a str> {
+        let mut scalars = Scalars::new();
+        for (index, value) in values.into_iter().enumerate() {
+            self.collect_scalars([vec![ValueType::ROOT], vec![ValueType::ROOT]], value, index, &mut scalars);
+        }
+        scalars.iter().find_map(|(ids, [before, after])| {
+            let (stored, deployed) =
+                (list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1]));
+            let count_matches =
+                |values: &[&Value], guard| values.iter().filter(|value| is_literal(value, guard)).count();
+            self.member_names.iter().copied().filter(|name| self.may_have_enum(name, &stored, &deployed)).find(|name| {
+                let old_value = &self.stored.enum_members[*name];
+                let is_missing = |new_value| count_matches(after, new_value) < count_matches(before, old_value);
+                count_matches(after, old_value) > 0 && self.get_new_value(name).is_some_and(is_missing)
+            })
+        })
+    }
+
+    /// `index` is 0 for the value before the migration, and 1 for the one after it.
+    fn collect_scalars<'v>(&self, ids: [Vec<GuardId>; 2], value: &'v Value, index: usize, scalars: &mut Scalars<'v>) {
+        let guards = [list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1])];
+        let mut descend = |selector: Selector, value| {
+            self.collect_scalars(guards.each_ref().map(|guards| select_guards(guards, selector)), value, index, scalars)
+        };
+        match value {
+            Value::Array(elements) | Value::Set(elements) => {
+                elements.iter().enumerate().for_each(|(index, element)| descend(Selector::Index(index), element))
+            }
+            Value::Object(properties) => {
+                properties.iter().for_each(|(name, value)| descend(Selector::Property(name.as_wtf8()), value))
+            }
+            Value::Map(entries) => {
+                for (key, value) in entries {
+                    descend(Selector::MapKey, key);
+                    descend(Selector::MapValue, value);
+                }
+            }
+            Value::Number(_) | Value::String(_) => scalars.entry(ids).or_default()[index].push(value),
+            _ => {}
+        }
+    }
+
+    /// Returns `None` if the deploy has removed the member `name`. Its enum may have been renamed.
+    fn get_new_value(&self, name: &str) -> Option<&'a Guard> {
+        let (members, suffix) = (&self.deployed.enum_members, &name[name.find('.')?..]);
+        let is_successor = |other: &String| other.ends_with(suffix) && !self.stored.enum_members.contains_key(other);
+        members.get(name).or_else(|| Some(members.iter().find(|(other, _)| is_successor(other))?.1))
+    }
+
+    /// Returns whether the property names of these stored and deployed guards may be the enum of the member `name`.
+    fn may_have_enum_properties(&self, name: &str, guards: [&[&Guard]; 2]) -> bool {
+        let list_keys = |guards: &[&Guard], value_type: &'a ValueType| {
+            let properties = guards.iter().flat_map(|guard| match guard {
+                Guard::Object { properties, .. } => &properties[..],
+                _ => &[],
+            });
+            let find_value =
+                |key: &str| value_type.enum_members.values().find(|value| is_property_name(key.as_bytes(), value));
+            properties.map(|(key, _)| find_value(key)).collect::<Option<Vec<_>>>().unwrap_or_default()
+        };
+        let deployed = list_keys(guards[1], self.deployed);
+        !deployed.is_empty() && self.may_have_enum(name, &list_keys(guards[0], self.stored), &deployed)
     }
 
     /// Returns whether a path with these guards may have the enum of the member `name`. Guards do not name their enum.
@@ -105,7 +202,25 @@ impl<'a> Renumbering<'a> {
         let is_equal = |first: &[&Guard], second: &[&Guard]| is_subset(first, second) && is_subset(second, first);
         let [stored_values, deployed_values] = [self.stored, self.deployed].map(|other| other.list_enum_values(name));
         let is_foreign = |guard: &&Guard| matches!(guard, Guard::NumberLiteral(_)) && !stored_values.contains(guard);
-        !stored.iter().any(is_foreign) && (!is_equal(stored, deployed) || is_equal(&stored_values, &deployed_values))
+        stored.contains(&&self.stored.enum_members[name])
+            && !stored.iter().any(is_foreign)
+            && (!is_equal(stored, deployed) || is_equal(&stored_values, &deployed_values))
+    }
+}
+
+fn is_literal(value: &Value, guard: &Guard) -> bool {
+    match (value, guard) {
+        (Value::Number(number), Guard::NumberLiteral(expected)) => number == expected,
+        (Value::String(text), Guard::StringLiteral(expected)) => text.as_wtf8() == expected.as_bytes(),
+        _ => false,
+    }
+}
+
+fn is_property_name(name: &[u8], guard: &Guard) -> bool {
+    match guard {
+        Guard::NumberLiteral(number) => name == number.to_string().as_bytes(),
+        Guard::StringLiteral(text) => name == text.as_bytes(),
+        _ => false,
     }
 }
 

@@ -1,7 +1,11 @@
 //! Verifies what a deploy relied on and could not see: that a migration has done more than name a field, and that values
 //! which were stored without a type have the declared one.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_field_name};
 use vatline_model::{CellValue, ErrorCode, Execution, Key, KeyRange, Scan};
@@ -28,8 +32,23 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn report_entry_write(&self, collection: &Attachment, key: &Key) {
         self.with_migration(&collection.owner, |state| {
-            !state.renumbered_cells.is_empty() && state.written_entries.borrow_mut().insert(key.clone())
+            if !state.renumbered_cells.is_empty() {
+                self.insert_written_key(&state.written_entries, key);
+            }
         });
+    }
+
+    /// Adds `key` to `written_keys`, until a failed `tryCall` undoes the write.
+    pub(super) fn insert_written_key(&self, written_keys: &Rc<RefCell<BTreeSet<Key>>>, key: &Key) {
+        if written_keys.borrow_mut().insert(key.clone()) {
+            self.record_undo(|| {
+                let (written_keys, key) = (written_keys.clone(), key.clone());
+                move |_: &Runner| {
+                    written_keys.borrow_mut().remove(&key);
+                    Ok(())
+                }
+            });
+        }
     }
 
     /// Returns [`UpgradeState::renumbered_cells`].

@@ -314,7 +314,7 @@ impl Runner<'_> {
         if layout::is_private_column(&name.column) && !name.is_declared() && value.is_some() {
             return Err(self.refuse_field_name(instance, name.atom.as_atom()));
         }
-        self.with_migration(instance, |state| state.assigned_columns.borrow_mut().insert(name.column.clone()));
+        self.with_migration(instance, |state| self.insert_written_key(&state.assigned_columns, &name.column));
         if has_dependents {
             self.load_field(instance, index)?;
         }

@@ -33,11 +33,11 @@ pub struct UpgradeState {
     /// The fields that have been read or written since `is_migrating` was set.
     pub used_columns: RefCell<BTreeSet<Key>>,
     /// Those that have been assigned or deleted.
-    pub assigned_columns: RefCell<BTreeSet<Key>>,
+    pub assigned_columns: Rc<RefCell<BTreeSet<Key>>>,
     /// The cells that the fields with a renumbered enum had before the upgrade, by field name.
     pub renumbered_cells: BTreeMap<String, CellValue>,
     /// The keys of the entry rows that have been written. Empty without `renumbered_cells`.
-    pub written_entries: RefCell<BTreeSet<Key>>,
+    pub written_entries: Rc<RefCell<BTreeSet<Key>>>,
     /// By column.
     pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
 }

@@ -278,3 +278,48 @@ fn a_renumbered_enum_member_that_the_migration_has_left_is_not_read() {
         }
     }
 }
+
+#[test]
+fn a_renumbered_enum_member_is_found_after_a_move_or_an_undone_write() {
+    let tried_step = "await tryCall(getRef(this)).convertAndFail();";
+    for (declaration, fill, read, partial_step, step) in [
+        (": State[] = [State.Free, State.Sold]", "", "$[0]", "$.shift();", "$[0] = State.Sold;"),
+        (": State[] = [State.Free, State.Sold]", "", "$[2]", "$.unshift(State.Reserved);", "$[2] = State.Sold;"),
+        (": { state: State }[] = [{ state: 0 }, { state: 1 }]", "", "$[0].state", "$.reverse();", "$[0].state++;"),
+        ("= new Set<State>([0, 1])", "", "[...$][0]", "$.delete(0);", "$.delete(1); $.add(State.Sold);"),
+        ("= new Map<number, State>([[7, 0], [8, 1]])", "", "$.get(8)", "$.delete(7);", "$.set(8, State.Sold);"),
+        (
+            "= new Map<State, number>([[0, 0], [1, 2]])",
+            "",
+            "$.get(State.Sold)",
+            "$.delete(0);",
+            "$.set(State.Sold, $.get(1)); $.set(State.Reserved, 0);",
+        ),
+        (
+            ": Partial<Record<State, number>> = { 1: 2 }",
+            "",
+            "$[State.Sold]",
+            "$[State.Free] = 0;",
+            "$[State.Sold] = $[1]; $[State.Reserved] = 2;",
+        ),
+        (": State = State.Sold", "", "$", tried_step, "$ = State.Sold;"),
+        ("= new PersistentMap<number, State>()", "$.set(7, 1);", "await $.get(7)", tried_step, "$.set(7, State.Sold);"),
+    ] {
+        let format_source = |members, version, migration: &str| {
+            let item = format_item(&format!(
+                "static version = {version}; states {declaration}; fill() {{ {fill} }}
+                 convertAndFail() {{ {step} throw new Error(); }}
+                 async getState() {{ return {read}; }} async migrate() {{ {migration} }}"
+            ));
+            format!("enum State {{ {members} }} {}", item.replace('$', "this.states"))
+        };
+        let mut cluster = Cluster::new(&format_source("Free, Sold", 1, ""));
+        let item = cluster.create_item();
+        cluster.harness.call_on(item, "fill", &[]).unwrap();
+        cluster.deploy(&format_source("Free, Reserved, Sold", 2, partial_step));
+        let result = cluster.harness.call_on(item, "getState", &[]);
+        expect_failure(result, ErrorCode::InvalidValue, "still has the old value of State.Sold");
+        cluster.deploy(&format_source("Free, Reserved, Sold", 2, &format!("{partial_step} {step}")));
+        expect_json(cluster.harness.call_on(item, "getState", &[]), "2");
+    }
+}
