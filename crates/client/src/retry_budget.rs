@@ -24,8 +24,13 @@ const MAX_BACKOFF: Duration = Duration::from_millis(800);
 const RECOVERY_TIME: Duration = Duration::from_millis(500);
 /// [`Demand`] halves its counts when the node has answered this many requests per vat.
 const MAX_ANSWERS_PER_VAT: usize = 64;
-/// Before this many requests per vat, a busy vat too can have had none.
+/// Before this many requests per vat, a busy vat too can have had none. Each multiple exempts one more request of a vat.
 const MIN_REQUESTS_PER_VAT: usize = 4;
+/// Arrivals are random, so a vat may exceed half of an equal share by this many requests.
+const MAX_EXCESS_REQUEST_COUNT: usize = 3;
+/// A new [`Demand`] cannot tell quiet vats from busy ones. For this time, the first requests of each vat need no token.
+const WARMUP_TIME: Duration = Duration::from_millis(250);
+const WARMUP_REQUESTS_PER_VAT: usize = 2;
 
 /// The recent requests for each vat of one node.
 #[derive(Default)]
@@ -36,18 +41,21 @@ struct Demand {
 }
 
 impl Demand {
-    /// Returns true if the vat asks for at most half of an equal share of the answers, and so does not cause the overload.
-    fn record_request(&mut self, timeline: TimelineId) -> bool {
+    /// Returns the number of the vat's requests, with this one, above half of an equal share of the answers.
+    fn record_request(&mut self, timeline: TimelineId) -> usize {
         if self.answer_count > MAX_ANSWERS_PER_VAT * self.request_counts.len() {
             self.answer_count /= 2;
             self.request_counts.values_mut().for_each(|count| *count /= 2);
             self.request_counts.retain(|_, count| *count > 0);
         }
         self.total_request_count += 1;
-        let earlier_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1) - 1;
-        let vat_count = self.request_counts.len();
-        self.total_request_count >= MIN_REQUESTS_PER_VAT * vat_count
-            && 2 * earlier_count * vat_count <= self.answer_count
+        let request_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1);
+        request_count.saturating_sub(self.answer_count / (2 * self.request_counts.len()))
+    }
+
+    /// Returns the highest result of [`Self::record_request`] for a vat that does not cause the overload.
+    fn get_max_excess_count(&self) -> usize {
+        MAX_EXCESS_REQUEST_COUNT.min(self.total_request_count / (MIN_REQUESTS_PER_VAT * self.request_counts.len()))
     }
 }
 
@@ -57,6 +65,7 @@ struct Throttle {
     retry_delay: Duration,
     retry_time: Instant,
     expiry_time: Instant,
+    warmup_end_time: Instant,
     /// Negative if requests that needed no token have taken one.
     token_count: f64,
     /// Only for [`OverloadScope::Node`].
@@ -71,15 +80,21 @@ impl Throttle {
             retry_delay: Duration::ZERO,
             retry_time: now,
             expiry_time: now,
+            warmup_end_time: now + WARMUP_TIME,
             token_count: INITIAL_TOKEN_COUNT,
             demand: (refusal.get_scope() == OverloadScope::Node).then(Demand::default),
         }
     }
 
     fn take_token(&mut self, now: Instant, timeline: TimelineId) -> Result<(), Error> {
-        let is_exempt = self.demand.as_mut().is_some_and(|demand| demand.record_request(timeline));
-        if is_exempt || self.token_count >= 1.0 {
+        let (excess_count, max_excess_count) = match &mut self.demand {
+            Some(demand) => (demand.record_request(timeline), demand.get_max_excess_count()),
+            None => (usize::MAX, 0),
+        };
+        if excess_count <= max_excess_count || self.token_count >= 1.0 {
             self.add_tokens(-1.0);
+        } else if excess_count <= WARMUP_REQUESTS_PER_VAT && now < self.warmup_end_time {
+            // It takes no token, because the node refuses many of these, and no answer would repay that debt.
         } else if now >= self.retry_time {
             self.retry_delay = (self.retry_delay * 2).min(MAX_BACKOFF);
             self.retry_time = now + self.retry_delay;

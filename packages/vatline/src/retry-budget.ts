@@ -16,8 +16,13 @@ const MAX_BACKOFF_MS = 800;
 const RECOVERY_TIME_MS = 500;
 /** `Demand` halves its counts when the node has answered this many requests per vat. */
 const MAX_ANSWERS_PER_VAT = 64;
-/** Before this many requests per vat, a busy vat too can have had none. */
+/** Before this many requests per vat, a busy vat too can have had none. Each multiple exempts one more request of a vat. */
 const MIN_REQUESTS_PER_VAT = 4;
+/** Arrivals are random, so a vat may exceed half of an equal share by this many requests. */
+const MAX_EXCESS_REQUEST_COUNT = 3;
+/** A new `Demand` cannot tell quiet vats from busy ones. For this time, the first requests of each vat need no token. */
+const WARMUP_TIME_MS = 250;
+const WARMUP_REQUESTS_PER_VAT = 2;
 
 type Scope = "method" | "vat" | "node";
 
@@ -27,17 +32,23 @@ class Demand {
   #totalRequestCount = 0;
   readonly #requestCounts = new Map<number, number>();
 
-  /** Returns true if the vat asks for at most half of an equal share of the answers, and so does not cause the overload. */
-  recordRequest(timeline: number): boolean {
+  /** Returns the number of the vat's requests, with this one, above half of an equal share of the answers. */
+  recordRequest(timeline: number): number {
     const counts = this.#requestCounts;
     if (this.answerCount > MAX_ANSWERS_PER_VAT * counts.size) {
       this.answerCount >>= 1;
       counts.forEach((count, key) => (count > 1 ? counts.set(key, count >> 1) : counts.delete(key)));
     }
-    const earlierCount = counts.get(timeline) ?? 0;
-    counts.set(timeline, earlierCount + 1);
-    if (++this.#totalRequestCount < MIN_REQUESTS_PER_VAT * counts.size) return false;
-    return 2 * earlierCount * counts.size <= this.answerCount;
+    const requestCount = (counts.get(timeline) ?? 0) + 1;
+    counts.set(timeline, requestCount);
+    this.#totalRequestCount++;
+    return Math.max(0, requestCount - Math.floor(this.answerCount / (2 * counts.size)));
+  }
+
+  /** Returns the highest result of `recordRequest` for a vat that does not cause the overload. */
+  getMaxExcessCount(): number {
+    const multiple = Math.floor(this.#totalRequestCount / (MIN_REQUESTS_PER_VAT * this.#requestCounts.size));
+    return Math.min(MAX_EXCESS_REQUEST_COUNT, multiple);
   }
 }
 
@@ -49,16 +60,21 @@ class Throttle {
   /** Negative if requests that needed no token have taken one. */
   #tokenCount = INITIAL_TOKEN_COUNT;
   readonly #demand: Demand | undefined;
+  readonly #warmupEndTime: number;
 
-  constructor(refusal: RefusedError, scope: Scope) {
+  constructor(now: number, refusal: RefusedError, scope: Scope) {
+    this.#warmupEndTime = now + WARMUP_TIME_MS;
     this.#refusal = refusal;
     this.#demand = scope === "node" ? new Demand() : undefined;
   }
 
   /** Returns the last refusal if there is no token. */
   takeToken(now: number, timeline: number): RefusedError | undefined {
-    if (this.#demand?.recordRequest(timeline) || this.#tokenCount >= 1) {
+    const excessCount = this.#demand?.recordRequest(timeline) ?? Infinity;
+    if (excessCount <= (this.#demand?.getMaxExcessCount() ?? 0) || this.#tokenCount >= 1) {
       this.addTokens(-1);
+    } else if (excessCount <= WARMUP_REQUESTS_PER_VAT && now < this.#warmupEndTime) {
+      // It takes no token, because the node refuses many of these, and no answer would repay that debt.
     } else if (now >= this.#retryTime) {
       this.#retryDelayMs = Math.min(this.#retryDelayMs * 2, MAX_BACKOFF_MS);
       this.#retryTime = now + this.#retryDelayMs;
@@ -123,7 +139,7 @@ export class RetryBudget {
     const scope = (/; scope=(vat|node); [^;]+$/.exec(refusal.message)?.[1] ?? "method") as Scope;
     const otherKeys = Object.values(keys).filter((key) => key !== keys[scope]);
     for (const other of this.#listThrottles(now, otherKeys)) other.addTokens(1);
-    const [throttle = new Throttle(refusal, scope)] = this.#listThrottles(now, [keys[scope]]);
+    const [throttle = new Throttle(now, refusal, scope)] = this.#listThrottles(now, [keys[scope]]);
     throttle.recordRefusal(now, refusal);
     this.#throttles.set(keys[scope], throttle);
   }

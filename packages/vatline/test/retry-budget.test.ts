@@ -70,6 +70,19 @@ test("a quiet vat of an overloaded node needs no token", () => {
   assert.ok(quietCount >= 8 && quietCount <= 16, `quietCount=${quietCount}`);
 });
 
+test("a new budget of a node refuses no quiet vat, and bounds the requests of busy ones", (context) => {
+  let now = 0;
+  context.mock.method(performance, "now", () => now);
+  const budget = createBudget(createRefusal("; scope=node"));
+  const countRequests = (index: number) => countAllowedRequests(budget, createInvocation(2 * index, "buy"));
+  for (let index = 0; index < 100; index++) budget.acquireToken(createInvocation(2 * index, "buy"));
+  assert.equal(countRequests(100), 2);
+  now = 250;
+  assert.equal(countRequests(101), 0);
+  for (let count = 0; count < 2000; count++) countRequests(count % 100);
+  assert.deepEqual([0, 102].map(countRequests), [0, 3]);
+});
+
 test("a call that another client may have sent is limited only by a vat's or a node's refusal", () => {
   for (const scope of ["", "; scope=vat", "; scope=node"]) {
     const [budget, invocation] = [createBudget(createRefusal(scope)), createInvocation(0, "buy")];

@@ -77,3 +77,25 @@ fn overloaded_node_is_kept_busy_refuses_little_and_serves_a_quiet_vat() {
         }
     }
 }
+
+#[test]
+fn new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones() {
+    let (budget, start_time) = create_budget(OverloadScope::Node);
+    let sent_counts: [_; 16] = std::array::from_fn(|round| {
+        let now = start_time + Duration::from_millis(20 * round as u64);
+        let is_sent = |index: &u32| budget.acquire_token(now, &create_key(2 * index, "play")).is_ok();
+        let sent_count = (0..1000).filter(is_sent).count();
+        assert!([1000 + round as u32; 2].iter().all(is_sent), "round={round}");
+        sent_count
+    });
+    assert_eq!(sent_counts[..3], [1000, 1000, 0]);
+    assert_eq!(sent_counts[3..].iter().sum::<usize>(), 2);
+}
+
+#[test]
+fn warmup_ends_for_a_client_that_repeats_no_vat() {
+    let (budget, start_time) = create_budget(OverloadScope::Node);
+    let now = start_time + Duration::from_millis(250);
+    let is_sent = |index: &u32| budget.acquire_token(now, &create_key(2 * index, "play")).is_ok();
+    assert_eq!((0..1000).filter(is_sent).count(), 8 + 1);
+}

@@ -35,6 +35,9 @@ const MAX_CREDIT: Duration = Duration::from_millis(5);
 const MAX_CHEAP_COST: f64 = 250e-6;
 /// The mean cost of a flow is taken over at most this many turns.
 const MAX_SAMPLE_COUNT: u32 = 1024;
+/// The first turns of a flow meet cold caches, so this many count as [`FairQueue::cheap_cost`] if they are cheap. Otherwise
+/// the second turn of a quiet vat would wait for a dozen rounds of all busy ones.
+const COLD_TURN_COUNT: u32 = 16;
 /// From this mean cost in seconds, which is that of about 50 refusals, a flow's refusals take little of the node.
 const MIN_SLOW_COST: f64 = 250e-6;
 /// From this part of the service on, limiting one flow relieves the others.
@@ -122,12 +125,17 @@ pub(crate) struct FairQueue<T> {
     /// Whether the last entry was chosen by age.
     is_serving_by_age: bool,
     virtual_time: Duration,
+    /// The virtual time of the flow that was last chosen by it. Many cheap flows stay below `virtual_time` for seconds.
+    served_virtual_time: Duration,
     length: usize,
     /// The sum of each flow's length times its mean cost.
     queued_cost: f64,
     observed_cost: f64,
     /// The assumed cost of an entry whose flow has run nothing yet: the mean of the first turns of recent flows.
     initial_cost: f64,
+    /// The mean cost of the recent cheap turns of all flows, in seconds.
+    cheap_cost: f64,
+    cheap_sample_count: u32,
     /// The time since the queue was last empty, without stalls.
     backlog_age: Duration,
     reviewed_at: Duration,
@@ -150,10 +158,13 @@ impl<T> FairQueue<T> {
             age_debt: 0.0,
             is_serving_by_age: false,
             virtual_time: MAX_CREDIT,
+            served_virtual_time: Duration::ZERO,
             length: 0,
             queued_cost: 0.0,
             observed_cost: 0.0,
             initial_cost: 0.0,
+            cheap_cost: 0.0,
+            cheap_sample_count: 0,
             backlog_age: Duration::ZERO,
             reviewed_at: Duration::ZERO,
             first_refusal_at: Duration::MAX,
@@ -261,6 +272,7 @@ impl<T> FairQueue<T> {
                 Some(item) if !can_start(id, item) => self.paused.push(id),
                 Some(_) => {
                     self.virtual_time = self.virtual_time.max(flow.virtual_time);
+                    self.served_virtual_time = flow.virtual_time;
                     flow.is_scheduled = flow.len() > 1;
                     if flow.is_scheduled {
                         self.served.push(Reverse((flow.virtual_time, id)));
@@ -308,8 +320,15 @@ impl<T> FairQueue<T> {
     }
 
     /// Counts `cost` against the share of a flow, for work that did not wait in this queue.
-    pub fn charge_flow(&mut self, id: FlowId, cost: Duration) {
+    pub fn charge_flow(&mut self, id: FlowId, mut cost: Duration) {
         let flow = self.flows.entry(id).or_insert_with(|| Flow::new(self.virtual_time - MAX_CREDIT, self.initial_cost));
+        if cost.as_secs_f64() < MAX_CHEAP_COST {
+            self.cheap_sample_count = MAX_SAMPLE_COUNT.min(self.cheap_sample_count + 1);
+            self.cheap_cost += (cost.as_secs_f64() - self.cheap_cost) / f64::from(self.cheap_sample_count);
+            if flow.sample_count < COLD_TURN_COUNT {
+                cost = Duration::from_secs_f64(self.cheap_cost);
+            }
+        }
         let is_first = flow.sample_count == 0;
         flow.virtual_time += cost;
         flow.sample_count = MAX_SAMPLE_COUNT.min(flow.sample_count + 1);
@@ -365,8 +384,10 @@ impl<T> FairQueue<T> {
             return pause_delay;
         }
         let debt = flow.virtual_time.saturating_sub(self.virtual_time).as_secs_f64();
-        // Every other flow gets as much service as this one in the meantime, unless it has less to run.
-        let shared_cost = (debt + flow.mean_cost * position as f64) * (self.fresh.len() + self.served.len()) as f64;
+        let credit = self.served_virtual_time.saturating_sub(flow.virtual_time).as_secs_f64();
+        // Beyond the credit, every other flow gets as much service as this one in the meantime, unless it has less to run.
+        let own_cost = (debt - credit + flow.mean_cost * position as f64).max(0.0);
+        let shared_cost = own_cost * (self.fresh.len() + self.served.len()) as f64;
         pause_delay.max(self.rule.estimate_delay(shared_cost.min(self.queued_cost)))
     }
 

@@ -120,6 +120,19 @@ fn overloaded_vats_neither_delay_nor_refuse_a_vat_below_its_share() {
 }
 
 #[test]
+fn quiet_vat_with_cold_caches_is_not_refused_beside_many_cheap_vats() {
+    let loads = [create_load(1..2001, 15, 3.0, 0..2), create_load(0..1, 100, 0.0008, 0..1)];
+    assert_eq!(run_loads(&loads, |_, _| true)[1].refusal_delays.len(), 0);
+}
+
+#[test]
+fn simultaneous_calls_of_a_quiet_vat_are_not_refused_beside_many_cheap_vats() {
+    let burst = Load { period: SECOND..SECOND + RUN_TIME, ..create_load(0..1, 50, 0.2, 0..0) };
+    let tallies = run_loads(&[create_load(1..1001, 50, 3.0, 0..2), burst], |_, _| true);
+    assert_eq!((tallies[1].started.len(), tallies[1].refusal_delays.len()), (4, 0));
+}
+
+#[test]
 fn only_many_cheap_vats_are_limited_together() {
     use OverloadScope::*;
     for (timeline_count, cost_us, scope) in
