@@ -156,3 +156,12 @@ fn read_only_witness_still_reveals_a_rollback() {
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 }
+
+#[test]
+fn start_that_replaces_the_boot_record_and_syncs_nothing_causes_no_refusal() {
+    let directory = WitnessedDirectory::new(false);
+    directory.append_record().unwrap();
+    fs::write(directory.path.join("active/boot.json"), "").unwrap();
+    drop(DataDirectory::open(&directory.path, &directory.options).unwrap());
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+}

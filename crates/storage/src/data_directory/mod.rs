@@ -201,6 +201,9 @@ fn detect_rollback(
         }
         if is_rolled_back {
             tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+        } else if state.is_branch_unknown {
+            // The new boot record must pass this witness, which stays unchanged until the log's next sync.
+            state.branch_id = witnessed.branch_id;
         }
     }
     if is_rolled_back || witnessed_log.is_none() {
