@@ -167,6 +167,11 @@ pub enum Command {
         node: NodeId,
     },
     AllocateRequestId,
+    /// `AddNode`, unless a drain with a higher `id` has found that the node is no member.
+    AnnounceNode {
+        id: u64,
+        member: Member,
+    },
 }
 
 /// A search that found nothing that the code of a deploy cannot read.

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use vatline_client::{Client, Destination};
 use vatline_model::{
-    NodeId,
+    ErrorCode, NodeId,
     admin::{
         AdminRequest,
         backup::ArchiveReport,
@@ -130,12 +130,14 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
         existing.is_none_or(|existing| existing.state == MemberState::Joining && existing.member == member),
         "node={node} is or was a member: choose an unused --id"
     );
+    // It precedes the listing, so a drain of the listed node gets a higher id.
+    let id = allocate_request_id(&client).await?;
     directory.add_node(&plan, fetch_archive_config(&client, &members).await?.as_ref())?;
     let node_directory = directory.get_node_directory(node);
     let others = members.into_iter().filter(|other| other.state != MemberState::Removed && other.member.id != node);
     let known_members: Vec<_> = others.map(|other| other.member).chain([member.clone()]).collect();
     directory.write_known_members(node, &known_members)?;
-    let request = AdminRequest::Directory(DirectoryRequest::AddNode(member));
+    let request = AdminRequest::Directory(DirectoryRequest::AnnounceNode { id, member });
     if let Err(error) = client.send_admin_request::<Progress>(Destination::AnyNode, &request).await {
         directory.unlist_node(node)?;
         let description = format!("node={node} with address={}", plan.member.address);
@@ -285,13 +287,26 @@ async fn unlist_unannounced_node(client: &Client, cluster: &ClusterOptions, node
         return Ok(false);
     }
     let directory = ClusterDirectory::open(&cluster.directory)?;
-    let members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
-    let is_unannounced = members.iter().all(|known| known.member.id != node)
-        && directory.read_manifest()?.nodes.iter().any(|listed| listed.id == node);
-    if is_unannounced {
-        directory.unlist_node(node)?;
+    let is_member = async || {
+        let members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
+        anyhow::Ok(members.iter().any(|known| known.member.id == node))
+    };
+    if directory.read_manifest()?.nodes.iter().all(|listed| listed.id != node) || is_member().await? {
+        return Ok(false);
     }
-    Ok(is_unannounced)
+    // The directory stores its refusal, which cancels an announcement that is still in transit.
+    let request =
+        AdminRequest::Directory(DirectoryRequest::StartDrain { id: allocate_request_id(client).await?, node });
+    if let Err(error) = client.send_admin_request::<Progress>(Destination::AnyNode, &request).await
+        && error.code() != ErrorCode::InvalidRequest
+    {
+        return Err(explain_error(error).context(format!("node={node} may not be removed; repeat this command")));
+    }
+    if is_member().await? {
+        return Ok(false);
+    }
+    directory.unlist_node(node)?;
+    Ok(true)
 }
 
 /// Repeats `request` until `node` has no replicas. Afterwards the first of `other_nodes` is one that has answered.

@@ -138,6 +138,13 @@ impl Leader {
             }
             Command::SetProfile(profile) => write_profile(&mut self.map, sender, profile),
             Command::AddNode(member) => return self.add_node(member),
+            Command::AnnounceNode { id, member } => {
+                let (drain_id, _) = Subject::Drain(member.id).read_last_request(timelines);
+                if id < drain_id && self.map.get_member(member.id).is_none() {
+                    return refuse_request(format!("a later drain has cancelled the addition of node={}", member.id));
+                }
+                return self.add_node(member);
+            }
             Command::StartDrain { id, node } => {
                 let subject = Subject::Drain(node);
                 if let (last_id, Some(refusal)) = subject.read_last_request(timelines)

@@ -88,6 +88,7 @@ impl Operations {
                     start_command(Command::CheckMove { timeline, replicas })
                 }
                 DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
+                DirectoryRequest::AnnounceNode { id, member } => start_command(Command::AnnounceNode { id, member }),
                 DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
                 DirectoryRequest::StartDrain { id, node } => start_command(Command::StartDrain { id, node }),
                 DirectoryRequest::AllocateRequestId => start_command(Command::AllocateRequestId),

@@ -334,3 +334,15 @@ fn a_late_copy_of_a_refused_drain_is_refused() {
     let id = allocate_id(&mut cluster);
     wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id, node });
 }
+
+#[test]
+fn an_announcement_that_arrives_after_the_drain_of_its_node_is_refused() {
+    let (mut cluster, member) = (Cluster::start(3, 1), build_member(4));
+    let [early_id, drain_id, late_id] = [(); 3].map(|()| allocate_id(&mut cluster));
+    let build_request = |id| DirectoryRequest::AnnounceNode { id, member: member.clone() };
+    cluster.ask::<Progress>(DirectoryRequest::StartDrain { id: drain_id, node: member.id }).unwrap_err();
+    assert_eq!(cluster.ask::<Progress>(build_request(early_id)).unwrap_err().code, ErrorCode::InvalidRequest);
+    assert_eq!(cluster.get_status().nodes.len(), 3);
+    wait_for_completion(&mut cluster, build_request(late_id));
+    assert_eq!(cluster.get_status().nodes.len(), 4);
+}

@@ -34,7 +34,7 @@ pub enum DirectoryRequest {
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]. A repetition replaces any later move, so poll with `CheckMove`.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
-    /// Answered with an `id` for `StartMove` or `StartDrain`, which exceeds all earlier ones.
+    /// Answered with an `id` for `StartMove`, `AnnounceNode` or `StartDrain`, which exceeds all earlier ones.
     AllocateRequestId,
     /// Like `MoveTimeline` if `id` is the highest so far for `timeline`, and otherwise like `CheckMove`. So a late copy
     /// replaces no later move.
@@ -43,6 +43,8 @@ pub enum DirectoryRequest {
     CheckMove { timeline: TimelineId, replicas: Vec<NodeId> },
     /// Adds a member, which receives replicas once it runs. Answered with a [`Progress`], which is complete.
     AddNode(Member),
+    /// Like `AddNode`, but refused if a `StartDrain` with a higher `id` has found that the node is no member.
+    AnnounceNode { id: u64, member: Member },
     /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
     /// [`Progress`]; repeat the request until that is complete.
     DrainNode { node: NodeId },
