@@ -10,5 +10,5 @@
 
 **Test:** `start_that_replaces_the_boot_record_and_syncs_nothing_causes_no_refusal`, seen to fail without the fix.
 
-**Rejected:** storing that the branch is unknown would let such a log pass every later witness. So the ids of its ancestors stay lost. By the code, a return to a
-former machine, whose witness names one of them, is then refused until that file is deleted; this was not run.
+**Rejected:** storing that the branch is unknown would let such a log pass every later witness. So the ids of its ancestors stay lost. A return to a
+former machine, whose witness names one of them, is then refused until that file is deleted. In one run, that deletion lost nothing.

@@ -167,6 +167,7 @@ is no response and has no address, and every other frame still reaches the asser
 ## With [unknown timelines](bug-follower-accepts-unknown-timelines.md)
 
 The mock of `failover/record.rs` now names timeline 1 only in answers to requests that include it. The assertions are unchanged.
+The `breakdir4` tester, a model, found it as strict: the answers about timeline 1 and about all vats are the same, and a real node applies that filter too.
 
 ## With the [fixed limit on heap and rows](bug-shortage-fails-handler.md)
 
