@@ -89,7 +89,10 @@ pub enum RequestBody {
 
 impl RequestBody {
     pub fn get_call(&self) -> Option<&Call> {
-        if let Self::Call(call) | Self::TimedCall { call, .. } = self { Some(call) } else { None }
+        match self {
+            Self::Call(call) | Self::TimedCall { call, .. } | Self::DeadlineCall { call, .. } => Some(call),
+            _ => None,
+        }
     }
 }
 
