@@ -19,3 +19,4 @@ The `review3` reviewer, a model, noted that a restore also undid `replaceRef` an
 
 Those are transactions, which a restore loses like any other after its snapshot. The backup and the key are the same whether or not one ran, so a
 restore can only refuse every old token, as `--new-cluster-key` does, or say so. It now says so. Test: `a_restore_warns_that_it_undoes_later_revocations`.
+With `--cluster-key` the token still works (`backup/restore_revives_revoked_token`, open).
