@@ -1,6 +1,6 @@
 //! Finds the runs with a given turn, in the spool and in the archive. A run moves only from the first to the second.
 
-use std::{fs::File, sync::Arc};
+use std::{io::ErrorKind, sync::Arc};
 
 use anyhow::{Context, Result};
 use object_store::ObjectStore;
@@ -11,7 +11,7 @@ use vatline_replication::HistoryRun;
 use super::{
     Archiver,
     format::{OBJECT_MAGIC, ObjectName, split_run, strip_magic},
-    spool::list_blocks,
+    spool::{find_system_error, list_blocks},
     upload::list_objects,
 };
 use crate::{Location, location::read_object};
@@ -23,14 +23,23 @@ impl Archiver {
 
     /// Returns the first spooled run of `timeline` that has the turn `turn_index` or a later one.
     pub fn find_spooled_run(&self, timeline: TimelineId, turn_index: u64) -> Result<Option<HistoryRun>> {
-        // A file that cannot be opened has been uploaded, and the upload thread reports a damaged one.
-        let files = self.shared.spool.list_files()?.into_iter();
-        let blocks = files.filter_map(|(path, byte_count)| list_blocks(File::open(path).ok()?, byte_count).ok());
-        let block = blocks.flatten().find(|block| {
-            let record = block.record;
-            record.timeline == timeline && record.turn_count > 0 && record.extent.last_turn_index >= turn_index
-        });
-        block.map(|block| split_run(&mut &block.read()?[..])).transpose()
+        for (path, byte_count) in self.shared.spool.list_files()? {
+            let blocks = match list_blocks(&path, byte_count) {
+                Err(error) if find_system_error(&error).is_some_and(|cause| cause.kind() != ErrorKind::NotFound) => {
+                    return Err(error);
+                }
+                // A missing file has been uploaded, and the upload thread reports a damaged one.
+                result => result.unwrap_or_default(),
+            };
+            let block = blocks.into_iter().find(|block| {
+                let record = block.record;
+                record.timeline == timeline && record.turn_count > 0 && record.extent.last_turn_index >= turn_index
+            });
+            if let Some(block) = block {
+                return split_run(&mut &block.read()?[..]).map(Some);
+            }
+        }
+        Ok(None)
     }
 }
 

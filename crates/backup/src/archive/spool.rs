@@ -4,7 +4,7 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
+    io::{self, Write},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -42,8 +42,13 @@ pub struct WrittenFile<'a> {
 
 pub struct SpooledBlock {
     pub record: BlockRecord,
-    file: Arc<File>,
+    file: Arc<SpoolFile>,
     offset: u64,
+}
+
+struct SpoolFile {
+    file: File,
+    path: PathBuf,
 }
 
 impl Spool {
@@ -144,9 +149,10 @@ fn parse_file_number(path: &Path, suffix: &str) -> Option<u64> {
     path.ends_with(format_file_name(number, suffix)).then_some(number)
 }
 
-/// Reads only the index of `file`, which has `byte_count` bytes.
-pub fn list_blocks(file: File, byte_count: u64) -> Result<Vec<SpooledBlock>> {
-    let file = Arc::new(file);
+/// Reads only the index of the file at `path`, which has `byte_count` bytes.
+pub fn list_blocks(path: &Path, byte_count: u64) -> Result<Vec<SpooledBlock>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let file = Arc::new(SpoolFile { file, path: path.into() });
     let start = read_bytes(&file, 0, SPOOL_MAGIC.len() + 4)?;
     let index_bytes = get_block_bytes(strip_magic(&start, SPOOL_MAGIC)?)?;
     let mut offset = (SPOOL_MAGIC.len() + index_bytes) as u64;
@@ -167,8 +173,16 @@ impl SpooledBlock {
     }
 }
 
-fn read_bytes(file: &File, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
+/// Returns the error of the system call that caused `error`. Unlike wrong or missing bytes, it can be transient.
+pub fn find_system_error(error: &anyhow::Error) -> Option<&io::Error> {
+    error.downcast_ref::<io::Error>().filter(|error| error.raw_os_error().is_some())
+}
+
+fn read_bytes(SpoolFile { file, path }: &SpoolFile, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; byte_count];
-    file.read_exact_at(&mut bytes, offset)?;
+    let result = file.read_exact_at(&mut bytes, offset);
+    #[cfg(test)]
+    let result = result.and_then(|()| super::tests::inject_read_error(path, offset..offset + byte_count as u64));
+    result.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(bytes)
 }

@@ -97,6 +97,40 @@ fn a_damaged_spool_file_does_not_hold_back_the_others() {
     assert_eq!((report.discarded_turns_total, report.spooled_bytes), (1, 0));
 }
 
+/// The path and the offset of each byte whose read fails.
+static UNREADABLE_BYTES: parking_lot::Mutex<Vec<(std::path::PathBuf, u64)>> = parking_lot::Mutex::new(Vec::new());
+
+pub(super) fn inject_read_error(path: &Path, range: std::ops::Range<u64>) -> std::io::Result<()> {
+    const EIO: i32 = 5;
+    let is_unreadable = UNREADABLE_BYTES.lock().iter().any(|(other, offset)| other == path && range.contains(offset));
+    if is_unreadable { Err(std::io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+}
+
+fn check_transient_read_error(is_in_index: bool) {
+    let directory = TempDir::new().unwrap();
+    let path = spool_turn(directory.path(), CLUSTER_ID, 1);
+    let offset = if is_in_index { 0 } else { path.metadata().unwrap().len() - 1 };
+    UNREADABLE_BYTES.lock().push((path.clone(), offset));
+    let archiver = upload_once(directory.path(), CLUSTER_ID);
+    let lookup = archiver.find_spooled_run(TimelineId(1), 1);
+    UNREADABLE_BYTES.lock().retain(|(other, _)| *other != path);
+    upload_once(directory.path(), CLUSTER_ID);
+    assert!(directory.path().join("archive/1").exists(), "the turn is not in the archive");
+    let report = archiver.get_report();
+    assert_eq!((report.is_failing, report.discarded_turns_total), (true, 0));
+    assert_eq!(lookup.err().map(|error| error.to_string()), Some(format!("cannot read {}", path.display())));
+}
+
+#[test]
+fn a_run_is_uploaded_after_a_transient_read_error_in_its_block() {
+    check_transient_read_error(false);
+}
+
+#[test]
+fn a_run_is_uploaded_after_a_transient_read_error_in_the_index() {
+    check_transient_read_error(true);
+}
+
 /// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
 fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
     upload_as_member(data_directory, cluster_id, 1, &["a"])

@@ -1,11 +1,6 @@
 //! Moves spooled runs to the archive, as about one object per timeline and interval.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,7 +11,7 @@ use vatline_model::{TimelineId, Timestamp, TurnView};
 use super::{
     Shared,
     format::{Extent, OBJECT_MAGIC, ObjectName, split_run},
-    spool::{SpooledBlock, list_blocks},
+    spool::{SpooledBlock, find_system_error, list_blocks},
 };
 use crate::location::convert_error;
 
@@ -61,11 +56,14 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
         let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
         let mut damaged_paths = Vec::new();
         for (path, byte_count) in files {
-            let blocks = list_blocks(File::open(path)?, *byte_count).unwrap_or_else(|error| {
+            let blocks = list_blocks(path, *byte_count).or_else(|error| {
+                if find_system_error(&error).is_some() {
+                    return Err(error);
+                }
                 tracing::error!(?path, "a spool file is damaged; only other replicas can archive its turns: {error:#}");
                 damaged_paths.push(path);
-                Vec::new()
-            });
+                Ok(Vec::new())
+            })?;
             blocks
                 .into_iter()
                 .for_each(|block| blocks_by_timeline.entry(block.record.timeline).or_default().push(block));
@@ -140,6 +138,7 @@ async fn upload_timeline(
         let next = block.record.extent;
         let (run, bytes) = match block.read().and_then(|bytes| Ok((split_run(&mut &bytes[..])?, bytes))) {
             Ok(contents) => contents,
+            Err(error) if find_system_error(&error).is_some() => return Err(error),
             Err(error) => {
                 tracing::error!(%timeline, ?next, "a spooled run is damaged; only other replicas can archive it: {error:#}");
                 shared.lock_state().report.discarded_turns_total += block.record.turn_count;
