@@ -30,7 +30,7 @@ pub struct Answerer {
     /// The node is still loading the latest deploy, so no installation is confirmed.
     pub is_installing: bool,
     pub retirement: Retirement,
-    message_searches: MessageSearches,
+    pub message_searches: MessageSearches,
     pub record: RecordReport,
 }
 

@@ -228,7 +228,10 @@ impl Directory {
                 self.leader.iter_mut().for_each(|leader| leader.handle_commit(entry));
                 self.context.wake_now();
             }
-            TimelineEvent::Committed { timeline, entry } => self.answerer.retirement.handle_commit(timeline, entry),
+            TimelineEvent::Committed { timeline, entry } => {
+                self.answerer.retirement.handle_commit(timeline, entry);
+                self.answerer.message_searches.handle_commit(timeline, entry);
+            }
             TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::LeadershipGained { timeline, .. } => {
                 self.handle_leadership(now, timeline, true);
@@ -237,6 +240,7 @@ impl Directory {
             TimelineEvent::LeadershipLost { timeline } => {
                 self.handle_leadership(now, timeline, false);
                 self.answerer.retirement.handle_leadership_loss(timeline);
+                self.answerer.message_searches.handle_leadership_loss(timeline);
             }
         }
     }

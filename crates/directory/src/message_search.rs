@@ -3,6 +3,9 @@
 //! A timer moves to the outbox of its timeline, and stays there until it has been handled. So a search that reads the
 //! timers first misses none, although it takes many steps. A timer whose handler is stalled moves to the receiving
 //! timeline, but not while it is retired, as it is during a deploy's last search.
+//!
+//! A timeline counts as searched only when an entry that follows the last page is committed in the same leadership. A
+//! deposed leader lacks the messages of its successor.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +13,9 @@ use std::{
 };
 
 use vatline_bundle::MessageFilter;
-use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, TimelineId, Timelines};
+use vatline_model::{
+    Key, KeyRange, KeySpace, LogEntryNumber, Message, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+};
 
 use crate::{context::Context, message::Answer};
 
@@ -29,6 +34,8 @@ struct Search {
     matched_indexes: BTreeSet<usize>,
     /// The range that the search reads next in each timeline.
     remaining_ranges: BTreeMap<TimelineId, KeyRange>,
+    /// The uncommitted entry that follows the last page of each timeline.
+    pending_entries: BTreeMap<TimelineId, LogEntryNumber>,
     searched_timelines: BTreeSet<TimelineId>,
     expiry_time: Duration,
 }
@@ -51,17 +58,38 @@ impl MessageSearches {
             filters,
             matched_indexes: BTreeSet::new(),
             remaining_ranges: BTreeMap::new(),
+            pending_entries: BTreeMap::new(),
             searched_timelines: BTreeSet::new(),
             expiry_time: Duration::ZERO,
         });
         search.expiry_time = context.now + SEARCH_TIMEOUT;
-        for timeline in timelines.into_iter().filter(|timeline| !search.searched_timelines.contains(timeline)) {
+        let is_unread = |timeline: &TimelineId| {
+            !search.searched_timelines.contains(timeline) && !search.pending_entries.contains_key(timeline)
+        };
+        for timeline in timelines.into_iter().filter(is_unread) {
             search.remaining_ranges.entry(timeline).or_insert_with(|| KeyRange::from_space(KeySpace::Timer));
         }
         Answer::StoredMessages {
             searched_timelines: search.searched_timelines.iter().copied().collect(),
             matched_indexes: search.matched_indexes.iter().copied().collect(),
             is_searching: !search.remaining_ranges.is_empty(),
+        }
+    }
+
+    #[inline]
+    pub fn handle_commit(&mut self, timeline: TimelineId, entry: LogEntryNumber) {
+        for search in self.searches.values_mut() {
+            if search.pending_entries.get(&timeline).is_some_and(|&pending| pending <= entry) {
+                search.pending_entries.remove(&timeline);
+                search.searched_timelines.insert(timeline);
+            }
+        }
+    }
+
+    pub fn handle_leadership_loss(&mut self, timeline: TimelineId) {
+        for search in self.searches.values_mut() {
+            search.remaining_ranges.remove(&timeline);
+            search.pending_entries.remove(&timeline);
         }
     }
 
@@ -94,7 +122,8 @@ impl Search {
         } else if range.start.is_in(KeySpace::Timer) {
             self.remaining_ranges.insert(timeline, KeyRange::from_space(KeySpace::Outbox));
         } else {
-            self.searched_timelines.insert(timeline);
+            let entry = timelines.request_commit(timeline, Timestamp::default(), Urgency::Immediate);
+            self.pending_entries.insert(timeline, entry);
         }
     }
 }

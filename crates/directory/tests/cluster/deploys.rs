@@ -257,6 +257,30 @@ fn a_removed_method_is_retired_before_the_deploy_and_its_pending_messages_are_fo
 }
 
 #[test]
+fn a_deploy_does_not_rely_on_the_message_search_of_a_deposed_leader() {
+    let mut cluster = Cluster::start(7, 9);
+    let target = cluster.ask::<DeployReply>(build_sender_request(1, "pay")).unwrap().root.reference;
+    cluster.run_for(3 * SECOND);
+    // A node searches this vat last, so no other vat makes the deploy wait for the successor.
+    let vat = TimelineId(cluster.get_status().timeline_count - 1);
+    let deposed_leader = cluster.find_leader(vat).unwrap();
+    cluster.get_process(deposed_leader).is_replication_paused = true;
+    cluster.wait_until(5 * SECOND, |cluster| cluster.find_leader(vat).is_some());
+    // The successor needs more than one poll interval for these rows.
+    for index in 0..120_000_u32 {
+        let key = Key::new(KeySpace::Timer).with_suffix(&index.to_be_bytes());
+        assert!(cluster.write_row(vat, key, Row::from_value(b"x")));
+    }
+    let message = Message { target, method: "pay".into(), arguments: Bytes::new(), deploy: DeployNumber(1) };
+    let row = Row::from_value(&postcard::to_stdvec(&message).unwrap());
+    assert!(cluster.write_row(vat, Key::new(KeySpace::Outbox).with_suffix(b"message"), row));
+    cluster.run_for(SECOND / 10);
+    let request = cluster.send_request(cluster.find_leader(vat).unwrap(), build_sender_request(2, "payRoyalty"));
+    let failure = cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+    assert!(failure.message.starts_with("the deploy removes Root.pay, but"), "{failure}");
+}
+
+#[test]
 fn a_refused_deploy_ends_only_its_own_retirement() {
     let mut cluster = Cluster::start(5, 9);
     deploy(&mut cluster, "one", &["Root", "Account", "Invoice"]).unwrap();

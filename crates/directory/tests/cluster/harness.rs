@@ -31,6 +31,8 @@ pub struct Process {
     pub checked_deploys: Vec<DeployNumber>,
     pub report: TransactionReport,
     pub is_paused: bool,
+    /// Only the directory layer runs, so the node does not notice that it is deposed.
+    pub is_replication_paused: bool,
     /// Frames that have arrived and are not handled yet.
     inbox: Vec<(NodeId, Frame)>,
     /// A test has used the process, so it must flush.
@@ -143,6 +145,7 @@ impl Cluster {
             checked_deploys: Vec::new(),
             report: TransactionReport::default(),
             is_paused: false,
+            is_replication_paused: false,
             inbox: Vec::new(),
             is_touched: true,
         });
@@ -319,7 +322,8 @@ impl Cluster {
     pub fn find_leader(&self, timeline: TimelineId) -> Option<NodeId> {
         self.machines.iter().find_map(|(&node, machine)| {
             let process = machine.process.as_ref().filter(|process| !process.is_paused && machine.side == 0)?;
-            process.replicator.get_replica_status(timeline)?.is_leader.then_some(node)
+            (process.replicator.get_replica_status(timeline)?.is_leader && !process.is_replication_paused)
+                .then_some(node)
         })
     }
 
@@ -384,6 +388,7 @@ impl Process {
         self.is_touched = false;
         for (sender, frame) in std::mem::take(&mut self.inbox) {
             match frame {
+                Frame::Replication(_) if self.is_replication_paused => {}
                 Frame::Replication(message) => self.replicator.handle_message(now, sender, message),
                 Frame::Directory(encoded) => {
                     let message = postcard::from_bytes(&encoded).unwrap();
@@ -395,6 +400,9 @@ impl Process {
         let decode_message: vatline_directory::MessageDecoder = |_, row| postcard::from_bytes(row.get_value()?).ok();
         self.directory.flush(now, &mut self.replicator, || self.report.clone(), decode_message, |_| false);
         self.deliver_events(now, responses);
+        if self.is_replication_paused {
+            return;
+        }
         self.replicator.flush(now);
         let batches: Vec<_> = std::iter::from_fn(|| self.replicator.poll_log_batch()).collect();
         if !batches.is_empty() {
