@@ -24,5 +24,4 @@ that creates an object or a message, which a later leader can reverse.
 | A deploy's second search | `poll_search` |
 | A deploy's first search | Nothing: it can only refuse |
 
-**Suspected, without a script.** The search for messages counts the answer of any node that takes itself for the leader, not only of the one that committed the retirement.
-A deposed leader would have to finish before its successor in both searches.
+The search for messages still trusted a deposed leader, until [a later fix](bug-deposed-leader-omits-pending-message.md).

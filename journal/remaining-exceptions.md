@@ -26,7 +26,6 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A deposed leader can [answer a deploy's search for messages](bug-deploy-trusts-uncommitted-rows.md).
 - A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk.
 
 ## The testers' loads
