@@ -190,7 +190,7 @@ Checked by the `breakapps4` tester, a model. As strict: these commits only add t
 
 ## Second reading of 6b7cd94, bef013f and 7c48e8e
 
-By the `last3` fixer, a model, which wrote none of them. It ran the new tests, but no mutation.
+By the `last3` fixer, a model, which wrote none of them. The new tests pass, and a scenario of messages fails with `channel-not-locked`.
 
 | Change | Verdict |
 |---|---|
