@@ -26,7 +26,14 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A deposed leader can [confirm a stale end of the record](bug-deposed-leader-ends-record.md) beside an empty disk.
+- A drain removes a running node even if the copy of its record failed only briefly. It reports that failure.
+- An interrupted drain of a dead node may block `skip_to_end` until it is repeated.
+- A stored deploy that one node cannot install may be reported as refused.
+- A `timeline move` of 0.2.0 has no id, so it is not ordered with other moves that a paused node delays.
+- A former copy of a disk that becomes the third voter of an older vat waits for voters that it has not met.
+- Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
+- No window bounds queries, which may explain one [collapse of contention seed 1302](bug-collapse-after-burst.md).
+- The console's count of dead letters confirms no leadership.
 
 ## The testers' loads
 
@@ -38,3 +45,5 @@ One run each, on a release build of 71c9438 at a load average near 100. None had
 | `backup_load.py` | The defaults | 16,279 calls, 10 restores |
 | `rotation_load.py` | Seed 8302, 60 s, `--faults` | 5,540 commits, 43 interruptions |
 | `revocation_load.py` | Seed 8303, 60 s, `--faults` | 12,613 commits, 19 faults |
+
+`scripts/demo.sh` passed at 36dc93e, built without LTO. `scripts/test-with-sanitizer.sh` passed its 241 tests at 3929c19.
