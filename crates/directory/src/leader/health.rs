@@ -102,7 +102,9 @@ impl Health {
     fn find_dead_nodes(&mut self, context: &Context, map: &ClusterMap) -> Vec<NodeId> {
         let delay = context.settings.repair_delay;
         let confirmed = self.suspects.iter().filter(|(_, suspect)| suspect.ping_count >= MIN_PING_COUNT);
-        let unreachable_count = self.suspects.values().filter(|suspect| suspect.is_unreachable()).count();
+        // Peers across a cut link keep reporting a node that answers each ping.
+        let unreachable_count =
+            self.suspects.values().filter(|suspect| suspect.is_unreachable() && suspect.ping_count > 0).count();
         let active_count = map.get_nodes_in(&[MemberState::Active]).len();
         if unreachable_count <= MAX_ORDINARY_FAILURE_COUNT.max(active_count / 10) {
             let overdue =

@@ -47,6 +47,7 @@ struct Machine {
     process: Option<Process>,
     /// Nodes on different sides cannot reach each other.
     side: u8,
+    cut_peers: Vec<NodeId>,
 }
 
 pub struct Cluster {
@@ -118,6 +119,7 @@ impl Cluster {
             store: Arc::new(MemoryStore::new()),
             process: None,
             side: 0,
+            cut_peers: Vec::new(),
         });
         let options = LogOptions::for_simulation(node.0.into());
         let writer = open_log(machine.disk.share(), options, machine.store.get_log_start().unwrap()).unwrap();
@@ -171,12 +173,18 @@ impl Cluster {
     }
 
     pub fn restore_disk(&mut self, node: NodeId, DiskImage(disk, store): DiskImage) {
-        self.machines.insert(node, Machine { disk, store: Arc::new(store), process: None, side: 0 });
+        self.machines
+            .insert(node, Machine { disk, store: Arc::new(store), process: None, side: 0, cut_peers: Vec::new() });
     }
 
     /// Cuts `nodes` off from all others. An empty list heals the network.
     pub fn partition(&mut self, nodes: &[NodeId]) {
         self.machines.iter_mut().for_each(|(node, machine)| machine.side = nodes.contains(node).into());
+    }
+
+    pub fn cut_link(&mut self, first: NodeId, second: NodeId) {
+        self.machines.get_mut(&first).unwrap().cut_peers.push(second);
+        self.machines.get_mut(&second).unwrap().cut_peers.push(first);
     }
 
     pub fn get_process(&mut self, node: NodeId) -> &mut Process {
@@ -237,6 +245,7 @@ impl Cluster {
             let (sender, recipient, frame) = entry.remove();
             let sender_side = self.machines.get(&sender).map(|machine| machine.side);
             if let Some(machine) = self.machines.get_mut(&recipient).filter(|machine| Some(machine.side) == sender_side)
+                && !machine.cut_peers.contains(&sender)
                 && let Some(process) = &mut machine.process
             {
                 if sender != recipient && matches!(frame, Frame::Directory(_)) {

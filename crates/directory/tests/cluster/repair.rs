@@ -95,3 +95,20 @@ fn a_partition_moves_nothing_for_minutes_and_is_repaired_if_it_lasts() {
     cluster.wait_until_healthy(60 * SECOND);
     assert!(cluster.get_status().nodes.iter().all(|node| node.state == MemberState::Active));
 }
+
+#[test]
+fn cut_links_between_other_nodes_do_not_delay_the_repair_of_a_dead_node() {
+    let mut cluster = Cluster::start(9, 5);
+    cluster.create_vats(NodeId(1), 300, None);
+    let directory_nodes = cluster.get_replicas(TimelineId::DIRECTORY);
+    let nodes: Vec<_> =
+        cluster.get_running_nodes().into_iter().filter(|node| !directory_nodes.contains(node)).collect();
+    for &first in &nodes[1..3] {
+        nodes[3..].iter().for_each(|&second| cluster.cut_link(first, second));
+    }
+    cluster.crash_node(nodes[0]);
+    cluster.run_for(2 * Settings::default().repair_delay);
+    for (node, status) in (1..).map(NodeId).zip(cluster.get_status().nodes) {
+        assert_eq!(status.state, if node == nodes[0] { MemberState::Dead } else { MemberState::Active }, "{node:?}");
+    }
+}
