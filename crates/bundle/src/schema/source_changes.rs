@@ -29,28 +29,27 @@ struct Definition {
     code: String,
 }
 
-/// A name that a module imports or exports. `Module` identifies a module.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Binding<Module> {
-    keyword: &'static str,
-    name: String,
+/// The origin of a name that a module imports or exports.
+struct Binding {
     original_name: String,
-    source: Option<Module>,
+    source: Option<String>,
 }
 
 #[derive(Default)]
 struct Outline {
     definitions: Vec<Definition>,
-    bindings: Vec<Binding<String>>,
+    /// By keyword and name.
+    bindings: BTreeMap<(&'static str, String), Binding>,
+    /// The module of each `export * from`.
+    star_sources: Vec<String>,
 }
 
 /// By the name of the module.
 type Outlines<'a> = BTreeMap<&'a str, Outline>;
-/// Identifies a module by its definitions, because its name depends on where the source is checked out.
-type ModuleHash = [u8; 32];
 
 /// Describes a definition, an import or an export in which the bundles differ. Types, comments and layout are ignored.
 pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Option<String> {
+    let entry_names = [earlier, later].map(|bundle| bundle.modules.first().map_or("", |module| &module.name));
     let find_change = |keeps_base_calls| {
         let [earlier, later] =
             [earlier, later].map(|bundle| {
@@ -61,7 +60,7 @@ pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Optio
             });
         find_extra_definition(&later, &earlier)
             .or_else(|| find_extra_definition(&earlier, &later))
-            .or_else(|| find_changed_binding(&earlier, &later))
+            .or_else(|| find_unpaired_module([&earlier, &later], entry_names))
     };
     // The bundle does not tell whether a call outside `migrate` was removed.
     let keeps_base_calls = earlier.keeps_base_migration_calls();
@@ -75,34 +74,74 @@ fn find_extra_definition(outlines: &Outlines, others: &Outlines) -> Option<Strin
     })
 }
 
-/// Ignores the names that `earlier` lacks, which a compiler has added or no definition uses.
-fn find_changed_binding(earlier: &Outlines, later: &Outlines) -> Option<String> {
-    let [earlier, later] = [earlier, later].map(resolve_bindings);
-    let names: BTreeSet<_> = earlier.keys().map(|(_, binding)| (binding.keyword, &binding.name)).collect();
-    let ((_, binding), module_name) =
-        later.iter().find(|(key, _)| names.contains(&(key.1.keyword, &key.1.name)) && !earlier.contains_key(key))?;
-    Some(format!("the {} of `{}` in {module_name}", binding.keyword, binding.name))
-}
-
-/// Maps each binding, with the hash of its module, to the name of that module.
-fn resolve_bindings<'a>(outlines: &Outlines<'a>) -> BTreeMap<(ModuleHash, Binding<ModuleHash>), &'a str> {
-    let hash_module = |outline: &Outline| {
-        let mut hasher = blake3::Hasher::new();
-        for definition in BTreeSet::from_iter(&outline.definitions) {
-            hasher.update(definition.code.as_bytes());
-        }
-        ModuleHash::from(hasher.finalize())
+/// Pairs each module of `later` with one of `earlier`, by content, because its name depends on where the source is checked
+/// out. Describes the difference of a module that has no counterpart.
+fn find_unpaired_module<'a>(outlines: [&Outlines<'a>; 2], entry_names: [&'a str; 2]) -> Option<String> {
+    let mut pairs = match pair_modules(outlines, entry_names, &BTreeSet::new()) {
+        Ok(pairs) => pairs,
+        Err(difference) => return Some(difference),
     };
-    let hashes: BTreeMap<_, _> = outlines.iter().map(|(name, outline)| (*name, hash_module(outline))).collect();
-    let mut resolved = BTreeMap::new();
-    for (&module_name, outline) in outlines {
-        for Binding { keyword, name, original_name, source } in &outline.bindings {
-            let source = source.as_deref().and_then(|name| hashes.get(name).copied());
-            let binding = Binding { keyword, name: name.clone(), original_name: original_name.clone(), source };
-            resolved.insert((hashes[module_name], binding), module_name);
+    // The others are imported only for their classes or effects.
+    for (&name, outline) in outlines[1].iter().filter(|(_, outline)| !outline.definitions.is_empty()) {
+        if pairs.iter().all(|pair| pair[1] != name) {
+            let mut candidates = outlines[0].keys();
+            match candidates.find_map(|candidate| pair_modules(outlines, [candidate, name], &pairs).ok()) {
+                Some(new_pairs) => pairs.extend(new_pairs),
+                None => return Some(format!("the module of {}", outline.definitions[0].format_excerpt(name))),
+            }
         }
     }
-    resolved
+    None
+}
+
+/// Returns `first_pair` and the pairs of modules that it imports, except `known_pairs`, or else describes a difference.
+/// Ignores the names that the earlier module lacks, which a compiler has added or no definition uses.
+fn pair_modules<'a>(
+    outlines: [&'a Outlines; 2],
+    first_pair: [&'a str; 2],
+    known_pairs: &BTreeSet<[&'a str; 2]>,
+) -> Result<BTreeSet<[&'a str; 2]>, String> {
+    let (mut pairs, mut pending) = (BTreeSet::new(), vec![(first_pair, None)]);
+    while let Some((pair, cause)) = pending.pop() {
+        let [Some(earlier), Some(later)] = [0, 1].map(|index| outlines[index].get(pair[index])) else { continue };
+        if known_pairs.contains(&pair) || !pairs.insert(pair) {
+            continue;
+        }
+        if earlier.definitions != later.definitions {
+            let is_reordered = BTreeSet::from_iter(&earlier.definitions) == BTreeSet::from_iter(&later.definitions);
+            let describe_module = || format!("the order or the location of the definitions in {}", pair[1]);
+            return Err(cause.filter(|_| !is_reordered).unwrap_or_else(describe_module));
+        }
+        let describe_binding = |keyword, name| format!("the {keyword} of `{name}` in {}", pair[1]);
+        for ((keyword, name), binding) in &later.bindings {
+            let Some(other) = earlier.bindings.get(&(keyword, name.clone())) else { continue };
+            if other.original_name != binding.original_name || other.source.is_some() != binding.source.is_some() {
+                return Err(describe_binding(keyword, name.as_str()));
+            }
+            let sources = other.source.as_deref().zip(binding.source.as_deref());
+            pending.extend(sources.map(|sources| (sources.into(), Some(describe_binding(keyword, name)))));
+        }
+        let [earlier_sources, later_sources] = [0, 1].map(|index| list_star_sources(outlines[index], pair[index]));
+        let cause = describe_binding(&"export", "*");
+        if earlier_sources.len() != later_sources.len() {
+            return Err(cause);
+        }
+        pending.extend(earlier_sources.into_iter().zip(later_sources).map(|pair| (pair.into(), Some(cause.clone()))));
+    }
+    Ok(pairs)
+}
+
+/// Returns the modules that `module_name` reaches through `export *`, without the empty ones, which a compiler can omit.
+fn list_star_sources<'a>(outlines: &'a Outlines, module_name: &'a str) -> Vec<&'a str> {
+    let (mut sources, mut visited, mut pending) = (Vec::new(), BTreeSet::new(), vec![module_name]);
+    while let Some(name) = pending.pop() {
+        if let Some(outline) = outlines.get(name).filter(|_| visited.insert(name)) {
+            let is_empty = outline.definitions.is_empty() && outline.bindings.is_empty();
+            sources.extend((name != module_name && !is_empty).then_some(name));
+            pending.extend(outline.star_sources.iter().map(String::as_str));
+        }
+    }
+    sources
 }
 
 impl Outline {
@@ -114,15 +153,13 @@ impl Outline {
         outline
             .definitions
             .retain(|definition| !GENERATED_PREFIXES.iter().any(|prefix| definition.code.starts_with(prefix)));
-        outline
-            .bindings
-            .retain(|binding| !GENERATED_NAME_PREFIXES.iter().any(|prefix| binding.name.starts_with(prefix)));
+        outline.bindings.retain(|(_, name), _| !GENERATED_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix)));
         outline
     }
 
     fn add_binding(&mut self, keyword: &'static str, name: &str, original_name: &str, source: Option<&StringLiteral>) {
         let source = source.map(|source| source.value.to_string());
-        self.bindings.push(Binding { keyword, name: name.into(), original_name: original_name.into(), source });
+        self.bindings.insert((keyword, name.into()), Binding { original_name: original_name.into(), source });
     }
 
     fn add_exports(&mut self, specifiers: &[ExportSpecifier], source: Option<&StringLiteral>) {
@@ -155,10 +192,10 @@ impl Outline {
             }
             Statement::ExportNamedDeclaration(export) => self.add_exports(&export.specifiers, None),
             Statement::ExportFromDeclaration(export) => self.add_exports(&export.specifiers, Some(&export.source)),
-            Statement::ExportAllDeclaration(export) => {
-                let name = export.exported.as_ref().map_or("*", |name| name.name().as_str());
-                self.add_binding("export", name, "*", Some(&export.source));
-            }
+            Statement::ExportAllDeclaration(export) => match &export.exported {
+                Some(name) => self.add_binding("export", &name.name(), "*", Some(&export.source)),
+                None => self.star_sources.push(export.source.value.to_string()),
+            },
             Statement::ClassDeclaration(class) => self.add_class(class, code),
             Statement::ExportDeclaration(export) if let Declaration::ClassDeclaration(class) = &export.declaration => {
                 self.add_class(class, code)

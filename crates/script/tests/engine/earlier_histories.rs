@@ -165,6 +165,40 @@ fn the_first_deploy_needs_the_unchanged_imports_and_exports() {
 }
 
 #[test]
+fn the_first_deploy_needs_the_order_of_definitions_and_the_sources_of_star_exports() {
+    let compile_edited = |old_text, new_text| {
+        let files = [
+            (
+                "app.ts",
+                "import { Persistent } from 'vatline'; import { rate } from './home.ts'; import './abroad.ts'; import './item.ts';
+                 export default class Root extends Persistent { ids = [1, 2]; a: any = this.ids.pop(); b: any = this.ids.pop(); c = rate; }",
+            ),
+            ("home.ts", "export * from './europe.ts'; export * from './types.ts';"),
+            ("abroad.ts", "export * from './asia.ts'; import './europe.ts';"),
+            ("europe.ts", "export const rate = 1; export const fee = 2;"),
+            ("asia.ts", "export const rate = 3;"),
+            ("types.ts", "export type Rate = number;"),
+            ("item.ts", "import { Persistent } from 'vatline'; export class Item extends Persistent { x = 1; y = 2; }"),
+        ];
+        let files = files.map(|file| <[_; 2]>::from(file).map(|text| text.replace(old_text, new_text)));
+        vatline_compiler::compile_sources(&files.each_ref().map(|[name, text]| (&**name, &**text))).unwrap()
+    };
+    for (old_text, new_text, expected) in [
+        ("a: any = this.ids.pop(); b", "b: any = this.ids.pop(); a", "of the definitions in app.ts"),
+        ("rate = 1; export const fee = 2", "fee = 2; export const rate = 1", "of the definitions in europe.ts"),
+        ("x = 1; y = 2;", "y = 2; x = 1;", "the module of `class Item"),
+        ("* from './europe.ts'", "* from './asia.ts'", "the export of `*` in home.ts"),
+        ("home.ts'; import './abroad", "abroad.ts'; import './home", "the export of `*` in abroad.ts"),
+    ] {
+        let message = plan_first_deploy(compile_edited("", ""), &compile_edited(old_text, new_text)).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+    for (old_text, new_text) in [("", ""), ("item.ts", "renamed.ts"), ("* from './types", "type * from './types")] {
+        plan_first_deploy(compile_edited("", ""), &compile_edited(old_text, new_text)).unwrap();
+    }
+}
+
+#[test]
 fn the_rewrites_of_a_later_compiler_are_no_change_of_the_source() {
     let source = "const CENTS = 100; enum Price { Unknown = -1, Album = Math.max(CENTS, 1) }
         const Tariff = class { #rate = 1; getRate() { return this.#rate; } };
