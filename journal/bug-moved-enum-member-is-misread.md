@@ -13,6 +13,4 @@ if its old value remains and its new one is rarer than the old one was. The undo
 **Test:** `conversions::a_renumbered_enum_member_is_found_after_a_move_or_an_undone_write`. It failed without the fix.
 
 **Costs and limits:** a correct migration aborts, until it has the self-assignment, if it drops elements of one member in place while another member takes that number.
-A move that gives exactly the counts of a conversion passes for one (`applications/moved_enum_member_passes_for_converted`, open).
-
-**What remains:** a second enum with the same numbers can abort a correct migration (`applications/second_enum_aborts_correct_migration`). The stored shapes would have to name the enum of each guard.
+A move that gives exactly the counts of a conversion [passed for one](bug-moved-enum-member-passes-for-converted.md), and [a second enum](bug-second-enum-aborts-migration.md) could cause an abort. Both are fixed.

@@ -11,7 +11,7 @@ also with `--conditional`, `--counter` and `--map`.
 that in a statement which its version is known to reach, or else an assignment. The engine verifies that the assignment has run.
 
 **Rejected.** Comparing the value before and after would abort a correct step for each object that was not stale. Requiring a write at run time would abort a
-correct loop over no sales. So a write into the field under a condition on the data is trusted (`applications/step_skips_write_into_stale_object`, open).
+correct loop over no sales. So a write into the field under a condition on the data was trusted, until [a later fix](bug-step-skips-write-into-stale-object.md).
 
 **Cost.** A correct step that writes only through a variable, a function or `Object.assign`, or under a condition on `fromVersion` that the compiler cannot
 evaluate, is refused or aborts until it has `this.totals = this.totals`. So does one statement that both writes into the field and skips an assignment of it.

@@ -197,3 +197,7 @@ By the `last3` fixer, a model, which wrote none of them. The new tests pass, and
 | `inline_lane_does_not_fill_a_string_above_its_limit` counts bytes | Stricter, and independent of speed. The background lane proves that the tracked block is the string, and the test fails if no block is tracked. The state is per thread. It no longer notices time that is spent outside the fill |
 | `channel-not-locked` replaces two mutations | Justified, since they survived, and all 26 patches apply. **It is not as strict:** it checks the lock, and no mutation checks the barrier in `find_barrier` or the delayed first shipment. Attempts that an earlier release prepared hold no lock, and still rely on both |
 | `only_the_size_of_an_execution_decides_whether_its_failure_is_final` | Stricter for the new rule: it checks both sides of half of the limit at 17 levels of other usage, including exactly 3/8. The removed assertions required the bug. One is looser: after `drop(rows)` it accepts `overloaded` at every level, where the old test required success at 65% usage. `the_exempt_execution_reaches_its_limit_unless_the_budget_is_overdrawn` requires success at 70% |
+
+## The fixture of bundle format 3
+
+`format_3_is_stable` has a new `format-3.bin`, because that unreleased format gained `stale_properties` and `enum_names`. Its bundle sets both. The fixtures of formats 1 and 2 are unchanged.

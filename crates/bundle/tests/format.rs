@@ -64,6 +64,7 @@ fn create_schema() -> Schema {
                 key: ValueType {
                     guards: vec![Guard::Number],
                     enum_members: [("State.Sold".into(), Guard::NumberLiteral(1.0))].into(),
+                    enum_names: [].into(),
                 },
                 value: any(),
             },
@@ -133,6 +134,9 @@ fn add_upgrade_details(schema: &mut Schema) {
     });
     schema.declarations[0].migration.as_mut().unwrap().flow =
         Some(Flow { statements: statements.collect(), has_unevaluated_condition: true });
+    if let Content::Map { key, .. } = &mut schema.declarations[0].fields[3].content {
+        key.enum_names = [(ValueType::ROOT, ["State".into()].into())].into();
+    }
     let computed = Initializer::Computed { hash: [1; 8], dependency_hash: [2; 8], used_fields: ["fee".into()].into() };
     schema.initializers.insert("Root".into(), [("total".into(), computed)].into());
     let initializer = Initializer::Constant("250".into());
@@ -146,6 +150,7 @@ fn add_upgrade_details(schema: &mut Schema) {
         }],
         reinitialized_fields: [("rate".into(), GenerationId(7))].into(),
         stale_fields: ["stale".into()].into(),
+        stale_properties: [("stale".into(), vec!["sum".into()])].into(),
         filled_fields: ["filled".into()].into(),
     };
 }

@@ -107,6 +107,7 @@ define_helpers! {
     list_prototype = "listPrototype",
     harden = "harden",
     has_hidden_state = "hasHiddenState",
+    replace_contents = "replaceContents",
     run_migrations = "runMigrations",
     pin_shapes = "pinShapes",
     list_inherited_keys = "listInheritedKeys",

@@ -1,7 +1,7 @@
 //! Finds the enum members that a deploy has renumbered and that a migration has left as they were. Such a value can
 //! have the new type, so no check of its type notices it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fmt};
 
 use vatline_bundle::{Content, Guard, GuardId, ValueType};
 use vatline_value::{Text, Value, split_annotation};
@@ -17,12 +17,23 @@ pub struct Renumbering<'a> {
 }
 
 /// Leads from a value to one that it contains.
-#[derive(Clone, Copy)]
-enum Selector<'a> {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Selector<'a> {
     Index(usize),
     Property(&'a [u8]),
     MapKey,
     MapValue,
+}
+
+impl fmt::Display for Selector<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Index(index) => write!(formatter, "[{index}]"),
+            Self::Property(name) => write!(formatter, ".{}", String::from_utf8_lossy(name)),
+            Self::MapKey => formatter.write_str(".keys()"),
+            Self::MapValue => formatter.write_str(".values()"),
+        }
+    }
 }
 
 /// The numbers and strings of a cell before and after a migration, by the stored and the deployed guards of their paths.
@@ -50,9 +61,41 @@ impl<'a> Renumbering<'a> {
 
     /// Returns the name of a member that the cell `before` has, and whose old value the cell `after` still has.
     pub fn find_in_cell(&self, before: &[u8], after: &[u8]) -> Option<&'a str> {
-        let decode_cell = |cell| Value::decode(split_annotation(cell).1).ok();
         let (before, after) = (decode_cell(before)?, decode_cell(after)?);
         self.find_member([&[ValueType::ROOT]; 2], &before, &after).or_else(|| self.find_moved_member([&before, &after]))
+    }
+
+    /// Like [`Self::find_in_cell`], for the part of `root` at the [path](iter_path) `indexes`. Its earlier value is `before`,
+    /// or else the same.
+    pub fn find_at_path(&self, root: &Value, indexes: &[usize], before: Option<&Value>) -> Option<&'a str> {
+        let leaf = iter_path(root, indexes).last().map_or(root, |(_, leaf)| leaf);
+        if before.is_none() && !self.member_names.iter().any(|name| is_literal(leaf, &self.stored.enum_members[*name]))
+        {
+            return None;
+        }
+        let (mut ids, mut part) = ([vec![ValueType::ROOT], vec![ValueType::ROOT]], root);
+        for (selector, child) in iter_path(root, indexes) {
+            ids = self.list_guards([&ids[0], &ids[1]], [part; 2]).map(|guards| select_guards(&guards, selector));
+            part = child;
+        }
+        self.find_member([&ids[0], &ids[1]], before.unwrap_or(part), part)
+    }
+
+    /// Returns the stored and the deployed alternatives of `ids`, without those that a discriminant of `values` excludes.
+    fn list_guards(&self, ids: [&[GuardId]; 2], values: [&Value; 2]) -> [Vec<&'a Guard>; 2] {
+        let is_number = |name: &&str| matches!(self.stored.enum_members[*name], Guard::NumberLiteral(_));
+        let has_stable_strings = self.member_names.iter().all(is_number);
+        [(self.stored, 0), (self.deployed, 1)].map(|(value_type, index)| {
+            let mut guards = list_alternatives(value_type, ids[index]);
+            let is_possible = |guard: &&Guard| !has_other_discriminant(value_type, guard, values[index]);
+            if guards.len() > 1
+                && has_stable_strings
+                && guards.iter().any(|guard| matches!(guard, Guard::Object { .. }) && is_possible(guard))
+            {
+                guards.retain(is_possible);
+            }
+            guards
+        })
     }
 
     /// Returns the name of a member in an unchanged entry. `key` lacks the prefix of the collection.
@@ -69,7 +112,7 @@ impl<'a> Renumbering<'a> {
 
     /// `ids` are the guards that the stored and the deployed type have for this path.
     fn find_member(&self, ids: [&[GuardId]; 2], before: &Value, after: &Value) -> Option<&'a str> {
-        let (stored, deployed) = (list_alternatives(self.stored, ids[0]), list_alternatives(self.deployed, ids[1]));
+        let [stored, deployed] = self.list_guards(ids, [before, after]);
         stored.first()?;
         let descend = |selector: Selector, before: &Value, after: &Value| {
             let ids = [&stored, &deployed].map(|guards| select_guards(guards, selector));
@@ -93,8 +136,9 @@ impl<'a> Renumbering<'a> {
             }
             (Value::Map(before), Value::Map(after)) => {
                 let stored = list_alternatives(self.stored, &select_guards(&stored, Selector::MapKey));
-                let deployed = list_alternatives(self.deployed, &select_guards(&deployed, Selector::MapKey));
-                let has_enum = |name: &str| self.may_have_enum(name, &stored, &deployed);
+                let key_ids = select_guards(&deployed, Selector::MapKey);
+                let deployed = list_alternatives(self.deployed, &key_ids);
+                let has_enum = |name: &str| self.may_have_enum(name, &stored, &deployed, &key_ids);
                 return self.find_key([before, after], has_enum, is_literal).or_else(|| {
                     let after =
                         rustc_hash::FxHashMap::from_iter(after.iter().map(|(key, value)| (key.encode().ok(), value)));
@@ -107,10 +151,9 @@ impl<'a> Renumbering<'a> {
             (Value::String(text), _) if before == after => Guard::StringLiteral(text.as_str()?.into()),
             _ => return None,
         };
-        self.member_names
-            .iter()
-            .copied()
-            .find(|name| self.stored.enum_members[*name] == literal && self.may_have_enum(name, &stored, &deployed))
+        self.member_names.iter().copied().find(|name| {
+            self.stored.enum_members[*name] == literal && self.may_have_enum(name, &stored, &deployed, ids[1])
+        })
     }
 
     /// Returns a member whose old value is still a key, and whose entry is not at its new value.
@@ -142,17 +185,19 @@ impl<'a> Renumbering<'a> {
                 (list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1]));
             let count_matches =
                 |values: &[&Value], guard| values.iter().filter(|value| is_literal(value, guard)).count();
-            self.member_names.iter().copied().filter(|name| self.may_have_enum(name, &stored, &deployed)).find(|name| {
-                let old_value = &self.stored.enum_members[*name];
-                let is_missing = |new_value| count_matches(after, new_value) < count_matches(before, old_value);
-                count_matches(after, old_value) > 0 && self.get_new_value(name).is_some_and(is_missing)
-            })
+            self.member_names.iter().copied().filter(|name| self.may_have_enum(name, &stored, &deployed, &ids[1])).find(
+                |name| {
+                    let old_value = &self.stored.enum_members[*name];
+                    let is_missing = |new_value| count_matches(after, new_value) < count_matches(before, old_value);
+                    count_matches(after, old_value) > 0 && self.get_new_value(name).is_some_and(is_missing)
+                },
+            )
         })
     }
 
     /// `index` is 0 for the value before the migration, and 1 for the one after it.
     fn collect_scalars<'v>(&self, ids: [Vec<GuardId>; 2], value: &'v Value, index: usize, scalars: &mut Scalars<'v>) {
-        let guards = [list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1])];
+        let guards = self.list_guards([&ids[0], &ids[1]], [value; 2]);
         let mut descend = |selector: Selector, value| {
             self.collect_scalars(guards.each_ref().map(|guards| select_guards(guards, selector)), value, index, scalars)
         };
@@ -193,19 +238,56 @@ impl<'a> Renumbering<'a> {
             properties.map(|(key, _)| find_value(key)).collect::<Option<Vec<_>>>().unwrap_or_default()
         };
         let deployed = list_keys(guards[1], self.deployed);
-        !deployed.is_empty() && self.may_have_enum(name, &list_keys(guards[0], self.stored), &deployed)
+        let get_rest = |guard: &&Guard| if let Guard::Object { rest, .. } = guard { *rest } else { None };
+        let rest_ids = Vec::from_iter(guards[1].iter().filter_map(get_rest));
+        !deployed.is_empty() && self.may_have_enum(name, &list_keys(guards[0], self.stored), &deployed, &rest_ids)
     }
 
-    /// Returns whether a path with these guards may have the enum of the member `name`. Guards do not name their enum.
-    fn may_have_enum(&self, name: &str, stored: &[&Guard], deployed: &[&Guard]) -> bool {
+    /// Returns whether a path with these guards may have the enum of the member `name`. Only the deployed type has
+    /// [`ValueType::enum_names`], for some `deployed_ids`, so the literals decide otherwise.
+    fn may_have_enum(&self, name: &str, stored: &[&Guard], deployed: &[&Guard], deployed_ids: &[GuardId]) -> bool {
         let is_subset = |first: &[&Guard], second: &[&Guard]| first.iter().all(|guard| second.contains(guard));
         let is_equal = |first: &[&Guard], second: &[&Guard]| is_subset(first, second) && is_subset(second, first);
         let [stored_values, deployed_values] = [self.stored, self.deployed].map(|other| other.list_enum_values(name));
         let is_foreign = |guard: &&Guard| matches!(guard, Guard::NumberLiteral(_)) && !stored_values.contains(guard);
         stored.contains(&&self.stored.enum_members[name])
             && !stored.iter().any(is_foreign)
+            && !self.deployed.has_only_other_enums(deployed_ids, name, self.stored)
             && (!is_equal(stored, deployed) || is_equal(&stored_values, &deployed_values))
     }
+}
+
+/// Iterates over the values to which `indexes` lead from `root`. The keys and the values of a `Map` alternate.
+pub fn iter_path<'v>(root: &'v Value, indexes: &[usize]) -> impl Iterator<Item = (Selector<'v>, &'v Value)> {
+    indexes.iter().scan(root, |parent, &index| {
+        let (selector, child) = match *parent {
+            Value::Array(elements) | Value::Set(elements) => (Selector::Index(index), elements.get(index)?),
+            Value::Object(properties) => {
+                properties.get(index).map(|(name, value)| (Selector::Property(name.as_wtf8()), value))?
+            }
+            Value::Map(entries) if index.is_multiple_of(2) => (Selector::MapKey, &entries.get(index / 2)?.0),
+            Value::Map(entries) => (Selector::MapValue, &entries.get(index / 2)?.1),
+            _ => return None,
+        };
+        *parent = child;
+        Some((selector, child))
+    })
+}
+
+/// Returns whether `value` has a string in a property for which `guard` allows only other strings.
+fn has_other_discriminant(value_type: &ValueType, guard: &Guard, value: &Value) -> bool {
+    let (Guard::Object { properties, .. }, Value::Object(values)) = (guard, value) else { return false };
+    properties.iter().any(|(name, id)| {
+        let value = values.iter().find(|(other, _)| other.as_wtf8() == name.as_bytes());
+        let Some((_, value @ Value::String(_))) = value else { return false };
+        value_type
+            .iter_members(*id)
+            .all(|(_, guard)| matches!(guard, Guard::StringLiteral(_)) && !is_literal(value, guard))
+    })
+}
+
+pub fn decode_cell(cell: &[u8]) -> Option<Value> {
+    Value::decode(split_annotation(cell).1).ok()
 }
 
 fn is_literal(value: &Value, guard: &Guard) -> bool {

@@ -125,6 +125,13 @@ impl ValueType {
         self.enum_members.iter().filter(|(name, _)| is_sibling(name)).map(|(_, value)| value).collect()
     }
 
+    /// Returns whether the guards `ids` are known to lack the enum to which `member_name` of `stored` belongs. An enum that
+    /// `stored` lacks may be that one with another name.
+    pub fn has_only_other_enums(&self, ids: &[GuardId], member_name: &str, stored: &Self) -> bool {
+        let is_other = |name: &String| name != split_member_name(member_name).0 && stored.has_enum(name);
+        !ids.is_empty() && ids.iter().all(|id| self.enum_names.get(id).is_some_and(|names| names.iter().all(is_other)))
+    }
+
     fn has_enum(&self, enum_name: &str) -> bool {
         self.enum_members.keys().any(|name| split_member_name(name).0 == enum_name)
     }

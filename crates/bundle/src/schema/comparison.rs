@@ -1,6 +1,9 @@
 //! Finds the ways in which new code would misread the objects of one generation.
 
-use std::{collections::BTreeSet, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use vatline_model::ClassId;
 
@@ -71,6 +74,7 @@ impl Reader<'_> {
     fn compare_generation<'a>(&'a self, stored: &'a Generation) -> Comparison<'a> {
         let details = GenerationDetails {
             stale_fields: BTreeSet::new(),
+            stale_properties: BTreeMap::new(),
             filled_fields: BTreeSet::new(),
             ..stored.details.clone()
         };
@@ -368,6 +372,8 @@ impl Comparison<'_> {
             {
                 (!is_written).then(|| self.describe_field(field))
             } else if let properties @ [_, ..] = &*self.list_restored_properties(field, (current, deployed)) {
+                let names = properties.iter().map(|&property| property.to_owned()).collect();
+                self.differences.details.stale_properties.insert(field.name.clone(), names);
                 let is_recomputed =
                     |property: &str| is_written && (self.path.uses_name(property) || self.path.may_assign(&field.name));
                 let stale_property = properties.iter().find(|property| !is_recomputed(property));

@@ -52,8 +52,10 @@ pub struct GenerationDetails {
     pub earlier_initializers: Vec<EarlierInitializer>,
     /// The fields whose initializer replaces their steps, each with the last generation that had the earlier initializer.
     pub reinitialized_fields: BTreeMap<String, GenerationId>,
-    /// The fields whose stored value may be stale. The engine verifies that the migration has assigned them.
+    /// The fields whose stored value may be stale. The engine verifies that the migration has written them.
     pub stale_fields: BTreeSet<String>,
+    /// For each of them in which only nested properties may be stale, the names of those.
+    pub stale_properties: BTreeMap<String, Vec<String>>,
     /// The new fields whose steps the objects may miss as they skip a version. The engine verifies that they have run.
     pub filled_fields: BTreeSet<String>,
 }

@@ -183,6 +183,7 @@ impl Signature {
             arguments: ValueType {
                 guards,
                 enum_members: member.map(|member| member.enum_members.clone()).unwrap_or_default(),
+                enum_names: Default::default(),
             },
         }
     }

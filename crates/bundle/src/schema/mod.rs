@@ -70,6 +70,8 @@ pub(crate) struct UpgradeDetails {
     /// Those of the declarations, and then those of the histories.
     flows: Vec<Option<Flow>>,
     generations: Vec<GenerationDetails>,
+    /// Those of the types in the declarations.
+    enum_names: Vec<BTreeMap<GuardId, BTreeSet<String>>>,
 }
 
 impl Schema {
@@ -78,7 +80,10 @@ impl Schema {
         let shapes = generations.clone().flat_map(|generation| &generation.shapes);
         let migrations = (self.declarations.iter().flat_map(|declaration| &declaration.migration))
             .chain(shapes.flat_map(|shape| &shape.migrations).map(|(_, migration)| migration));
+        let fields = self.declarations.iter().flat_map(|declaration| &declaration.fields);
+        let types = fields.flat_map(|field| field.content.list_types());
         UpgradeDetails {
+            enum_names: types.map(|value_type| value_type.enum_names.clone()).collect(),
             initializers: self.initializers.clone(),
             flows: migrations.map(|migration| migration.flow.clone()).collect(),
             generations: generations.map(|generation| generation.details.clone()).collect(),
@@ -86,8 +91,12 @@ impl Schema {
     }
 
     /// Reverses [`Self::collect_upgrade_details`].
-    pub(crate) fn set_upgrade_details(&mut self, UpgradeDetails { initializers, flows, generations }: UpgradeDetails) {
+    pub(crate) fn set_upgrade_details(&mut self, details: UpgradeDetails) {
+        let UpgradeDetails { initializers, flows, generations, enum_names } = details;
         self.initializers = initializers;
+        let fields = self.declarations.iter_mut().flat_map(|declaration| &mut declaration.fields);
+        let types = fields.flat_map(|field| field.content.list_types_mut());
+        types.zip(enum_names).for_each(|(value_type, names)| value_type.enum_names = names);
         let generations = self.histories.iter_mut().flat_map(|history| &mut history.generations).zip(generations);
         let shapes = generations.flat_map(|(generation, details)| {
             generation.details = details;
@@ -156,6 +165,10 @@ pub struct ValueType {
     /// The literal of each member of the enums in the type, by a name such as `Status.Sold`. A constant object
     /// whose values are a type counts as an enum, and so do the labels of a tuple.
     pub enum_members: BTreeMap<String, Guard>,
+    /// The enums that supply the literals of a guard, if the compiler knows them all. The `rest` of a `Record` has those of
+    /// its keys. Empty outside a [`Declaration`] of format 3.
+    #[serde(skip)]
+    pub enum_names: BTreeMap<GuardId, BTreeSet<String>>,
 }
 
 /// What the source of a `migrate` method shows, including the methods, functions and constants that it uses.
@@ -198,7 +211,7 @@ impl ValueType {
     pub const ROOT: GuardId = GuardId(0);
 
     pub fn new(guards: Vec<Guard>) -> Self {
-        Self { guards, enum_members: BTreeMap::new() }
+        Self { guards, enum_members: BTreeMap::new(), enum_names: BTreeMap::new() }
     }
 
     pub fn new_unknown() -> Self {
@@ -221,6 +234,14 @@ impl ValueType {
 
 impl Content {
     fn list_types(&self) -> Vec<&ValueType> {
+        match self {
+            Self::Value(value) | Self::List(value) => vec![value],
+            Self::Map { key, value } => vec![key, value],
+            Self::Counter { .. } => Vec::new(),
+        }
+    }
+
+    fn list_types_mut(&mut self) -> Vec<&mut ValueType> {
         match self {
             Self::Value(value) | Self::List(value) => vec![value],
             Self::Map { key, value } => vec![key, value],

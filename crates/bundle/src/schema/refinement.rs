@@ -43,9 +43,7 @@ pub(super) fn refine_histories(
                 continue;
             }
             // The engine checks such a field, but finds neither a renumbered enum nor a renamed optional property.
-            for (stored_type, expected) in
-                list_types_mut(&mut stored.content).into_iter().zip(field.content.list_types())
-            {
+            for (stored_type, expected) in stored.content.list_types_mut().into_iter().zip(field.content.list_types()) {
                 stored_type.enum_members.extend(find_deployed_enum_members(deployed, expected));
             }
             let is_new = |name: &&String| {
@@ -82,9 +80,7 @@ fn erase_imprecise_types(history: &mut ClassHistory, field: &FieldShape, classes
         if !can_read_field(stored, field, classes, Unchecked::Matches)
             || !list_extra_properties(&field.content, &stored.content).is_empty()
         {
-            list_types_mut(&mut stored.content)
-                .into_iter()
-                .for_each(|stored_type| stored_type.guards = vec![Guard::Any]);
+            stored.content.list_types_mut().into_iter().for_each(|stored_type| stored_type.guards = vec![Guard::Any]);
         }
     }
 }
@@ -115,12 +111,4 @@ fn iter_optional_properties(value_type: &ValueType) -> impl Iterator<Item = &Str
         _ => &[],
     });
     properties.filter(|(_, id)| value_type.accepts_undefined(*id)).map(|(name, _)| name)
-}
-
-fn list_types_mut(content: &mut Content) -> Vec<&mut ValueType> {
-    match content {
-        Content::Value(value) | Content::List(value) => vec![value],
-        Content::Map { key, value } => vec![key, value],
-        Content::Counter { .. } => Vec::new(),
-    }
 }

@@ -71,6 +71,7 @@ impl<'a> GuardBuilder<'a, '_> {
                             self.get_single_member(value)
                         {
                             self.enum_members.insert(format!("{object_name}.{name}"), literal);
+                            self.enum_slots.insert(value, [object_name.clone()].into());
                         }
                     }
                 }
@@ -272,7 +273,9 @@ impl<'a> GuardBuilder<'a, '_> {
                 _ => guard.clone(),
             };
             self.enum_members.insert(format!("{}.{name}", declaration.id.name), value);
-            (name.to_string(), self.add_guard(guard))
+            let id = self.add_guard(guard);
+            self.enum_slots.insert(id, [declaration.id.name.to_string()].into());
+            (name.to_string(), id)
         });
         members.collect()
     }

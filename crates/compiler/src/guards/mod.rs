@@ -126,6 +126,8 @@ pub(crate) struct GuardBuilder<'a, 'b> {
     exported_ids: BTreeMap<GuardId, GuardId>,
     /// The members of the enums that have been evaluated, by their qualified names.
     pub enum_members: BTreeMap<String, Guard>,
+    /// The enums for which each slot stands. See [`vatline_bundle::ValueType::enum_names`].
+    enum_slots: BTreeMap<GuardId, BTreeSet<String>>,
 }
 
 impl<'a, 'b> GuardBuilder<'a, 'b> {
@@ -145,6 +147,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             exported_slots: Vec::new(),
             exported_ids: BTreeMap::new(),
             enum_members: BTreeMap::new(),
+            enum_slots: BTreeMap::new(),
         }
     }
 

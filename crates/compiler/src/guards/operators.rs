@@ -88,6 +88,12 @@ impl GuardBuilder<'_, '_> {
                 None => rest = Some(value),
             }
         }
+        if rest.is_none()
+            && let Some(names) = self.find_enum_names(keys)
+        {
+            let id = *rest.insert(self.add_guard(Guard::Any));
+            self.enum_slots.insert(id, names);
+        }
         Ok(self.make_object_guard(properties, rest))
     }
 

@@ -2,6 +2,8 @@
 //! its source, as is an initializer whose type comes from a library. Any other initializer without an evident type
 //! is an error.
 
+use std::collections::BTreeSet;
+
 use oxc::ast::ast::*;
 use vatline_bundle::{Bound, Content, Guard, GuardId, ValueType};
 
@@ -102,7 +104,26 @@ impl<'a> GuardBuilder<'a, '_> {
     fn finish_stored_type(&mut self, guard: GuardId) -> ValueType {
         self.purpose = Purpose::StoredValues;
         self.export_slot(guard);
-        ValueType { guards: self.finish(), enum_members: std::mem::take(&mut self.enum_members) }
+        let (guards, enum_members) = (self.finish(), std::mem::take(&mut self.enum_members));
+        let ids = self.exported_ids.iter().filter(|_| !enum_members.is_empty());
+        let enum_names = ids.filter_map(|(slot, id)| Some((*id, self.find_enum_names(*slot)?))).collect();
+        ValueType { guards, enum_members, enum_names }
+    }
+
+    /// Returns the enums that supply the literals of the evaluated slot `id`, or `None` if it may have those of any enum.
+    pub(super) fn find_enum_names(&self, id: GuardId) -> Option<BTreeSet<String>> {
+        let (mut names, mut visited, mut pending) = (BTreeSet::new(), BTreeSet::new(), vec![id]);
+        while let Some(id) = pending.pop() {
+            match (self.enum_slots.get(&id), &self.slots[id.0 as usize]) {
+                _ if !visited.insert(id) => {}
+                (Some(slot_names), _) => names.extend(slot_names.iter().cloned()),
+                (_, Slot::Evaluated(Guard::Union(members))) => pending.extend(members),
+                (_, Slot::Evaluated(Guard::Undefined | Guard::Null)) => {}
+                _ if matches!(self.get_slot_annotation(id), Some((TSType::TSLiteralType(_), _))) => {}
+                _ => return None,
+            }
+        }
+        Some(names)
     }
 
     /// Returns the class of the runtime that a field of `owner` with `annotation` holds.

@@ -9,13 +9,13 @@ use std::{
 
 use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_field_name};
 use vatline_model::{CellValue, ErrorCode, Execution, Key, KeyRange, Scan};
+use vatline_value::MAX_VALUE_BYTES;
 
 use super::{Runner, Step, counters::Attachment, objects::Instance, upgrades::UpgradeState};
 use crate::{
     layout::Descriptor,
     migrations::Upgrade,
     quickjs::{JsResult, Kind, Value},
-    renumbering::Renumbering,
 };
 
 const PAGE_ROW_COUNT: u32 = 1024;
@@ -32,8 +32,18 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn report_entry_write(&self, collection: &Attachment, key: &Key) {
         self.with_migration(&collection.owner, |state| {
-            if !state.renumbered_cells.is_empty() {
+            if !state.stored_values.borrow().is_empty() {
                 self.insert_written_key(&state.written_entries, key);
+            }
+        });
+    }
+
+    /// Must accompany each `add` and `set`.
+    #[inline]
+    pub(super) fn report_counter_write(&self, counter: &Attachment) {
+        self.with_migration(&counter.owner, |state| {
+            if let Some(name) = &*counter.field.borrow() {
+                self.insert_written_key(&state.assigned_columns, &name.column);
             }
         });
     }
@@ -84,8 +94,59 @@ impl Runner<'_> {
         }
         if state.is_migrating.get() {
             self.verify_required_steps(instance, upgrade, state, stored_version)?;
+            let mut stale_names = upgrade.stored_generation.details.stale_fields.iter();
+            stale_names.try_for_each(|name| self.verify_recomputation(instance, upgrade, state, name))?;
         }
         converted_fields.into_iter().try_for_each(|field| self.verify_renumbering(instance, upgrade, state, field))
+    }
+
+    /// Returns the value of the field `name`, unless the migration has assigned it.
+    fn get_unassigned_field(
+        &self,
+        instance: &Rc<Instance>,
+        state: &UpgradeState,
+        name: &str,
+    ) -> JsResult<Option<Value>> {
+        if state.assigned_columns.borrow().contains(&Key::from(name.as_bytes())) {
+            return Ok(None);
+        }
+        self.get_field(instance, self.get_field_key(instance, name.as_bytes())?.as_atom())
+    }
+
+    /// Fails if the migration has neither assigned the field `field_name` nor written each stale part of it.
+    fn verify_recomputation(
+        &self,
+        instance: &Rc<Instance>,
+        upgrade: &Upgrade,
+        state: &UpgradeState,
+        field_name: &str,
+    ) -> Step<()> {
+        let stored_values = state.stored_values.borrow();
+        let Some(stored) = stored_values.get(field_name) else { return Ok(()) };
+        let Some(value) = self.get_unassigned_field(instance, state, field_name)? else { return Ok(()) };
+        let properties = upgrade.stored_generation.details.stale_properties.get(field_name);
+        let name = format_field_name(field_name);
+        let describe_field = || format!("{}.{name}", self.get_class(instance).name);
+        let retained = match self.tables.get_attachment(&value) {
+            Some(counter) if counter.descriptor.get_collection_id().is_none() => {
+                Some((describe_field(), String::new()))
+            }
+            Some(collection) => self.find_unwritten_entry(&collection, state, |_, cell| match properties {
+                Some(_) => self.find_retained_leaf((&self.decode_value(cell)?, cell), None, properties),
+                None => Ok(Some(String::new())),
+            })?,
+            None => {
+                let cell = self.encode_value(&value, MAX_VALUE_BYTES, &describe_field)?;
+                let path = self.find_retained_leaf((&value, &cell), Some(stored), properties)?;
+                path.map(|path| (describe_field(), path))
+            }
+        };
+        let Some((root, path)) = retained else { return Ok(()) };
+        let message = format!(
+            "{root}{path} may be stale, and the migration has not written it; recompute or delete it in `migrate`, or add \
+             `this.{name} = this.{name}` to keep the stored values"
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message).into())
     }
 
     /// Fails if `field` still has the old value of a renumbered enum member, unless the migration has assigned the field or
@@ -97,16 +158,23 @@ impl Runner<'_> {
         state: &UpgradeState,
         field: &FieldShape,
     ) -> Step<()> {
-        let is_assigned = state.assigned_columns.borrow().contains(&Key::from(field.name.as_bytes()));
-        let Some(before) = state.renumbered_cells.get(&field.name).filter(|_| !is_assigned) else { return Ok(()) };
-        let key = self.get_field_key(instance, field.name.as_bytes())?;
-        let Some(value) = self.get_field(instance, key.as_atom())? else { return Ok(()) };
+        let stored_values = state.stored_values.borrow();
+        let Some((before, stored)) = state.renumbered_cells.get(&field.name).zip(stored_values.get(&field.name)) else {
+            return Ok(());
+        };
+        let Some(value) = self.get_unassigned_field(instance, state, &field.name)? else { return Ok(()) };
         let (changes, name) = (upgrade.list_renumberings(field), format_field_name(&field.name));
         let unconverted = match self.tables.get_attachment(&value) {
-            Some(collection) => self.find_unconverted_entry(&collection, state, &changes)?,
-            None => (self.encode_if_valid(&value))
-                .and_then(|after| changes.iter().find_map(|change| change.find_in_cell(before, &after)))
-                .map(|member| (format!("{}.{name}", self.get_class(instance).name), member)),
+            Some(collection) => self.find_unwritten_entry(&collection, state, |key, cell| {
+                Ok(changes.iter().find_map(|change| change.find_in_entry(key, cell)))
+            })?,
+            None => {
+                let Some(after) = self.encode_if_valid(&value) else { return Ok(()) };
+                // A copy, such as that of `structuredClone`, has no marks, so the cells are compared too.
+                self.find_retained_member((&value, &after), stored, &changes)?
+                    .or_else(|| changes.iter().find_map(|change| change.find_in_cell(before, &after)))
+                    .map(|member| (format!("{}.{name}", self.get_class(instance).name), member))
+            }
         };
         let Some((path, member)) = unconverted else { return Ok(()) };
         let message = format!(
@@ -116,13 +184,13 @@ impl Runner<'_> {
         Err(self.fail(ErrorCode::InvalidValue, message).into())
     }
 
-    /// Returns the path of the entry, and the name of its renumbered member.
-    fn find_unconverted_entry<'b>(
+    /// Returns the path of an entry that the migration has not written, with the result of `inspect` for its key and cell.
+    fn find_unwritten_entry<T>(
         &self,
         collection: &Attachment,
         state: &UpgradeState,
-        changes: &[Renumbering<'b>],
-    ) -> Step<Option<(String, &'b str)>> {
+        inspect: impl Fn(&[u8], &[u8]) -> JsResult<Option<T>>,
+    ) -> Step<Option<(String, T)>> {
         let prefix = collection.get_entry_prefix();
         let mut scan = Scan::forward(KeyRange::from_prefix(&prefix.key), PAGE_ROW_COUNT);
         loop {
@@ -138,8 +206,8 @@ impl Runner<'_> {
             };
             for (key, row) in rows.iter().filter(|(key, _)| !state.written_entries.borrow().contains(key)) {
                 let (suffix, cell) = (&key[prefix.key.len()..], row.get_value().unwrap_or_default());
-                if let Some(member) = changes.iter().find_map(|change| change.find_in_entry(suffix, cell)) {
-                    return Ok(Some((self.describe_entry(collection, key)?, member)));
+                if let Some(result) = inspect(suffix, cell)? {
+                    return Ok(Some((self.describe_entry(collection, key)?, result)));
                 }
             }
             match rows.last().filter(|_| rows.len() == PAGE_ROW_COUNT as usize) {

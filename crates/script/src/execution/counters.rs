@@ -242,6 +242,7 @@ impl Runner<'_> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
         let delta = self.require_integer(delta, "Counter.add: delta")?;
+        self.report_counter_write(&counter);
         let get_location = || Location::Attachment(counter.index);
         let access = match counter.descriptor {
             Descriptor::Counter { min: None, max: None } => Access::Addition,
@@ -257,6 +258,7 @@ impl Runner<'_> {
         self.require_changeable(&counter)?;
         let value = self.require_integer(value, "Counter.set: value")?;
         self.check_bounds(&counter, value)?;
+        self.report_counter_write(&counter);
         self.record_access(Access::Write, || Location::Attachment(counter.index));
         self.set_count(&counter, value)?;
         Ok(self.context.new_undefined())

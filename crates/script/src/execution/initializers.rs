@@ -32,6 +32,7 @@ impl<'a> Runner<'a> {
         }
         // Only a migration can use a field whose name a member has taken.
         state.is_migrating.set(true);
+        self.mark_stored_values(instance, upgrade, state)?;
         for (name, initializer) in self.list_missed_initializers(instance, stored, upgrade)? {
             let key = self.get_field_key(instance, name.as_bytes())?;
             self.define_field(instance, key.as_atom(), Some(initializer.call(&instance.value, &[])?))?;

@@ -32,6 +32,7 @@ mod races;
 mod revisions;
 mod scheduler;
 mod speculation;
+mod stored_values;
 mod tables;
 mod thrown;
 mod try_call;
@@ -110,6 +111,8 @@ pub struct Runner<'a> {
     upgraded_objects: RefCell<Vec<Reference>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
+    /// That of the latest field in [`stored_values`].
+    last_mark: Cell<u32>,
     has_copied_stateful_constant: Cell<bool>,
     /// By the identity of a changed value, the object whose flushed fields have it.
     changed_value_owners: RefCell<BTreeMap<usize, ObjectId>>,
@@ -168,6 +171,7 @@ impl<'a> Runner<'a> {
             early_end: Cell::new(None),
             upgraded_objects: RefCell::default(),
             early_observer: Cell::new(None),
+            last_mark: Cell::new(0),
             has_copied_stateful_constant: Cell::new(false),
             changed_value_owners: RefCell::default(),
             written_bytes: Cell::new(0),

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use vatline_bundle::PendingMigration;
 use vatline_model::{CellValue, ErrorCode, Execution, Key, Reference};
 
-use super::{Runner, Step, migration_order::ObservedField, objects::Instance, scheduler::Purpose};
+use super::{
+    Runner, Step, migration_order::ObservedField, objects::Instance, scheduler::Purpose, stored_values::StoredValues,
+};
 use crate::{
     application::Class,
     layout::{self, HEADER_COLUMN, Header},
@@ -32,11 +34,13 @@ pub struct UpgradeState {
     pub optional_fields: BTreeSet<String>,
     /// The fields that have been read or written since `is_migrating` was set.
     pub used_columns: RefCell<BTreeSet<Key>>,
-    /// Those that have been assigned or deleted.
+    /// Those that have been assigned or deleted, or whose `Counter` has been written.
     pub assigned_columns: Rc<RefCell<BTreeSet<Key>>>,
     /// The cells that the fields with a renumbered enum had before the upgrade, by field name.
     pub renumbered_cells: BTreeMap<String, CellValue>,
-    /// The keys of the entry rows that have been written. Empty without `renumbered_cells`.
+    /// The contents of those fields and of the stale ones, by field name.
+    pub stored_values: RefCell<BTreeMap<String, StoredValues>>,
+    /// The keys of the entry rows that have been written. Empty without `stored_values`.
     pub written_entries: Rc<RefCell<BTreeSet<Key>>>,
     /// By column.
     pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,

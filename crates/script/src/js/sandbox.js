@@ -13,7 +13,7 @@ export { findVariant, forwardSettlement, joinPromises, runScheduler, ticket } fr
 export { describeType, formatValue, referencePrototype } from "vatline:console";
 export { hasHiddenState } from "vatline:harden";
 export { findChangedConstant } from "vatline:library-constants";
-export { runMigrations } from "vatline:migrations";
+export { replaceContents, runMigrations } from "vatline:migrations";
 export { captureState } from "vatline:restore";
 export { harden };
 

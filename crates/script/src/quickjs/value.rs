@@ -157,6 +157,18 @@ impl Value {
         }
     }
 
+    /// Returns the upper half of the tag, which QuickJS copies with a value and does not read: `JS_VALUE_GET_TAG` drops
+    /// it. So a value keeps its mark wherever code moves it, and a literal or a computed value has 0.
+    pub fn get_mark(&self) -> u32 {
+        // The tag of an unmarked value is sign-extended.
+        ((self.raw.tag ^ i64::from(self.raw.tag as i32)) >> 32) as u32
+    }
+
+    pub fn with_mark(mut self, mark: u32) -> Self {
+        self.raw.tag = i64::from(self.raw.tag as i32) ^ (i64::from(mark) << 32);
+        self
+    }
+
     /// Returns the handle of a host object.
     #[inline]
     pub fn get_host_handle(&self) -> Option<u64> {

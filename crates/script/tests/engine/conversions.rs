@@ -323,3 +323,172 @@ fn a_renumbered_enum_member_is_found_after_a_move_or_an_undone_write() {
         expect_json(cluster.harness.call_on(item, "getState", &[]), "2");
     }
 }
+
+#[test]
+fn a_step_must_write_each_part_of_a_stale_field() {
+    for (initializer, read, partial_write, write) in [
+        ("{ sum: 0 }", "$.sum", "if ($.sum === 0) $.sum = @;", "$.sum = @;"),
+        ("{ sum: 0 }", "$.sum", "$.sum = $.sum || @;", "$.sum = @;"),
+        ("{ sum: 0, note: '' }", "$.sum", "$.note = 'new';", "$.sum = @; $.note = 'new';"),
+        ("{ sum: 0, mean: 0 }", "$.sum", "$.sum = @;", "$.sum = @; $.mean = NaN;"),
+        ("{ sum: 0, date: new Date(0) }", "$.sum", "$.sum = @;", "$.sum = @; $.date = new Date(@);"),
+        ("[0]", "$[0]", "$.push(@);", "$.length = 0; $.push(@);"),
+        ("new Map<number, number>()", "$.get(1)", "$.set(2, @);", "$.set(1, @);"),
+        ("new Set<number>()", "[...$][0]", "$.add(@);", "$.clear(); $.add(@);"),
+        ("new Date(0)", "+$", "if (+$ === 0) $.setTime(@);", "$ = new Date(@);"),
+        ("new Counter(0)", "$.get()", "if (await $.get() === 0) $.add(@);", "await $.set(@);"),
+        ("new PersistentMap<number, number>()", "$.get(1)", "if (!await $.has(1)) $.set(1, @);", "$.set(1, @);"),
+        (
+            "new PersistentList<number>()",
+            "(await $.slice())[0]",
+            "await $.append(@);",
+            "$ = new PersistentList(); await $.append(@);",
+        ),
+    ] {
+        let format_source = |version, step: &str| {
+            let members = format!(
+                "static version = {version}; cents = 5; mills = {initializer}; async getMills() {{ return {read}; }}
+                 async writeAndFail() {{ {write} throw new Error(); }}
+                 async migrate(from: number) {{ if (from < 2) {{ {write} }} {step} }}"
+            );
+            format_item(&members.replace('$', "this.mills").replace('@', "10 * this.cents"))
+                .replace("{ ...this }", "this.cents")
+        };
+        // Without a payment, the step writes the value that is stored.
+        for (payment, step, expected) in [(1, write, "60"), (0, write, "50"), (1, "$ = $;", "50")] {
+            let older = format!("cents = 5; pay() {{ this.cents += {payment}; }}");
+            let (mut cluster, item) = roll_back_item(&older, &format_source(2, ""));
+            for partial_step in [partial_write, "await tryCall(getRef(this)).writeAndFail();"] {
+                cluster.deploy(&format_source(3, partial_step));
+                let result = cluster.harness.call_on(item, "getMills", &[]);
+                expect_failure(result, ErrorCode::InvalidValue, "`this.mills = this.mills`");
+            }
+            cluster.deploy(&format_source(3, step));
+            expect_json(cluster.harness.call_on(item, "getMills", &[]), expected);
+        }
+    }
+}
+
+#[test]
+fn a_step_must_write_a_stale_property_in_each_element_and_no_other_property() {
+    for (declaration, fill, entries, store) in [
+        (": Price[] = []", "$.push({ cents });", "[...$.entries()]", "$[key] = price;"),
+        ("= new PersistentMap<number, Price>()", "$.set(cents, { cents });", "await $.scan()", "$.set(key, price);"),
+    ] {
+        let format_loop = |condition: &str, step: &str| {
+            format!("for (const [key, price] of {entries}) if ({condition}) {{ {step} {store} }}")
+        };
+        let older = format!(
+            "prices {declaration}; constructor() {{ super(); for (const cents of [1, 5]) {fill} }} async pay() {{ {} }}",
+            format_loop("true", "price.cents++;")
+        );
+        let format_source = |version, condition| {
+            let members = format!(
+                "static version = {version}; fee = 0; {older}
+                 async getMills() {{ return ({entries}).map(([, price]) => price.mills); }}
+                 async migrate() {{ this.fee = {version}; {} }}",
+                format_loop(condition, "price.mills = 10 * price.cents;")
+            );
+            format_item(&members.replace('$', "this.prices").replace("Price", "{ cents: number; mills?: number }"))
+                .replace("{ ...this }", "this.fee")
+        };
+        let older = older.replace('$', "this.prices").replace("Price", "{ cents: number }");
+        let (mut cluster, item) = roll_back_item(&older, &format_source(2, "true"));
+        cluster.deploy(&format_source(3, "price.cents < 5"));
+        expect_failure(cluster.harness.call_on(item, "getMills", &[]), ErrorCode::InvalidValue, "mills may be stale");
+        cluster.deploy(&format_source(3, "true"));
+        expect_json(cluster.harness.call_on(item, "getMills", &[]), "[20, 60]");
+    }
+}
+
+#[test]
+fn a_moved_enum_member_does_not_pass_for_a_converted_one() {
+    for (declaration, list, moving_step, conversions) in [
+        (
+            ": State[] = [1, 2]",
+            "$",
+            "$.shift(); $.push(State.Void);",
+            &["$[0]++; $[1]++;", "$.splice(0, 2, ...$.map((state) => state + 1));", "$.pop(); $[0] = 3; $.unshift(2);"]
+                [..],
+        ),
+        (": State[] = [1, 2]", "$", "$[0] = $[1]; $[1] = State.Void;", &["$[0] = $[1]; $[1] = State.Void; $ = $;"]),
+        (": State[] = [1, 2]", "$", "$[0] = State.Void; $.sort();", &["$[0] = 3; $[1] = 2; $.sort();"]),
+        (
+            ": { state: State }[] = [{ state: 1 }, { state: 2 }]",
+            "$.map(({ state }) => state)",
+            "$.shift(); $.push({ state: State.Void });",
+            &["for (const element of $) element.state++;"],
+        ),
+        (
+            ": ({ kind: 'a'; value: State } | { kind: 'b'; value: number })[] = [{ kind: 'a', value: 1 }, { kind: 'a', value: 2 }]",
+            "$.map(({ value }) => value)",
+            "$.shift(); $.push({ kind: 'a', value: State.Void });",
+            &["for (const element of $) element.value++;"],
+        ),
+        ("= new Set<State>([1, 2])", "[...$]", "$.delete(1); $.add(State.Void);", &["$.clear(); $.add(2).add(3);"]),
+        (
+            "= new Map<number, State>([[7, 1], [8, 2]])",
+            "[...$.values()]",
+            "$.set(7, $.get(8)); $.set(8, State.Void);",
+            &["for (const [key, state] of $) $.set(key, state + 1);"],
+        ),
+        (
+            ": Partial<Record<State, number>>[] = [{ 1: 5 }, { 2: 5 }]",
+            "$.flatMap(Object.keys).map(Number)",
+            "$.shift(); $.push({ 3: 5 });",
+            &["$.forEach((row, index) => { row[index + 2] = row[index + 1]; delete row[index + 1]; });"],
+        ),
+    ] {
+        let format_source = |members, version, step: &str| {
+            let item = format_item(&format!(
+                "static version = {version}; states {declaration}; list() {{ return {list}; }} migrate() {{ {step} }}"
+            ));
+            format!("enum State {{ {members} }} {}", item.replace('$', "this.states"))
+        };
+        for conversion in conversions {
+            let mut cluster = Cluster::new(&format_source("Free, Sold, Void", 1, ""));
+            let item = cluster.create_item();
+            cluster.deploy(&format_source("Free, Reserved, Sold, Void", 2, moving_step));
+            let result = cluster.harness.call_on(item, "list", &[]);
+            expect_failure(result, ErrorCode::InvalidValue, "still has the old value of State.Void");
+            cluster.deploy(&format_source("Free, Reserved, Sold, Void", 2, conversion));
+            expect_json(cluster.harness.call_on(item, "list", &[]), "[2, 3]");
+        }
+    }
+}
+
+#[test]
+fn another_type_with_the_numbers_of_a_renumbered_enum_needs_no_conversion() {
+    for (annotation, value) in [
+        ("Use", "1"),
+        ("Use | null", "1"),
+        ("Use[]", "[1]"),
+        ("({ kind: 'use'; value: Use } | { kind: 'state'; value: State })[]", "[{ kind: 'use', value: 1 }]"),
+        ("Map<Use, number>", "new Map([[1, 5]])"),
+        ("Partial<Record<Use, number>>", "{ 1: 5 }"),
+    ] {
+        for (stored_use, deployed_use) in [
+            ("enum Use { Radio, Film }", "enum Use { Radio, Film, Game }"),
+            ("type Use = 0 | 1;", "type Use = 0 | 1 | 2;"),
+            (
+                "const Uses = { Radio: 0, Film: 1 } as const; type Use = (typeof Uses)[keyof typeof Uses];",
+                "const Uses = { Radio: 0, Film: 1, Game: 2 } as const; type Use = (typeof Uses)[keyof typeof Uses];",
+            ),
+        ] {
+            let format_source = |members, declaration, version, step| {
+                let item = format_item(&format!(
+                    "static version = {version}; terms: {{ state: Use | State; use: {annotation} }} = {{ state: 1, use: {value} }};
+                     getState() {{ return this.terms.state; }} migrate() {{ {step} }}"
+                ));
+                format!("enum State {{ {members} }} {declaration} {item}")
+            };
+            let mut cluster = Cluster::new(&format_source("Free, Sold", stored_use, 1, ""));
+            let item = cluster.create_item();
+            cluster.deploy(&format_source("Free, Reserved, Sold", deployed_use, 2, "this.terms.state ??= 0;"));
+            let result = cluster.harness.call_on(item, "getState", &[]);
+            expect_failure(result, ErrorCode::InvalidValue, "still has the old value of State.Sold");
+            cluster.deploy(&format_source("Free, Reserved, Sold", deployed_use, 2, "this.terms.state = State.Sold;"));
+            expect_json(cluster.harness.call_on(item, "getState", &[]), "2");
+        }
+    }
+}
