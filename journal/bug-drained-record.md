@@ -8,8 +8,8 @@
 
 **Fix.** `node drain` copies the node's segments whole to the active nodes with the smallest records, before the drain and again after
 the node's last checkpoint. They expire there in order of age with the recipient's own. Appending the turns to the recipient's growing
-segment was rejected without a trial, because old turns would then outlast newer ones. If the copy fails, as for a dead node, the
-command says to keep the data directory.
+segment was rejected without a trial, because old turns would then outlast newer ones. For a dead node, the
+command says to keep the data directory. Other failures of the copy needed [a later fix](bug-drain-removes-node-without-copy.md).
 
 **Cost.** The record passes through the command, and a drain can wait one checkpoint interval. The recipient may already have some of
 the turns, so the number of their copies can fall, though not to zero.

@@ -20,14 +20,14 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | Silent sockets before a handshake | [Reproduced and fixed](bug-silent-connections.md) |
 | Column names have no cost | True, and fixed: they count toward the cost of a step. Test: `column_names_count_toward_the_step_cost_and_not_the_commit_cost`. The effect on real steps was not measured |
 | A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now warns |
+| A drain removes a running node after a brief failure of the copy | [Reproduced and fixed](bug-drain-removes-node-without-copy.md) |
+| An interrupted drain of a dead node blocks `skip_to_end` | [Reproduced and fixed](bug-inactive-node-blocks-skip-to-end.md) |
 | Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
 
 ## Gaps without a script
 
 Each was found by reading, and nobody has reproduced it.
 
-- A drain removes a running node even if the copy of its record failed only briefly. It reports that failure.
-- An interrupted drain of a dead node may block `skip_to_end` until it is repeated.
 - A stored deploy that one node cannot install may be reported as refused.
 - A `timeline move` of 0.2.0 has no id, so it is not ordered with other moves that a paused node delays.
 - A former copy of a disk that becomes the third voter of an older vat waits for voters that it has not met.

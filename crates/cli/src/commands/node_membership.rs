@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use vatline_client::{Client, Destination};
 use vatline_model::{
@@ -37,6 +37,9 @@ const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long the uploads of a drained node may fail.
 const UPLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the transfer of a drained node's turns is repeated after its first failure.
+const TRANSFER_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const TRANSFER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,6 +76,9 @@ pub struct AddArguments {
 pub struct DrainArguments {
     #[arg(value_name = "ID")]
     node: u32,
+    /// Remove the node without copying its record or uploading its archive spool. Turns that only it has are lost.
+    #[arg(long = "discard-record")]
+    is_record_discarded: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -224,7 +230,7 @@ async fn wait_for_balance(client: &Client, node: NodeId) -> anyhow::Result<()> {
     .await
 }
 
-async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow::Result<()> {
+async fn drain_node(DrainArguments { node, is_record_discarded, cluster }: DrainArguments) -> anyhow::Result<()> {
     let node = NodeId(node);
     let client = cluster.create_operator_client()?;
     // The drained node cannot report its own removal, because nobody talks to it any more.
@@ -240,17 +246,15 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
     let id = allocate_request_id(&client).await?;
+    let liveness = check_liveness(&client, node).await?;
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
     wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { id, node }).await?;
 
-    // A full spool stops checkpoints, and the last checkpoint fills it again.
-    let is_reachable = empty_archive_spool(&client, node, other_nodes[0]).await?;
-    let copy_record = async {
-        record_transfer::wait_for_checkpoint(&client, node).await?;
-        record_transfer::copy_missing_segments(&client, node, &other_nodes).await
+    let TransferResult { is_spool_empty, copy_error } = if is_record_discarded {
+        TransferResult { is_spool_empty: false, copy_error: Some(anyhow!("--discard-record was passed")) }
+    } else {
+        transfer_turns(&client, node, &other_nodes, liveness).await?
     };
-    let copy_error = copy_record.await.err();
-    let is_spool_empty = is_reachable && empty_archive_spool(&client, node, other_nodes[0]).await?;
     // Readers ignore a removed node, so this follows the copy.
     wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::DrainNode { node }).await?;
     let mut is_stopped = false;
@@ -268,7 +272,7 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
             "is_record_copied": copy_error.is_none()}))
     } else if !is_spool_empty {
         print_line(format!(
-            "Node {node} is drained and removed. It did not answer, so keep its data directory for its record and archive-spool."
+            "Node {node} is drained and removed. Its turns were not copied, so keep its data directory for its record and archive-spool."
         ))
     } else if let Some(error) = copy_error {
         print_line(format!(
@@ -278,6 +282,76 @@ async fn drain_node(DrainArguments { node, cluster }: DrainArguments) -> anyhow:
         print_line(format!("Node {node} is drained, removed and stopped. Its data directory can be deleted."))
     } else {
         print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Liveness {
+    /// The node has answered this command.
+    Running,
+    /// It has not answered, which a pause or a restart can explain.
+    Unknown,
+    /// It has not answered, and the directory lists it as dead, removed or never started.
+    Down,
+}
+
+struct TransferResult {
+    is_spool_empty: bool,
+    copy_error: Option<anyhow::Error>,
+}
+
+async fn is_node_answering(client: &Client, node: NodeId) -> bool {
+    ask_nodes::<serde_json::Value>(client, [(node, AdminRequest::GetNodeReport)]).await.remove(0).1.is_ok()
+}
+
+async fn check_liveness(client: &Client, node: NodeId) -> anyhow::Result<Liveness> {
+    if is_node_answering(client, node).await {
+        return Ok(Liveness::Running);
+    }
+    let members: Vec<Membership> = ask_directory(client, DirectoryRequest::ListMembers).await?;
+    let may_be_running = |listed: &Membership| {
+        listed.member.id == node && matches!(listed.state, MemberState::Active | MemberState::Draining)
+    };
+    Ok(if members.iter().any(may_be_running) { Liveness::Unknown } else { Liveness::Down })
+}
+
+/// Copies the record of the drained `node` and empties its spool. The result is incomplete only if `node` has never answered.
+async fn transfer_turns(
+    client: &Client,
+    node: NodeId,
+    other_nodes: &[NodeId],
+    mut liveness: Liveness,
+) -> anyhow::Result<TransferResult> {
+    let mut first_failure_time = None;
+    loop {
+        if liveness != Liveness::Running && is_node_answering(client, node).await {
+            liveness = Liveness::Running;
+        }
+        // A full spool stops checkpoints, and the last checkpoint fills it again.
+        let is_reachable = empty_archive_spool(client, node, other_nodes[0]).await?;
+        let copy_record = async {
+            record_transfer::wait_for_checkpoint(client, node).await?;
+            liveness = Liveness::Running;
+            record_transfer::copy_missing_segments(client, node, other_nodes).await
+        };
+        let copy_error = copy_record.await.err();
+        let is_spool_empty = is_reachable && empty_archive_spool(client, node, other_nodes[0]).await?;
+        if (is_spool_empty && copy_error.is_none()) || liveness == Liveness::Down {
+            return Ok(TransferResult { is_spool_empty, copy_error });
+        }
+        let cause = copy_error.as_ref().map_or("it has not reported its spool".into(), |error| format!("{error:#}"));
+        if first_failure_time.is_none() {
+            eprintln!("cannot copy the turns of node={node} yet, retrying for {TRANSFER_RETRY_TIMEOUT:?}: {cause}");
+        }
+        if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= TRANSFER_RETRY_TIMEOUT {
+            ensure!(
+                liveness != Liveness::Running,
+                "node={node} has no replicas left, but stays a member because its turns are not copied: {cause}. Repeat \
+                 this command when that is repaired, or pass --discard-record to lose the turns that no other node has"
+            );
+            return Ok(TransferResult { is_spool_empty, copy_error });
+        }
+        tokio::time::sleep(TRANSFER_RETRY_INTERVAL).await;
     }
 }
 

@@ -1,10 +1,12 @@
 //! The record of a running cluster.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
-    io::{Read, Write},
+    io::{BufRead, BufReader, Read, Write},
     net::TcpStream,
+    path::PathBuf,
+    process::Stdio,
     sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -16,7 +18,7 @@ use vatline_client::{
     CallOptions, Client, ClientConfig, Error, RecordCursor, TransactionId, Value, format_transaction_id, parse_token,
 };
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, reserve_ports, wait_until};
 
 const APPLICATION_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/record.ts");
 
@@ -631,4 +633,63 @@ fn turns_outlast_the_drains_of_all_nodes_that_committed_them() {
         assert!(output.contains("can be deleted"), "{output}");
     }
     assert_eq!(cluster.run_json(&["record", "--id", "order"]), expected);
+}
+
+/// Returns a cluster in which only node 2 has the call `order` and node 1 cannot adopt segments, and the cause of that.
+fn start_cluster_with_failing_adoption() -> (TestCluster, Vec<PathBuf>) {
+    let cluster = start_cluster(2, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["timeline", "move", &get_timeline(&account), "--to", "2"]);
+    cluster.run(&["call", &account, "fillNotes", "1", "50000", "--id", "order"]);
+    wait_until(|| cluster.run_json(&["status"])["nodes"][1]["record"]["stored_bytes"].as_u64() > Some(40_000));
+    let list_paths = |directory: PathBuf| fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let [recipient_directory, source_directory] =
+        [1, 2].map(|node| list_paths(cluster.path.join(format!("nodes/{node}/data/record"))).next().unwrap());
+    let partial_paths: BTreeSet<_> = list_paths(source_directory)
+        .map(|path| recipient_directory.join(format!("{}-2.partial", path.file_stem().unwrap().display())))
+        .collect();
+    partial_paths.iter().for_each(|path| fs::create_dir(path).unwrap());
+    (cluster, partial_paths.into_iter().collect())
+}
+
+#[test]
+fn a_drain_repeats_a_failed_copy_of_the_record() {
+    let (cluster, partial_paths) = start_cluster_with_failing_adoption();
+    let mut drain = cluster.build_command(&["node", "drain", "2"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(drain.stderr.take().unwrap()).lines();
+    let has_retried = lines.any(|line| line.unwrap().contains("retrying"));
+    partial_paths.iter().for_each(|path| fs::remove_dir(path).unwrap());
+    assert!(drain.wait().unwrap().success());
+    assert_eq!(cluster.run_json(&["record", "--id", "order"])[0]["method"], "fillNotes");
+    assert!(has_retried);
+}
+
+#[test]
+fn a_drain_removes_a_running_node_without_its_record_only_on_request() {
+    let (cluster, _) = start_cluster_with_failing_adoption();
+    cluster.assert_failure(&["node", "drain", "2"], "--discard-record");
+    assert_eq!(cluster.run_json(&["record", "--id", "order"])[0]["method"], "fillNotes");
+    assert_eq!(cluster.run_json(&["node", "drain", "2", "--discard-record"])["is_record_copied"], false);
+    assert_eq!(cluster.run_json(&["status"])["nodes"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn stopped_nodes_that_are_draining_or_joining_do_not_hide_the_end() {
+    let cluster = start_cluster(4, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["call", &account, "credit", "1"]);
+    cluster.run(&["node", "add", "--no-start", "--port", &reserve_ports(2).to_string()]);
+    cluster.run(&["cluster", "stop", "--node", "4"]);
+    let mut drain = cluster.build_command(&["node", "drain", "4"]).spawn().unwrap();
+    let is_draining = || cluster.run_json(&["status"])["nodes"][3]["state"] == "draining";
+    wait_until(is_draining);
+    drain.kill().unwrap();
+    drain.wait().unwrap();
+    let mut cursor = Json::Null;
+    wait_until(|| {
+        cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
+        !cursor.is_null()
+    });
+    assert_eq!(cursor["positions"][get_timeline(&account)], 2);
+    assert!(is_draining());
 }

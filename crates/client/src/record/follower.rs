@@ -63,7 +63,7 @@ impl RecordFollower {
     }
 
     /// Moves the cursor past the turns of every transaction that has been acknowledged. It fails unless each followed timeline
-    /// has a leader. A follower of all vats also needs each node that is not dead.
+    /// has a leader. A follower of all vats also needs each active node.
     pub async fn skip_to_end(&mut self) -> Result<(), Error> {
         if self.timelines.as_ref().is_some_and(Vec::is_empty) {
             return Ok(());
@@ -71,7 +71,7 @@ impl RecordFollower {
         let survey = self.client.find_record_end(self.timelines.as_deref()).await?;
         self.refuse_unknown_timeline(&survey).await?;
         let backlogs = self.list_backlogs(&survey)?;
-        if let Some((node, error)) = survey.failure.filter(|_| self.timelines.is_none()) {
+        if let Some((node, error)) = survey.active_node_failure.filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
         self.backlogs.clear();

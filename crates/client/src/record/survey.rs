@@ -26,6 +26,8 @@ pub(super) struct TurnSurvey {
     pub replies: Vec<(NodeId, TurnCounts)>,
     /// A node that was asked and has not answered.
     pub failure: Option<(NodeId, Error)>,
+    /// Like `failure`, among the active members. Only their silence ends by itself, when they are declared dead.
+    pub active_node_failure: Option<(NodeId, Error)>,
     has_dead_nodes: bool,
 }
 
@@ -52,12 +54,17 @@ impl Client {
         let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node).await?;
         let request =
             AdminRequest::Record(RecordRequest::CountTurns { timelines: timelines.map(Vec::from), includes_pending });
-        let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
-        let (mut replies, mut failure) = (Vec::new(), None);
+        let requests: Vec<_> = nodes.keys().map(|&node| (node, request.clone())).collect();
+        let (mut replies, mut failure, mut active_node_failure) = (Vec::new(), None, None);
         for (node, reply) in self.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await {
             match reply {
                 Ok(reply) => replies.push((node, reply)),
-                Err(error) => failure = Some((node, error)),
+                Err(error) => {
+                    if nodes[&node] == MemberState::Active {
+                        active_node_failure = Some((node, error.clone()));
+                    }
+                    failure = Some((node, error));
+                }
             }
         }
         if replies.is_empty() {
@@ -65,25 +72,25 @@ impl Client {
         }
         remove_deposed_leaders(&mut replies);
         replies.sort_by_key(|(_, reply)| reply.leadership.map_version);
-        Ok(TurnSurvey { replies, failure, has_dead_nodes })
+        Ok(TurnSurvey { replies, failure, active_node_failure, has_dead_nodes })
     }
 
-    /// Also returns whether the nodes omit dead ones.
+    /// Also returns whether the nodes omit dead ones. Nodes that are found as replicas of `timelines` count as active.
     async fn list_survey_nodes(
         &self,
         timelines: Option<&[TimelineId]>,
         map_node: Option<NodeId>,
-    ) -> Result<(BTreeSet<NodeId>, bool), Error> {
+    ) -> Result<(BTreeMap<NodeId, MemberState>, bool), Error> {
         // A repeated survey asks all nodes, since a vat may have left those that a stale map names.
         if let Some(timelines) =
             timelines.filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES && map_node.is_none())
         {
             let lists: Vec<_> = timelines.iter().map(|timeline| self.list_replica_nodes(*timeline)).collect();
-            return Ok((try_join_all(lists).await?.into_iter().flatten().collect(), false));
+            let nodes = try_join_all(lists).await?.into_iter().flatten();
+            return Ok((nodes.map(|node| (node, MemberState::Active)).collect(), false));
         }
         let members = self.list_record_nodes(map_node).await?;
-        let nodes: BTreeSet<_> =
-            members.iter().filter(|(_, state)| *state != MemberState::Dead).map(|(node, _)| *node).collect();
+        let nodes: BTreeMap<_, _> = members.iter().copied().filter(|(_, state)| *state != MemberState::Dead).collect();
         let has_dead_nodes = nodes.len() < members.len();
         Ok((nodes, has_dead_nodes))
     }
