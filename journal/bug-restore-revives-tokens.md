@@ -18,5 +18,21 @@
 The `review3` reviewer, a model, noted that a restore also undid `replaceRef` and `revoke`, and said nothing. Script: `backup/restore_silently_undoes_replace_ref`.
 
 Those are transactions, which a restore loses like any other after its snapshot. The backup and the key are the same whether or not one ran, so a
-restore can only refuse every old token, as `--new-cluster-key` does, or say so. It now says so. Test: `a_restore_warns_that_it_undoes_later_revocations`.
-With `--cluster-key` the token still works (`backup/restore_revives_revoked_token`, open).
+restore can only refuse every old token, as `--new-cluster-key` does, or serve them all. A first change only warned, after the nodes were serving.
+
+**Fix:** the input is ambiguous, so `--cluster-key` is refused before anything is written, unless `--accept-revived-tokens` accompanies it. An operator who
+does not know the revocations can then rotate the key and convert only the tokens that must work.
+
+**Cost:** scripts that restore must add that option too.
+
+**Test:** `a_restore_revives_revoked_tokens_only_if_the_operator_accepts_that`, which fails without the fix, and runs each remedy.
+
+**Remains:** after that acceptance the token works (`backup/restore_revives_revoked_token`, open). In that script nothing that the restore reads has the revocation.
+
+**Not built:** applying revocations from a later backup or from the archive.
+
+- A restore reaches neither. A location holds one backup, and its manifest has no cluster id and no archive location.
+- Neither proves that there was no further revocation: the archive lags by up to `upload_interval`. The acceptance would still be needed.
+- A revocation is part of a transaction, such as a sale. Applying it alone takes the seller's right while the payment is undone, and also revokes the
+  references that restored objects hold. A backup promises whole transactions.
+- Refusing only the token needs the key's list of replaced tokens, which holds 10,000, while an application can revoke any number.

@@ -51,6 +51,7 @@ impl Load {
                 "--hosts-file",
                 &hosts.to_string_lossy(),
                 &key_argument,
+                "--accept-revived-tokens",
             ])
             .await?;
         let _node = operator.spawn_node(1)?;
