@@ -163,7 +163,7 @@ impl Leader {
                 let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
                 return Ok(report_progress(if is_draining { self.remove_if_drained(node) } else { 0 }));
             }
-            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, &suspects),
+            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, sender, &suspects),
             Command::Activate => {
                 if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
                     tracing::info!(node = %sender, "activating a node");

@@ -23,6 +23,8 @@ const DESTINATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// A mass failure is one of more than this many nodes, and of more than a tenth of the cluster.
 const MAX_ORDINARY_FAILURE_COUNT: usize = 2;
 const MASS_FAILURE_DELAY_FACTOR: u32 = 10;
+/// How long a report or an answer counts as current. Reports are repeated every 2 s, and each causes a ping.
+const OBSERVATION_LIFETIME: Duration = Duration::from_secs(5);
 
 struct Suspect {
     since: Duration,
@@ -35,6 +37,8 @@ pub struct Health {
     suspects: BTreeMap<NodeId, Suspect>,
     /// When each node last answered. Across a cut link, its peers suspect it nevertheless.
     answer_times: BTreeMap<NodeId, Duration>,
+    /// By reporter and suspect: the time of the last report, and how long the suspicion had lasted.
+    reports: BTreeMap<(NodeId, NodeId), (Duration, Duration)>,
     next_ping: Duration,
     next_destination_check: Duration,
     /// When a mass failure was last observed. Stragglers get the full delay from then on.
@@ -53,6 +57,7 @@ impl Health {
         Self {
             suspects: BTreeMap::new(),
             answer_times: BTreeMap::new(),
+            reports: BTreeMap::new(),
             next_ping: now,
             next_destination_check: now + DESTINATION_CHECK_INTERVAL,
             last_mass_failure: Duration::ZERO,
@@ -69,13 +74,26 @@ impl Health {
         self.suspects.remove(&node);
     }
 
-    pub fn handle_report(&mut self, now: Duration, map: &ClusterMap, suspects: &[(NodeId, Duration)]) {
+    /// Returns how long `reporter` has suspected `node`, if `node` nevertheless answers the directory.
+    pub fn get_cut_duration(&self, now: Duration, reporter: NodeId, node: NodeId) -> Option<Duration> {
+        let &(report_time, duration) = self.reports.get(&(reporter, node))?;
+        (now < report_time.min(*self.answer_times.get(&node)?) + OBSERVATION_LIFETIME).then_some(duration)
+    }
+
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        map: &ClusterMap,
+        reporter: NodeId,
+        suspects: &[(NodeId, Duration)],
+    ) {
         for &(node, duration) in suspects.iter().filter(|(node, _)| map.get_state(*node) == Some(MemberState::Active)) {
             let suspect = self.suspects.entry(node).or_insert(Suspect { since: now, ping_count: 0, is_reported: true });
             // The reporter's duration survives a change of the directory's leader.
             let answer_time = self.answer_times.get(&node).copied().unwrap_or_default();
             suspect.since = suspect.since.min(now.saturating_sub(duration).max(answer_time));
             suspect.is_reported = true;
+            self.reports.insert((reporter, node), (now, duration));
         }
     }
 
@@ -91,6 +109,7 @@ impl Health {
             return Vec::new();
         }
         self.suspects.retain(|&node, _| map.get_state(node) == Some(MemberState::Active));
+        self.reports.retain(|_, (report_time, _)| context.now < *report_time + OBSERVATION_LIFETIME);
         let dead_nodes = self.find_dead_nodes(context, map);
         for (&node, suspect) in &mut self.suspects {
             suspect.ping_count += 1;

@@ -31,11 +31,12 @@ use crate::{
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
-    planning::{Balancing, plan_domain_moves, plan_moves},
+    planning::{Balancing, plan_domain_moves, plan_moves, redirect_blocked_repairs},
 };
 
 /// Each version costs every node a message, so versions are at least this far apart per node of the cluster.
 const VERSION_INTERVAL_PER_NODE: Duration = Duration::from_micros(50);
+const REPAIR_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Each caller's version, and the result for it.
 type Replies = BTreeMap<(NodeId, ExchangeId), (Version, Result<Reply, Failure>)>;
@@ -55,6 +56,7 @@ pub struct Leader {
     replies: Replies,
     proposal: Option<Proposal>,
     next_version_time: Duration,
+    next_repair_check: Duration,
     /// Until then, requests for spares are ignored. Their senders repeat them.
     grants_paused_until: Duration,
 }
@@ -90,6 +92,7 @@ impl Leader {
             replies: Replies::new(),
             proposal: None,
             next_version_time: context.now,
+            next_repair_check: context.now,
             grants_paused_until: Duration::ZERO,
         };
         leader.propose_edits(context, timelines);
@@ -153,6 +156,12 @@ impl Leader {
                 self.spares.check_spares_on(context, &self.map, node);
             }
             plan_moves(&mut self.map, Balancing::RepairOnly);
+        }
+        if !self.map.moving_timelines().is_empty()
+            && context.poll_timer(&mut self.next_repair_check, REPAIR_CHECK_INTERVAL)
+        {
+            let get_cut_duration = |source, destination| self.health.get_cut_duration(context.now, source, destination);
+            redirect_blocked_repairs(&mut self.map, context.settings.repair_delay, get_cut_duration);
         }
         self.spares.check_old_grants(context, &self.map);
 

@@ -12,6 +12,7 @@ use super::copysets::COPYSET_SIZE;
 use crate::map::{ClusterMap, Nodes};
 
 /// The nodes that can receive replicas, and their failure domains.
+#[derive(Clone)]
 pub struct Domains {
     nodes: Vec<NodeId>,
     /// Each domain is named by its lowest node.
@@ -35,8 +36,13 @@ impl Domains {
 
     /// Takes the dedicated nodes of `map` out of the set. Their domains stay known, since they keep some replicas.
     #[must_use]
-    pub fn without_dedicated(mut self, map: &ClusterMap) -> Self {
-        self.nodes.retain(|node| !map.dedications().contains_key(node));
+    pub fn without_dedicated(self, map: &ClusterMap) -> Self {
+        self.without_nodes(|node| map.dedications().contains_key(&node))
+    }
+
+    #[must_use]
+    pub fn without_nodes(mut self, is_excluded: impl Fn(NodeId) -> bool) -> Self {
+        self.nodes.retain(|&node| !is_excluded(node));
         self
     }
 

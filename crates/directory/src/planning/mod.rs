@@ -4,6 +4,7 @@ mod copysets;
 mod dedications;
 mod domains;
 mod rebalancing;
+mod redirection;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ pub use dedications::can_dedicate_node;
 use domains::Domains;
 pub use domains::{get_host, get_host_label};
 pub use rebalancing::{Balancing, can_have_majority, plan_domain_moves, plan_moves};
+pub use redirection::redirect_blocked_repairs;
 use vatline_model::{
     NodeId, TimelineId,
     admin::directory::{Member, MemberState, Membership},

@@ -112,3 +112,35 @@ fn cut_links_between_other_nodes_do_not_delay_the_repair_of_a_dead_node() {
         assert_eq!(status.state, if node == nodes[0] { MemberState::Dead } else { MemberState::Active }, "{node:?}");
     }
 }
+
+#[test]
+fn a_repair_replaces_each_destination_that_no_replica_reaches() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::start(9, seed);
+        let vats = cluster.create_vats(NodeId(1), 30, None);
+        let replicas = cluster.get_replicas(vats[0]);
+        let others = cluster.get_running_nodes().into_iter().filter(|node| !replicas.contains(node));
+        let mut moves = vec![(TimelineId::DIRECTORY, others.take(5).collect())];
+        // This pins the vat, so that it is planned without the copysets.
+        moves.extend((seed % 2 == 1).then(|| (vats[0], replicas.clone())));
+        for (timeline, replicas) in moves {
+            cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline, replicas }).unwrap();
+        }
+        cluster.wait_until_healthy(60 * SECOND);
+        wait_for_preferred_leaders(&mut cluster);
+
+        let directory_leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+        let mut expected = vec![replicas[0], replicas[1], directory_leader];
+        cluster.crash_node(replicas[2]);
+        for node in cluster.get_running_nodes().into_iter().filter(|node| !expected.contains(node)) {
+            replicas[..2].iter().for_each(|&source| cluster.cut_link(source, node));
+        }
+        // The failure and each of the 5 blocked destinations can take one delay.
+        cluster.run_for(7 * Settings::default().repair_delay);
+        let mut hosts = cluster.get_process(directory_leader).directory.get_topology(vats[0], 1).replicas.remove(0);
+        hosts.sort();
+        expected.sort();
+        assert_eq!(hosts, expected, "seed={seed}");
+        cluster.check_vats(&vats[..1]);
+    }
+}
