@@ -70,7 +70,9 @@ impl Sampler {
         let reachable = Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id));
         let reports = cluster.ask_nodes(reachable.clone(), &AdminRequest::GetNodeReport).await;
         let request = AdminRequest::Transaction(TransactionRequest::CountDeadLetters);
-        let dead_letters: DeadLetterCount = cluster.ask_nodes(reachable, &request).await.into_values().sum();
+        let counts = cluster.ask_nodes::<DeadLetterCount>(reachable.clone(), &request).await;
+        let mut dead_letters: DeadLetterCount = counts.values().copied().sum();
+        dead_letters.is_partial |= counts.len() < reachable.len() || status.leaderless_timeline_count > 0;
         let activities: BTreeMap<NodeId, Activity> = (reports.iter())
             .filter_map(|(node, report)| Some((*node, Activity::from_reports(self.reports.get(node)?, report)?)))
             .collect();

@@ -65,7 +65,14 @@ pub(crate) fn handle_admin_request(
         TransactionRequest::CountDeadLetters => {
             let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
             let body = encode_answer(&counts.sum::<DeadLetterCount>());
-            respond_after_commits(context, JointResponse::new(requester, body), Leader::has_uncommitted_dead_letters);
+            let response = JointResponse::new(requester, body);
+            // The successor of a deposed leader counts the same letters. A count of 0 adds nothing, and needs no confirmation.
+            for leader in context.leaders.values_mut() {
+                if leader.count_dead_letters(context.host).count > 0 && !leader.has_uncommitted_dead_letters() {
+                    leader.respond_after_confirmation(context.services, context.host, response.clone());
+                }
+            }
+            respond_after_commits(context, response, Leader::has_uncommitted_dead_letters);
         }
         TransactionRequest::ResolveDeadLetter { timeline, id, is_discarded } => {
             if context.require_leadership(requester, timeline).is_none() {

@@ -160,6 +160,17 @@ fn dead_letters_are_not_listed_in_part() {
 }
 
 #[test]
+fn console_marks_its_count_of_dead_letters_as_partial_while_a_vat_has_no_leader() {
+    let cluster = TestCluster::start(5);
+    cluster.deploy_bank();
+    cluster.run(&["timeline", "move", "1", "--to", "5,4,3"]);
+    let fetch_overview = || crate::record::send_operator_request(&cluster, "GET /console/api/overview", "").1;
+    wait_until(|| fetch_overview()["dead_letters"]["is_partial"] == false);
+    (4..=5).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    wait_until(|| fetch_overview()["dead_letters"]["is_partial"] == true);
+}
+
+#[test]
 fn bad_input_gets_an_error_that_names_the_cause() {
     let cluster = TestCluster::new();
     cluster.assert_failure(&["status"], "vatline cluster start");

@@ -74,7 +74,7 @@ fn list_changes(transaction: &Json, token: &str) -> Json {
     changes.map(|change| json!(["action", "field", "key", "previous", "value"].map(|name| &change[name]))).collect()
 }
 
-fn send_operator_request(cluster: &TestCluster, method_and_path: &str, body: &str) -> (u16, Json) {
+pub fn send_operator_request(cluster: &TestCluster, method_and_path: &str, body: &str) -> (u16, Json) {
     let credential = ClientConfig::load(&cluster.path).unwrap().operator_credential.unwrap();
     let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap()).unwrap();
     let headers = format!("Authorization: Bearer {credential}\r\nContent-Length: {}", body.len());

@@ -85,7 +85,7 @@ impl DeadLetter {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DeadLetterCount {
     pub count: usize,
-    /// A timeline has more than were counted.
+    /// A timeline can have more than were counted.
     pub is_partial: bool,
 }
 

@@ -10,6 +10,7 @@ mod cells;
 mod channels;
 mod commit;
 mod contention;
+mod dead_letters;
 mod degradation;
 mod deploys;
 mod disks;
