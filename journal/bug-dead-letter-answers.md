@@ -18,8 +18,8 @@ for leaderless timelines only later, when the election was over.
 A new request, `ListNodeDeadLetters`, names them. The client asks the leader of every other vat, and the command fails if one does not answer.
 Test: `list_of_dead_letters_is_complete_or_fails_during_a_failover`.
 
-That still trusted a deposed leader, until [a later fix](bug-deposed-leader-omits-dead-letter.md). The console's count is still that
-of the nodes that answer.
+That still trusted a deposed leader, until [a later fix](bug-deposed-leader-omits-dead-letter.md). The console's count needed
+[another](bug-console-miscounts-dead-letters.md).
 
 ## A refused retry ran
 

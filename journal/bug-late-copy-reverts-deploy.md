@@ -15,4 +15,7 @@ Dropping an operation whose connection has closed would not stop a command that 
 **Tests:** `a_paused_node_does_not_repeat_a_deploy_on_top_of_a_later_one` and `a_late_copy_of_a_refused_deploy_is_refused` failed before.
 `a_late_copy_of_a_move_does_not_replace_a_later_move` uses the new request, so it cannot run without the fix.
 
-**Cost:** a permanent row of under 20 bytes for each such command, and one more log entry for a refused deploy. The `timeline move` of 0.2.0 sends no id.
+**Cost:** a permanent row of under 20 bytes for each such command, and one more log entry for a refused deploy.
+
+**Remains:** the `timeline move` of 0.2.0 sends no id (`clients/paused_node_reverts_move_of_old_command`, open). A request that waited in the socket of a paused node
+equals a new one, so a node can only refuse every move of that command. That would break it for all its users, to prevent a wrong placement that loses no data.

@@ -12,8 +12,8 @@ The note proposed to hold the leadership there until the move has ended. That pr
 **Rejected.** Heartbeats and snapshots on detours would hide cut links from the elections, and send whole vats through a replica of the directory.
 
 **A destination that no voter reaches** kept the command waiting without end (`history/move_to_node_cut_from_voters`). The status now lists it under `blocked_moves`, and a
-command fails if it finds the same entry twice, 30 s apart. The move itself continues when a link returns, and another can replace it. A repair does not choose another
-node by itself (`history/repair_keeps_blocked_destination`, open). Test: `status_names_a_destination_that_no_replica_reaches`.
+command fails if it finds the same entry twice, 30 s apart. The move itself continues when a link returns, and another can replace it. A repair [chooses another
+node by itself](bug-repair-keeps-blocked-destination.md). Test: `status_names_a_destination_that_no_replica_reaches`.
 
 **Remains.** When the leadership returns, the new replica stays behind until the link does, like any follower across a cut link. A destination that answers pings while it is cut off
 from all voters, or is not yet ready, makes the leadership change every few seconds until that ends.

@@ -22,6 +22,9 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now [needs the operator's acceptance](bug-restore-revives-tokens.md#revocations-by-the-application) |
 | A drain removes a running node after a brief failure of the copy | [Reproduced and fixed](bug-drain-removes-node-without-copy.md) |
 | An interrupted drain of a dead node blocks `skip_to_end` | [Reproduced and fixed](bug-inactive-node-blocks-skip-to-end.md) |
+| The console's count of dead letters confirms no leadership | [Reproduced and fixed](bug-console-miscounts-dead-letters.md) |
+| A `timeline move` of 0.2.0 has no id | [Reproduced, and a known issue](bug-late-copy-reverts-deploy.md) |
+| A former copy of a disk refuses to be a third voter | [Reproduced, and a known issue](bug-former-copy-refuses-new-vat.md) |
 | Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
 
 ## Gaps without a script
@@ -29,11 +32,8 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 Each was found by reading, and nobody has reproduced it.
 
 - A stored deploy that one node cannot install may be reported as refused.
-- A `timeline move` of 0.2.0 has no id, so it is not ordered with other moves that a paused node delays.
-- A former copy of a disk that becomes the third voter of an older vat waits for voters that it has not met.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
 - No window bounds queries, which may explain one [collapse of contention seed 1302](bug-collapse-after-burst.md).
-- The console's count of dead letters confirms no leadership.
 
 ## The testers' loads
 
