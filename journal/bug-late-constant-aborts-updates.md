@@ -13,8 +13,8 @@ also after an `await` of its own. A patch lets the host defer that start.
 
 **Test:** `reordered_writes::serial_execution_sees_variables_that_are_assigned_after_its_functions_start`. Seen to fail without the fix.
 
-## What remains
+## What remained
 
 Functions that have no sequential order at all still abort if their updates interleave: those that wait for each other, and plain functions whose `then`
 callbacks read a later constant, since only an async function can be deferred (`applications/updates_without_sequential_order_abort`). Committing them
-would commit a double sale with the same accesses. Recognizing `this.total += n` in the bytecode was considered, and not built: it is one form among many.
+would commit a double sale with the same accesses. Recognizing `this.total += n` in the bytecode was considered, and not built: it is one form among many. [A later fix](bug-updates-without-sequential-order.md) built it.

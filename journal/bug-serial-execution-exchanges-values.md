@@ -33,9 +33,9 @@ A log or a sum still takes three executions. Serial numbers now take five, and r
 Twelve ways to run jobs, among them `p-limit`, `p-map` and `async-mutex`, ran with eleven kinds of job. Two of the 132 calls aborted before, and two others do now: a pool with a running
 balance in which the caller is itself a worker. Functions that need a late constant abort if they push to one array on both sides of an `await`.
 
-## What remains
+## What remained
 
-A function can still read the value that a local variable has in sequential order, where 0.2.0 gave it a later one (`applications/local_variable_gets_sequential_value`).
+Until [a later fix](bug-local-variable-gets-sequential-value.md), a function could read the value that a local variable has in sequential order, where 0.2.0 gave it a later one (`applications/local_variable_gets_sequential_value`).
 
 - A later function assigns the variable after a call. Its effects differ between schedules exactly as a running balance does.
 - The caller's later code only permutes the elements of an array. Requiring their order was tried: of the 132 calls, three more aborted, and plain logs under `p-map` lost the order of their jobs.

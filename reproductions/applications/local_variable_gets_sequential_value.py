@@ -17,6 +17,14 @@ MEMBERS = """
     await Promise.all([payFee(isControl ? 2 : 3), payFee(2), loadFee()]);
     return this.paid;
   }
+  fees: number[] = [];
+  async logFees(peer: Ref<Peer>, isControl: boolean) {
+    let fee = 0;
+    const logFee = async (callCount: number) => { await this.#approve(peer, callCount); this.fees.push(fee); };
+    const loadFee = async () => { fee = 5 + await peer.getBalance(); };
+    await Promise.all([logFee(isControl ? 2 : 3), logFee(2), loadFee()]);
+    return this.fees;
+  }
   async reverseShares(peer: Ref<Peer>, isControl: boolean) {
     const shares = [40, 60];
     const payments = [isControl ? 1 : 2, 1].map(async (callCount, index) => {
@@ -28,4 +36,4 @@ MEMBERS = """
     return await Promise.all(payments);
   }"""
 
-run_script(lambda: check_sequential_results(MEMBERS, {"loadFeeLast": 10, "reverseShares": [60, 40]}))
+run_script(lambda: check_sequential_results(MEMBERS, {"loadFeeLast": 10, "logFees": [5, 5], "reverseShares": [60, 40]}))

@@ -20,7 +20,7 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     pure_natives::call_pure_native,
-    quickjs::{Atom, Host, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, Host, JsResult, Kind, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Value},
     stack_trace::sanitize_text,
 };
 
@@ -161,6 +161,10 @@ impl Host for Runner<'_> {
 
     fn track_access(&self, object: &Value, atom: Option<Atom>, key: &Value, access: ObjectAccess) {
         self.record_nested_access(object, atom, key, access);
+    }
+
+    fn track_local(&self, address: usize, member: usize, event: LocalEvent) {
+        self.record_local_event(address, member, event);
     }
 }
 

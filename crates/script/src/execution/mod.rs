@@ -183,11 +183,13 @@ impl<'a> Runner<'a> {
 
     pub fn run(mut self, start: Instant, replay: Replay) -> (Execution, Replay) {
         self.context.set_access_reports(false);
+        self.context.set_tracing(replay.is_traced);
         self.races = Races::new(replay);
         let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
             Err(Thrown) => self.describe_early_end(),
         });
+        self.context.set_tracing(false);
         (self.require_committed_upgrades(execution), self.races.replay)
     }
 

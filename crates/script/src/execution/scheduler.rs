@@ -214,8 +214,7 @@ impl Runner<'_> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
         self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
             // A variant could not be abandoned at a missing row, and its tickets could not run early.
-            let is_concurrent = self.races.replay.schedule == Schedule::Concurrent;
-            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && is_concurrent) {
+            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !self.races.replay.is_traced) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
                 None => {
                     self.races.starting_method.set(method.function.get_identity());

@@ -11,7 +11,7 @@ use std::{
 use rquickjs_sys as qjs;
 use smallvec::SmallVec;
 
-use super::{Atom, Context, JsResult, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
+use super::{Atom, Context, JsResult, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
 
 /// The behavior of native functions and host objects. A host object is identified by the `handle` it was created with.
 pub trait Host {
@@ -79,6 +79,9 @@ pub trait Host {
     /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the object `key` denotes,
     /// or else of all its contents. `key` is undefined except in a `Map` or a `Set`. It must not run JavaScript.
     fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: &Value, _access: ObjectAccess) {}
+
+    /// Reports an event of the variable or object at `address`. `member` is 0 for all of it. It must not run JavaScript.
+    fn track_local(&self, _address: usize, _member: usize, _event: LocalEvent) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

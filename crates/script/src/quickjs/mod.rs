@@ -28,7 +28,7 @@ pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
 pub use cpu_clock::read_other_thread_cpu_time;
-pub use race_hooks::{ObjectAccess, StrandEvent};
+pub use race_hooks::{Instruction, LocalEvent, ObjectAccess, StrandEvent};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
 /// JavaScript is unwinding.

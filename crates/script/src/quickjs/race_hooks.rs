@@ -1,6 +1,7 @@
-//! The interface of `patches/bytecode-queries.patch`, `patches/strands.patch` and `patches/watched-objects.patch`.
+//! The interface of `patches/bytecode-queries.patch`, `patches/strands.patch`, `patches/watched-objects.patch` and
+//! `patches/write-tracing.patch`.
 
-use std::ffi::c_int;
+use std::{ffi::c_int, num::NonZeroUsize};
 
 use rquickjs_sys as qjs;
 
@@ -12,8 +13,17 @@ const ACCESS_MOVE_FLAG: c_int = 4;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
 type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
+type LocalHook = unsafe extern "C" fn(*mut qjs::JSContext, usize, usize, c_int);
+
+/// The address of a bytecode instruction.
+pub type Instruction = NonZeroUsize;
 
 unsafe extern "C" {
+    fn JS_SetLocalHook(runtime: *mut qjs::JSRuntime, local_hook: Option<LocalHook>);
+    fn JS_GetTracedInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
+    fn JS_GetLatestInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
+    fn JS_IsLibraryJob(runtime: *mut qjs::JSRuntime) -> bool;
+    fn JS_FindSumStore(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
     fn JS_WatchValue(value: qjs::JSValue);
     fn JS_IsOperandComputed(context: *mut qjs::JSContext) -> bool;
@@ -44,7 +54,49 @@ pub enum ObjectAccess {
     },
 }
 
+/// An event of a captured variable, or of an object that is in no field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LocalEvent {
+    Creation,
+    Read,
+    Write,
+    /// A write that depends on the previous value.
+    Update,
+    /// Follows the write that deletes a key. Another key may reuse its address.
+    Deletion,
+}
+
 impl Context {
+    /// Sets whether instructions are traced, and [`super::Host::track_local`] is called. No JavaScript may be running.
+    pub fn set_tracing(&self, is_enabled: bool) {
+        // SAFETY: the context is live.
+        unsafe { JS_SetLocalHook(qjs::JS_GetRuntime(self.as_raw()), is_enabled.then_some(track_local as LocalHook)) }
+    }
+
+    /// Returns the traced instruction that is running, or that has just called the running native function.
+    pub fn get_latest_instruction(&self) -> Option<Instruction> {
+        // SAFETY: the context is live.
+        unsafe { JS_GetLatestInstruction(self.as_raw()) }
+    }
+
+    /// Returns whether an async function or a job of a package is running, rather than a function that the application called.
+    pub fn is_library_job(&self) -> bool {
+        // SAFETY: the context is live.
+        unsafe { JS_IsLibraryJob(qjs::JS_GetRuntime(self.as_raw())) }
+    }
+
+    /// Returns the running instruction, if it is traced.
+    pub fn get_traced_instruction(&self) -> Option<Instruction> {
+        // SAFETY: the context is live.
+        unsafe { JS_GetTracedInstruction(self.as_raw()) }
+    }
+
+    /// If the traced instruction reads a property only as a term of a sum that is only stored, returns that store.
+    pub fn find_sum_store(&self) -> Option<Instruction> {
+        // SAFETY: the context is live.
+        unsafe { JS_FindSumStore(self.as_raw()) }
+    }
+
     /// Sets whether [`super::Host::track_access`] is called. The first call also enables the reports of strands.
     pub fn set_access_reports(&self, is_enabled: bool) {
         let access_hook = is_enabled.then_some(track_access as AccessHook);
@@ -101,6 +153,17 @@ unsafe extern "C" fn track_strand(
         })
     });
     result.unwrap_or(0)
+}
+
+unsafe extern "C" fn track_local(raw_context: *mut qjs::JSContext, address: usize, member: usize, event: c_int) {
+    let event = [LocalEvent::Creation, LocalEvent::Read, LocalEvent::Write, LocalEvent::Update, LocalEvent::Deletion]
+        [event as usize];
+    // SAFETY: a live context registered the hook.
+    let context = unsafe { Context::borrow_raw(raw_context) };
+    let _ = context.with_host(|host| {
+        host.track_local(address, member, event);
+        Ok(())
+    });
 }
 
 unsafe extern "C" fn track_access(

@@ -1,7 +1,9 @@
 //! Concurrent async functions whose writes run out of serial order.
 
-use vatline_model::ErrorCode;
-use vatline_script::memory::FetchMode;
+use std::time::Duration;
+
+use vatline_model::{DeployNumber, Engine, ErrorCode, Lane};
+use vatline_script::{Limits, ScriptEngine, memory::FetchMode};
 use vatline_value::Value;
 
 use crate::harness::*;
@@ -335,4 +337,184 @@ fn access_after_a_join_does_not_hide_an_overtaken_read() {
         );
         create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.total");
     }
+}
+
+/// A declaration, a change, and a read that the change affects.
+const LOCAL_CHANGES: [(&str, &str, &str); 12] = [
+    ("let fee = 0;", "fee = 5", "fee"),
+    ("var fee = 0;", "fee += 5", "fee"),
+    ("const fees = { card: 0 };", "fees.card = 5", "fees.card"),
+    ("let fees = { card: 0 };", "fees = { card: 5 }", "fees.card"),
+    ("const fees = new Map();", "fees.set('card', 5)", "fees.get('card') ?? 0"),
+    ("const fees = [];", "fees.push(1)", "5 * fees.length"),
+    ("const fees = [0, 5];", "fees.reverse()", "fees[0]"),
+    ("const fees = [0, 5];", "fees.shift()", "Math.min(...fees)"),
+    ("const fees = new Uint8Array(1);", "fees.fill(5)", "fees[0]"),
+    ("const date = new Date(0);", "date.setTime(5)", "date.getTime()"),
+    (
+        "const fees = new (class { #fee = 0; get() { return this.#fee; } set() { this.#fee = 5; } })();",
+        "fees.set()",
+        "fees.get()",
+    ),
+    ("const fees = [];", "fees.push(5, 5, 5)", "fees.pop() ?? 0"),
+];
+
+/// Runs `step` with the `value` of each read. Another function makes the change: a later one that ends first, so that
+/// JavaScript gives 5, or an earlier one that ends last, so that it gives 0. The sequential order gives the other number.
+fn iter_local_races(step: &str) -> impl Iterator<Item = (String, u32)> {
+    LOCAL_CHANGES.into_iter().flat_map(move |(declaration, change, read)| {
+        [("[pay(), load(1)]", 5), ("[load(9), pay()]", 0)].map(|(calls, expected_value)| {
+            let body = format!(
+                "{declaration}
+                 const load = async (count) => {{ while (count--) await peer.touch(); {change}; }};
+                 const pay = () => runAll(async (n) => {{ await peer.touch(); await finishInReverse(n); const value = {read}; {step} }});
+                 await Promise.all({calls}); return [this.total, this.log];"
+            );
+            (body, expected_value)
+        })
+    })
+}
+
+#[test]
+fn sum_has_the_local_values_of_javascript() {
+    for (body, expected_value) in iter_local_races("this.total += value;") {
+        create_harness(&body, false).expect_result("run", &format!("[{}, []]", 3 * expected_value));
+    }
+}
+
+#[test]
+fn log_of_a_local_value_that_depends_on_the_schedule_aborts() {
+    for (body, _) in iter_local_races("this.log.push(this.total += n + value);") {
+        create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "await each function");
+        let remedy = body.replace("[pay(), load(1)]", "[load(9), pay()]").replace("load(9)", "await load(9)");
+        create_harness(&remedy, false).expect_result("run", "[21, [6, 13, 21]]");
+    }
+}
+
+#[test]
+fn results_follow_a_local_array_that_is_reordered() {
+    let create_payer = |step: &str, reversal: &str| {
+        let body = format!(
+            "const shares = [15, 30, 50], all = runAll(async (n) => {{ await peer.touch(); await finishInReverse(n); {step} return shares[n - 1]; }});
+             {reversal}; return await all;"
+        );
+        create_harness(&body, false)
+    };
+    for step in ["this.total += n;", "this.log.push(n);", "send(peer).echo(n);"] {
+        create_payer(step, "shares.reverse()").expect_result("run", "[50, 30, 15]");
+    }
+    let reversal = "await Promise.all([(async () => { await peer.touch(); shares.reverse(); })()])";
+    create_payer("this.log.push(n);", reversal).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn running_balance_commits_next_to_a_local_sum_cache_or_pool() {
+    for body in [
+        "let sum = 0; await runAll(async (n) => { await step(n); sum += n; });",
+        "let cached; await runAll(async (n) => { await finishInReverse(n); await (cached ??= peer.echo(1)); await step(n); });",
+        "const running = new Set();
+         for (const n of [1, 2, 3]) {
+           const promise = step(n).then(() => { running.delete(promise); });
+           if (running.add(promise).size > 1) await Promise.race(running);
+         }
+         await Promise.all(running);",
+    ] {
+        let body = format!(
+            "const step = async (n) => {{ await finishInReverse(n); this.log.push(this.total += n); }}; {body} return this.log;"
+        );
+        create_harness(&body, false).expect_result("run", "[1, 3, 6]");
+    }
+}
+
+/// Returns a body whose functions wait for each other between `first_step` and `second_step`.
+fn wrap_in_barrier(first_step: &str, second_step: &str) -> String {
+    format!(
+        "const barrier = Promise.withResolvers(), key = 'sum'; this.byKey.sum = 0;
+         await runAll(async (n) => {{ {first_step}; await peer.touch(); if (n === 3) barrier.resolve(); await barrier.promise; {second_step}; }});
+         return this.total + this.byKey.sum;"
+    )
+}
+
+#[test]
+fn sums_without_a_sequential_order_commit() {
+    for (first_step, second_step) in [
+        ("this.total += n", "this.total += 5"),
+        ("this.total = n + this.total + 6", "this.total--"),
+        ("this.byKey.sum -= n > 1 ? Math.min(-n, 0) : -1", "this.byKey[key] += 4; ++this.byKey[key]"),
+        ("this.byKey[key]++", "this.total += 6; this.log.push(n)"),
+    ] {
+        create_harness(&wrap_in_barrier(first_step, second_step), false).expect_result("run", "21");
+    }
+    let body = "const all = [1, 2, 3].map((n) => { this.total += n; return peer.touch().then(() => { this.total += fee; }); });
+        const fee = 5; await Promise.all(all); return this.total;";
+    create_harness(body, false).expect_result("run", "21");
+}
+
+#[test]
+fn updates_without_a_sequential_order_abort_if_their_values_are_used() {
+    for first_step in [
+        "if (this.total < 4) this.total += n; else this.total += 0",
+        "if (this.total++ < 2) this.counter.add(1)",
+        "if ((this.total += n) < 4) this.counter.add(1)",
+        "this.total += n; if (this.total < 4) this.counter.add(1)",
+        "this.total += this.total",
+        "this.total = n - this.total",
+        "this.total = 2 * this.total + n",
+        "this.total = (this.total || 7) + n",
+        "this.total = n + n",
+        "this.byKey.sum += this.total; this.total += n",
+        "let old; this.total = (old = this.total) + n; this.counter.add(old)",
+    ] {
+        let body = wrap_in_barrier(first_step, "this.total += 5");
+        create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    }
+    let body = wrap_in_barrier("this.owner += n", "this.owner += n");
+    create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn library_state_counts_unless_only_its_own_async_functions_write_it() {
+    let library = "export const mapAll = (jobs, run) => new Promise((resolve) => {
+          const finished = {};
+          jobs.forEach(async (job) => { await run(job); finished[job] = true; await 0; if (jobs.every((job) => finished[job])) resolve(); });
+        });
+        export function createCell() { let value = 0; return { get: () => value, set(next) { value = next; } }; }";
+    let source = "import { Persistent, getRef } from 'vatline'; import { mapAll, createCell } from './node_modules/pool/index.js';
+        export default class Root extends Persistent {
+          total = 0; log: number[] = [];
+          touch() {}
+          async run(lastFee: number = 0) {
+            const fee = createCell();
+            await mapAll([1, 2, 3], async (n) => {
+              for (let index = n; index < 4; index++) await getRef(this).touch();
+              if (lastFee && n === 3) fee.set(lastFee); else this.log.push(this.total += n + fee.get());
+            });
+            return this.log;
+          }
+        }";
+    let bundle =
+        vatline_compiler::compile_sources(&[("app.ts", source), ("node_modules/pool/index.js", library)]).unwrap();
+    let mut harness = Harness::new("export default class Root extends Persistent { total = 0; log: number[] = []; }");
+    harness.engine.install_deploy(DeployNumber(2), &bundle.encode()).unwrap();
+    harness.expect_result("run", "[1, 3, 6]");
+    expect_failure(harness.call("run", &[parse_json("5")]), ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn log_commits_although_its_trace_exceeds_the_heap_limit() {
+    let limits =
+        Limits { heap_bytes: 16 << 20, cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Background) };
+    let source = "export default class Root extends Persistent {
+          log = []; touch() {}
+          async run() {
+            await Promise.all([1, 2, 3].map(async (n) => {
+              const numbers = [];
+              for (let index = n; index < 4; index++) await getRef(this).touch();
+              while (numbers.length < 60000) numbers.push(n);
+              this.log.push(n);
+            }));
+            return this.log;
+          }
+        }";
+    Harness::with_engine(ScriptEngine::with_limits(Lane::Background, limits), source).expect_result("run", "[1, 2, 3]");
 }

@@ -8,9 +8,11 @@ use vatline_model::{Key, ObjectId, Reference};
 
 use super::{
     draws::Draw,
+    locals::Locals,
     order::{Position, Strands},
+    sums::SumState,
 };
-use crate::quickjs::{Budget, Kind};
+use crate::quickjs::{Budget, Context, Kind};
 
 /// A part of persistent state.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -94,6 +96,8 @@ struct History {
     /// Whether the first [`Access::BoundedAddition`] was negative.
     is_decreasing: Option<bool>,
     has_several_strands: bool,
+    has_moved_elements: bool,
+    sum_state: SumState,
     /// The first write of each segment.
     writes: SmallVec<[SegmentWrite; 1]>,
 }
@@ -123,6 +127,9 @@ fn has_repeated_writer(strands: &Strands, writes: &[SegmentWrite]) -> bool {
 impl History {
     fn end_segment(&mut self, strands: &Strands) {
         self.is_written_in_segment = false;
+        if self.sum_state != SumState::Complete {
+            self.sum_state = SumState::OtherUse;
+        }
         if let Some(read) = self.unclassified_read.take() {
             self.add_access(strands, read, Access::Observation);
         }
@@ -176,6 +183,7 @@ impl History {
                 }
                 self.has_read_in_update |= follows_read;
                 self.has_accumulated |= accumulates;
+                self.has_moved_elements |= matches!(access, Access::Move);
                 self.has_noncommuting_write |= !matches!(access, Access::Addition);
                 self.has_race |= self.latest_observation.is_some_and(is_later);
                 if self.latest_value_read.is_some_and(is_later) {
@@ -222,6 +230,10 @@ pub struct Detector {
     pub draws: Vec<(Position, Draw)>,
     /// The last in serial order of the newest operation, and of the ends of strands since it started.
     pub latest_outcome: Option<Position>,
+    /// Only a replay has them.
+    pub locals: Option<Locals>,
+    /// Whether the newest access has completed an addition.
+    has_stored_sum: bool,
     /// The last access of strand 0.
     latest_method_access: Option<Position>,
     segment: u32,
@@ -266,8 +278,8 @@ impl Detector {
         causes.into_iter().flatten().max_by(|&first, &second| strands.compare(first, second))
     }
 
-    /// Returns whether `location` is new. Charges the added memory to `budget`.
-    pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access, budget: &Budget) -> bool {
+    /// Returns whether `location` is new. Charges the added memory to the budget of `context`.
+    pub fn add_access(&mut self, strands: &Strands, location: &Location, access: Access, context: &Context) -> bool {
         if self.position.strand == 0 {
             strands.advance(&mut self.latest_method_access, self.position);
         }
@@ -281,17 +293,29 @@ impl Detector {
         history.has_several_strands |= !is_new && history.position.strand != self.position.strand;
         (history.segment, history.position) = (self.segment, self.position);
         history.add_access(strands, self.position, access);
+        // The write of a member is followed by an update of its object.
+        let is_same_sum =
+            self.has_stored_sum && matches!((location, access), (Location::Nested(_, Member::All), Access::Update));
+        if !is_same_sum {
+            history.sum_state = history.sum_state.add_access(access, context);
+        }
+        self.has_stored_sum = !is_same_sum && history.sum_state == SumState::Complete;
         let added_bytes = usize::from(is_new) * 2 * size_of::<(Location, History)>()
             + (history.writes.capacity() - old_capacity) * size_of::<SegmentWrite>();
         if added_bytes > 0 {
-            budget.charge_heap(added_bytes);
+            context.budget().charge_heap(added_bytes);
         }
         is_new
     }
 
     /// Classifies the last reads. Must precede the following methods.
     pub fn finish_histories(&mut self, strands: &Strands) {
-        self.histories.values_mut().for_each(|history| history.end_segment(strands));
+        for history in self.histories.values_mut() {
+            history.end_segment(strands);
+            if history.sum_state == SumState::Complete {
+                (history.has_noncommuting_write, history.has_read_in_update) = (false, false);
+            }
+        }
     }
 
     /// Returns whether each function uses the contended locations in one segment, so that any order is a serial one.
@@ -315,6 +339,13 @@ impl Detector {
             history.has_reordered_write && (history.has_noncommuting_write || history.has_read_in_update)
         });
         histories.min_by_key(|(_, history)| history.rank).map(|(location, _)| location)
+    }
+
+    /// Iterates over the arrays whose elements are in another order than the serial one.
+    pub fn iter_reordered_arrays(&self) -> impl Iterator<Item = &Location> {
+        let arrays =
+            self.histories.iter().filter(|(_, history)| history.has_reordered_write && history.has_moved_elements);
+        arrays.map(|(location, _)| location)
     }
 
     /// Returns the first location that has a race.

@@ -76,12 +76,14 @@ pub struct Summary {
     record_hash: Wrapping<u64>,
     /// The sum of the hashes of the arrays, with their order, and of the entries with their keys.
     sequence_hash: Wrapping<u64>,
+    /// The hashes of the arrays, with their order.
+    array_hashes: FxHashSet<Wrapping<u64>>,
     /// Their ids differ between executions, so each is represented by its class.
     created_objects: FxHashSet<ObjectId>,
 }
 
 /// A sum of these hashes identifies a multiset, which is not true of a multiplicative hash.
-fn compute_hash(value: impl Hash) -> Wrapping<u64> {
+pub(super) fn compute_hash(value: impl Hash) -> Wrapping<u64> {
     Wrapping(BuildHasherDefault::<DefaultHasher>::default().hash_one(value))
 }
 
@@ -166,7 +168,9 @@ impl Summary {
         let members: Result<Wrapping<u64>, ValueError> = match reader.read_item()? {
             Item::Array(count) => {
                 let elements = (0..count).map(|_| self.add_value(reader)).collect::<Result<Vec<_>, _>>()?;
-                self.sequence_hash += compute_hash(&elements);
+                let array_hash = compute_hash(&elements);
+                self.sequence_hash += array_hash;
+                self.array_hashes.insert(array_hash);
                 Ok(elements.into_iter().sum())
             }
             Item::Set(count) => (0..count).map(|_| self.add_value(reader)).sum(),
@@ -187,6 +191,11 @@ impl Summary {
             Item::Undefined => return Ok(self.add_scalar("undefined")),
         };
         members.map(compute_hash)
+    }
+
+    /// Returns the number of arrays that `other` lacks. The copies of one count once.
+    pub fn count_different_arrays(&self, other: &Self) -> usize {
+        self.array_hashes.difference(&other.array_hashes).count()
     }
 
     pub fn compare(&self, other: &Self) -> Similarity {

@@ -10,15 +10,17 @@
 //!
 //! # Invariants
 //! - In a call that returns, each observation has seen exactly the writes that precede it in [serial order](order).
-//! - Writes depart from that order only if no update is lost. Unless they commute, as additions to a `Counter` do, the
-//!   execution is then [replaced with a serial one](replay).
+//! - Writes depart from that order only if no update is lost. Unless they commute, as additions to a `Counter` and
+//!   [sums] do, the execution is then [replaced with a serial one](replay).
 //! - A call that has no strands and overtakes no call records nothing, unless it is nested in one that does.
 
 mod detector;
 mod draws;
 mod effects;
+mod locals;
 mod order;
 mod replay;
+mod sums;
 mod trials;
 
 use std::cell::{Cell, RefCell};
@@ -93,6 +95,9 @@ impl State {
     /// Removes the innermost detector. Its draws move, in serial order, to the next one or else to `replay`.
     fn pop_detector(&mut self, replay: &Replay) -> Option<Detector> {
         let mut detector = self.detectors.pop()?;
+        if let Some(locals) = detector.locals.take() {
+            replay.local_observations.update(|others| others.merge(locals.into_observations(&self.strands)));
+        }
         detector.draws.sort_by(|(first, _), (second, _)| self.strands.compare(*first, *second));
         let draws = detector.draws.drain(..).map(|(_, draw)| draw);
         match self.detectors.last_mut() {
@@ -139,7 +144,11 @@ impl Runner<'_> {
             let parent = state.get_local_strand(parent, frame.depth);
             self.context.budget().charge_heap(size_of::<Strand>());
             let start = state.enter_strand(parent).position;
-            state.enter_strand(parent).running_strand_count += 1;
+            let detector = state.enter_strand(parent);
+            detector.running_strand_count += 1;
+            if self.races.replay.is_traced {
+                detector.locals.get_or_insert_default();
+            }
             state.strands.add(start, frame.depth, function.is_undefined())
         });
         strand.unwrap_or(0)
@@ -193,6 +202,7 @@ impl Runner<'_> {
         let next_strand = self.with_detector(|state| {
             let strand = state.get_local_strand(strand, state.detectors.last()?.frame_depth);
             let detector = state.enter_strand(strand);
+            detector.locals.iter_mut().for_each(|locals| locals.segment += 1);
             match event {
                 StrandEvent::Call | StrandEvent::Registered => {}
                 StrandEvent::Return => {
@@ -337,7 +347,7 @@ impl Runner<'_> {
             let is_relevant = detector.has_running_strand()
                 || detector.overtaking_object == Some(frame.instance.reference.object)
                     && !self.has_queued_accesses(location);
-            is_new |= is_relevant && detector.add_access(&state.strands, location, access, self.context.budget());
+            is_new |= is_relevant && detector.add_access(&state.strands, location, access, self.context);
         }
         is_new
     }
@@ -425,6 +435,7 @@ impl Runner<'_> {
             detector.finish_histories(&state.strands);
             if let Some(location) = detector.find_reordered_write() {
                 self.races.replay.add_reordered_location(location, detector.has_interleaved_updates(&state.strands));
+                self.races.replay.reordered_arrays.borrow_mut().extend(detector.iter_reordered_arrays().cloned());
             }
             detector.find_race().cloned()
         });

@@ -13,6 +13,8 @@ pub struct Position {
 pub struct Strand {
     start: Position,
     ancestor_count: u32,
+    /// A skew-binary jump pointer, so that finding an ancestor takes logarithmic time. A pool can nest thousands of strands.
+    jump: u32,
     pub frame_depth: u32,
     /// Whether it or an ancestor is a callback or a generator's step, and may therefore continue the work of a sibling.
     pub is_within_callback: bool,
@@ -27,22 +29,48 @@ impl Strands {
         self.0.get((id as usize).checked_sub(1)?)
     }
 
-    fn count_ancestors(&self, position: Position) -> u32 {
-        self.get(position.strand).map_or(0, |strand| strand.ancestor_count)
+    fn count_ancestors(&self, id: u32) -> u32 {
+        self.get(id).map_or(0, |strand| strand.ancestor_count)
+    }
+
+    fn get_jump(&self, id: u32) -> u32 {
+        self.get(id).map_or(0, |strand| strand.jump)
     }
 
     /// Returns the id of a new strand. No other position may have the time of `start`.
     pub fn add(&mut self, start: Position, frame_depth: u32, is_callback: bool) -> u32 {
         let is_within_callback = is_callback || self.get(start.strand).is_some_and(|parent| parent.is_within_callback);
-        self.0.push(Strand { start, ancestor_count: self.count_ancestors(start) + 1, frame_depth, is_within_callback });
+        let parent_jump = self.get_jump(start.strand);
+        let measure_jump = |id| self.count_ancestors(id) - self.count_ancestors(self.get_jump(id));
+        let jump = if measure_jump(start.strand) == measure_jump(parent_jump) {
+            self.get_jump(parent_jump)
+        } else {
+            start.strand
+        };
+        self.0.push(Strand {
+            start,
+            ancestor_count: self.count_ancestors(start.strand) + 1,
+            jump,
+            frame_depth,
+            is_within_callback,
+        });
         self.0.len() as u32
     }
 
     /// Replaces each position with the start of its branch in the closest strand that contains both.
     pub fn find_branches(&self, mut positions: [Position; 2]) -> [Position; 2] {
         while positions[0].strand != positions[1].strand {
-            let deeper = usize::from(self.count_ancestors(positions[1]) > self.count_ancestors(positions[0]));
-            positions[deeper] = self.0[positions[deeper].strand as usize - 1].start;
+            let depths = positions.map(|position| self.count_ancestors(position.strand));
+            let jumps = positions.map(|position| self.get_jump(position.strand));
+            let deeper = usize::from(depths[1] > depths[0]);
+            // No jump reaches the common ancestor, so the last step of each branch sets its time.
+            if self.count_ancestors(jumps[deeper]) > depths[1 - deeper] {
+                positions[deeper].strand = jumps[deeper];
+            } else if depths[0] == depths[1] && jumps[0] != jumps[1] {
+                [positions[0].strand, positions[1].strand] = jumps;
+            } else {
+                positions[deeper] = self.0[positions[deeper].strand as usize - 1].start;
+            }
         }
         positions
     }
@@ -64,5 +92,29 @@ impl Strands {
         let later = latest.filter(|&latest| self.compare(latest, position).is_gt());
         *latest = later.or(Some(position));
         later
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn branches_are_the_first_ancestors_in_one_strand() {
+        let (mut strands, mut paths) = (Strands::default(), vec![Vec::new()]);
+        for id in 1..120u32 {
+            let start = Position { strand: id.saturating_sub(if id % 37 == 0 { 1 } else { 3 }), time: id };
+            strands.add(start, 0, false);
+            paths.push([&[start], &paths[start.strand as usize][..]].concat());
+        }
+        for (path, strand) in paths.iter_mut().zip(0..) {
+            path.insert(0, Position { strand, time: 1000 });
+        }
+        for (first, second) in paths.iter().flat_map(|first| paths.iter().map(move |second| (first, second))) {
+            let expected = first
+                .iter()
+                .find_map(|&branch| Some([branch, *second.iter().find(|other| other.strand == branch.strand)?]));
+            assert_eq!(Some(strands.find_branches([first[0], second[0]])), expected);
+        }
     }
 }

@@ -6,12 +6,14 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 
+use rustc_hash::FxHashSet;
 use vatline_model::{ErrorCode, Failure};
 
 use super::{
     Location,
     draws::{Draw, DrawIndexes},
     effects::Effect,
+    locals::Observations,
 };
 use crate::{execution::Runner, quickjs::JsResult};
 
@@ -44,6 +46,8 @@ impl Schedule {
 #[derive(Default)]
 pub struct Replay {
     pub schedule: Schedule,
+    /// Whether it follows [local state](super::locals) and [sums](super::sums). The first execution does not.
+    pub is_traced: bool,
     /// Those that have not been undone. `None` in the first execution.
     pub(super) effects: Option<RefCell<Vec<Effect>>>,
     /// Those within strands, in serial order. Empty in the first execution.
@@ -55,6 +59,8 @@ pub struct Replay {
     pub(super) has_interleaved_updates: Cell<bool>,
     /// Describes `reordered_location`, except in the first execution.
     pub(super) race: Cell<Option<Box<Failure>>>,
+    pub(super) reordered_arrays: RefCell<FxHashSet<Location>>,
+    pub(super) local_observations: Cell<Observations>,
     pub(super) event_count: Cell<u64>,
     pub(super) max_event_count: Option<u64>,
 }

@@ -1,13 +1,15 @@
 //! Selects the [schedule](Schedule) under which an invocation with reordered writes commits.
 //!
-//! A serial schedule is not one of JavaScript, and the detector does not see local variables: a strand may miss an
-//! assignment that its parent makes before its next `await`. So an execution that JavaScript allows must confirm the
-//! [effects](super::effects) of the serial one.
+//! A serial schedule is not one of JavaScript, so a strand may miss an assignment that its parent or a later strand makes
+//! to a local variable. The concurrent execution must therefore confirm the [effects](super::effects) of the serial one, or
+//! its [observations of local state](super::locals).
 //!
 //! # Invariants
 //! - The execution that commits has made its writes in serial order, except where a strand waited for later code.
 //! - It has the records of a valid JavaScript execution. Their scalars suffice unless a strand depends on the later code
 //!   of its parent, and another serial execution has those records.
+//! - Unless it differs from the concurrent execution only in the order of racing writes, it has the same local inputs. Unless it
+//!   has the same scalars, all local observations are the same in it, or in the valid execution that confirms it.
 //! - The reads of all executions are validated with the one that commits.
 
 use std::cell::RefCell;
@@ -19,6 +21,7 @@ use super::{
     Replay, Schedule,
     draws::DrawIndexes,
     effects::{Similarity, Summary},
+    locals::Observations,
 };
 
 /// A replay ends after this multiple of the events of the first execution. It may be polling for a later strand.
@@ -33,7 +36,7 @@ const CANDIDATES: [Schedule; 6] = [
     Schedule::Immediate,
 ];
 
-/// Calls `execute` once, or at least three times if writes are reordered. It must start from the same state each time.
+/// Calls `execute` once, or at least twice if writes are reordered. It must start from the same state each time.
 pub fn run_checked(
     turn: &mut dyn Turn,
     mut execute: impl FnMut(&mut dyn Turn, Replay) -> (Execution, Replay),
@@ -43,19 +46,30 @@ pub fn run_checked(
         return execution;
     }
     let max_event_count = Some(MAX_EVENT_RATIO * (replay.event_count.get() + MAX_EVENT_RATIO));
-    let mut trials = Trials {
-        execute: &mut |schedule, draw_indexes| {
-            turn.restart();
-            let effects = Some(RefCell::default());
-            execute(turn, Replay { schedule, effects, max_event_count, draw_indexes, ..Replay::default() })
-        },
-        allows_waiting: !replay.has_interleaved_updates.get(),
-        by_schedule: FxHashMap::default(),
-        latest_execution: None,
-        race: None,
-        exceeded_limit: None,
+    let mut select_execution = |is_traced| {
+        let mut trials = Trials {
+            execute: &mut |schedule, draw_indexes| {
+                turn.restart();
+                let effects = Some(RefCell::default());
+                execute(
+                    turn,
+                    Replay { schedule, is_traced, effects, max_event_count, draw_indexes, ..Replay::default() },
+                )
+            },
+            is_traced,
+            allows_waiting: false,
+            by_schedule: FxHashMap::default(),
+            latest_execution: None,
+            race: None,
+            exceeded_limit: None,
+        };
+        trials.select_execution().unwrap_or_else(|execution| *execution)
     };
-    trials.select_execution().unwrap_or_else(|execution| *execution)
+    match select_execution(true) {
+        // Tracing takes time and memory.
+        Execution::Failed(Failure { code: ErrorCode::LimitExceeded, .. }) => select_execution(false),
+        execution => execution,
+    }
 }
 
 /// The error is the result of the invocation.
@@ -66,11 +80,15 @@ struct Trial {
     is_serial: bool,
     draw_indexes: DrawIndexes,
     summary: Summary,
+    local_observations: Observations,
+    reordered_array_count: usize,
 }
 
 /// Executes each schedule when it is first needed.
 struct Trials<'a> {
     execute: &'a mut dyn FnMut(Schedule, DrawIndexes) -> (Execution, Replay),
+    /// Without it, no local observations count as equal.
+    is_traced: bool,
     allows_waiting: bool,
     /// `None` if the execution has failed.
     by_schedule: FxHashMap<Schedule, Option<Trial>>,
@@ -106,6 +124,9 @@ impl Trials<'_> {
         let is_deferred = schedule == Schedule::Deferred;
         let sufficient = if is_deferred { Similarity::Sequences } else { Similarity::Records };
         let concurrent_similarity = self.compare_trials(schedule, Schedule::Concurrent)?;
+        if concurrent_similarity < Similarity::Sequences && self.misses_local_input(schedule)? {
+            return Ok(false);
+        }
         if concurrent_similarity >= sufficient {
             return Ok(true);
         }
@@ -113,8 +134,10 @@ impl Trials<'_> {
         let needs_parent = is_deferred || self.get_trial(Schedule::Prioritized)?.is_none();
         let witness = if needs_parent { Schedule::ParentFirst } else { Schedule::Prioritized };
         let similarity = self.compare_trials(schedule, witness)?;
+        let has_same_locals =
+            self.compare_locals(schedule, Observations::matches) || self.compare_locals(witness, Observations::matches);
         if concurrent_similarity == Similarity::None
-            && (similarity == Similarity::None || self.misses_assignment(schedule)?)
+            && (similarity == Similarity::None || !has_same_locals || self.misses_assignment(schedule)?)
         {
             return Ok(false);
         }
@@ -147,8 +170,47 @@ impl Trials<'_> {
     fn compare_trials(&mut self, first: Schedule, second: Schedule) -> TrialResult<Similarity> {
         self.get_trial(first)?;
         self.get_trial(second)?;
-        let trials = self.by_schedule[&first].as_ref().zip(self.by_schedule[&second].as_ref());
+        let trials = self.get_trial_pair(first, second);
         Ok(trials.map_or(Similarity::None, |(first, second)| first.summary.compare(&second.summary)))
+    }
+
+    /// Returns whether `schedule` has other local inputs than the concurrent execution, and that may have changed its effects.
+    fn misses_local_input(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        if self.compare_locals(schedule, Observations::has_same_inputs) {
+            return Ok(false);
+        }
+        for other in [Schedule::Prioritized, Schedule::ParentFirst] {
+            if !self.permutes_only_racing_arrays(schedule)
+                || self.has_serial_trial(other)? && self.compare_locals(other, Observations::has_same_inputs)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Compares the local observations of `schedule` with those of the concurrent execution.
+    fn compare_locals(&self, schedule: Schedule, compare: fn(&Observations, &Observations) -> bool) -> bool {
+        self.is_traced
+            && self
+                .get_trial_pair(schedule, Schedule::Concurrent)
+                .is_some_and(|(trial, concurrent)| compare(&trial.local_observations, &concurrent.local_observations))
+    }
+
+    /// Returns whether the order of the writes to arrays in fields explains why `schedule` differs from the concurrent execution.
+    fn permutes_only_racing_arrays(&self, schedule: Schedule) -> bool {
+        self.get_trial_pair(schedule, Schedule::Concurrent).is_some_and(|(trial, concurrent)| {
+            let [first, second] = [&trial.summary, &concurrent.summary];
+            concurrent.reordered_array_count > 0
+                && first.compare(second) >= Similarity::Records
+                && first.count_different_arrays(second).max(second.count_different_arrays(first))
+                    == concurrent.reordered_array_count
+        })
+    }
+
+    /// Both schedules must have been executed.
+    fn get_trial_pair(&self, first: Schedule, second: Schedule) -> Option<(&Trial, &Trial)> {
+        self.by_schedule[&first].as_ref().zip(self.by_schedule[&second].as_ref())
     }
 
     fn has_serial_trial(&mut self, schedule: Schedule) -> TrialResult<bool> {
@@ -178,7 +240,7 @@ impl Trials<'_> {
         }
         self.race = self.race.take().or(replay.race.take());
         let result = match &execution {
-            // The concurrent execution has failed this time, or has found other rows and kept the serial order.
+            // The concurrent execution has failed this time, has reordered only sums, or has found other rows.
             _ if self.race.is_none() => return Err(Box::new(execution)),
             Execution::Returned(result) => result,
             // A serial schedule nests its strands, so it can need more stack than the next.
@@ -189,9 +251,11 @@ impl Trials<'_> {
             Execution::Failed(failure) if failure.code != ErrorCode::Overloaded => return Ok(None),
             _ => return Err(Box::new(execution)),
         };
-        let is_serial = self.is_serial(&replay);
+        self.allows_waiting |= schedule == Schedule::Concurrent && !replay.has_interleaved_updates.get();
+        let (is_serial, local_observations) = (self.is_serial(&replay), replay.local_observations.get());
+        let reordered_array_count = replay.reordered_arrays.get_mut().len();
         let summary = Summary::collect(&replay.effects.unwrap_or_default().into_inner(), result);
         self.latest_execution = Some((schedule, execution));
-        Ok(Some(Trial { is_serial, draw_indexes, summary }))
+        Ok(Some(Trial { is_serial, draw_indexes, summary, local_observations, reordered_array_count }))
     }
 }

@@ -1,0 +1,329 @@
+//! Summarizes which writes of local state the strands of a replay have seen.
+//!
+//! Local state is the captured variables, and the objects that are in no field. Worker pools race on it on purpose, so a race
+//! is no failure. But if another schedule gives an observation other writes, the program means something else under it.
+
+use std::num::Wrapping;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{
+    effects::compute_hash,
+    order::{Position, Strands},
+};
+use crate::{
+    execution::Runner,
+    quickjs::{Context, Instruction, LocalEvent},
+};
+
+/// The member that stands for a variable, or for all of an object.
+const ALL_MEMBERS: usize = 0;
+/// An object with more written members counts as one location.
+const MAX_MEMBER_COUNT: usize = 1 << 16;
+const MAX_READ_COUNT: usize = 16;
+
+/// Identifies some accesses of an execution.
+#[derive(Clone, Copy, Default)]
+struct Digest {
+    /// Whether one may have run out of serial order.
+    has_race: bool,
+    hash: Wrapping<u64>,
+}
+
+impl Digest {
+    /// Without a race, a difference is due to the order of persistent writes.
+    fn matches(self, other: Self) -> bool {
+        self.hash == other.hash || !self.has_race && !other.has_race
+    }
+
+    fn merge(self, other: Self) -> Self {
+        Self { has_race: self.has_race || other.has_race, hash: self.hash + other.hash }
+    }
+}
+
+/// Describes the use of the local locations that several strands share. It omits which strand has made an access, since the
+/// workers of a pool exchange their roles.
+#[derive(Clone, Copy, Default)]
+pub struct Observations {
+    /// The number of writes before each observation.
+    reads: Digest,
+    /// The same for the **inputs**: the locations that one strand writes, or that strands other than their observers assign.
+    inputs: Digest,
+    /// The order in which different instructions have written a location, such as a `push` and a `pop`.
+    writes: Digest,
+}
+
+impl Observations {
+    pub fn matches(&self, other: &Self) -> bool {
+        self.reads.matches(other.reads) && self.writes.matches(other.writes)
+    }
+
+    pub fn has_same_inputs(&self, other: &Self) -> bool {
+        self.inputs.matches(other.inputs)
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            reads: self.reads.merge(other.reads),
+            inputs: self.inputs.merge(other.inputs),
+            writes: self.writes.merge(other.writes),
+        }
+    }
+}
+
+/// The accesses of one location, from its first write on.
+#[derive(Default)]
+struct History {
+    write_count: u32,
+    /// The last in serial order.
+    latest_write: Option<Position>,
+    latest_observation: Option<Position>,
+    /// Whether the newest write was no update. Each read of it is an observation.
+    is_assigned: bool,
+    is_deleted: bool,
+    /// That of the first write in the newest segment that has one.
+    write_instruction: Option<Instruction>,
+    segment: u32,
+    is_read_in_segment: bool,
+    is_written_in_segment: bool,
+    /// A read in `segment` that no write has followed.
+    unclassified_read: Option<Position>,
+    is_library_read: bool,
+    /// Whether an observation may precede the first write. In a cache, none does.
+    has_initial_observation: bool,
+    /// The observations of an input that have seen a later write.
+    overtaken_read_count: u64,
+    writers: SmallVec<[u32; 4]>,
+    observers: SmallVec<[u32; 4]>,
+    observations: Observations,
+}
+
+fn add_strand(strands: &mut SmallVec<[u32; 4]>, position: Position) {
+    if strands.last() != Some(&position.strand) {
+        strands.push(position.strand);
+    }
+}
+
+impl History {
+    /// `creation` is the position at which the owner of the location was created.
+    fn classify_read(&mut self, strands: &Strands, creation: Position) {
+        let Some((read, write)) = self.unclassified_read.take().zip(self.latest_write) else { return };
+        let [read_branch, write_branch] = strands.find_branches([read, write]);
+        let is_write_later = write_branch.time > read_branch.time;
+        self.observations.reads.has_race |= is_write_later;
+        self.observations.reads.hash += compute_hash(self.write_count);
+        // No input is what a strand learns about its descendants, or finds in a queue's node that a later strand has created.
+        let is_from_descendant = read_branch == read && !is_write_later;
+        if !is_from_descendant && !self.is_library_read && strands.compare(creation, read).is_le() {
+            self.observations.inputs.has_race |= is_write_later;
+            self.observations.inputs.hash += compute_hash((self.write_count, self.write_instruction));
+            self.overtaken_read_count += u64::from(is_write_later);
+        }
+        strands.advance(&mut self.latest_observation, read);
+        add_strand(&mut self.observers, read);
+    }
+
+    fn add_access(&mut self, access: &LocalAccess, event: LocalEvent, creation: Position) {
+        let &LocalAccess { context, strands, position, segment } = access;
+        if std::mem::replace(&mut self.segment, segment) != segment {
+            self.classify_read(strands, creation);
+            (self.is_read_in_segment, self.is_written_in_segment) = (false, false);
+        }
+        if event == LocalEvent::Read {
+            if !std::mem::replace(&mut self.is_read_in_segment, true) && !self.is_written_in_segment {
+                self.unclassified_read = Some(position);
+                self.is_library_read = context.is_library_job();
+            }
+            return;
+        }
+        if self.is_assigned {
+            self.classify_read(strands, creation);
+        }
+        if !std::mem::replace(&mut self.is_written_in_segment, true) {
+            self.is_assigned = event == LocalEvent::Write && !self.is_read_in_segment;
+            self.write_count = if self.is_deleted { 1 } else { self.write_count + 1 };
+            let previous = std::mem::replace(&mut self.write_instruction, context.get_latest_instruction());
+            if self.write_count > 1 && previous != self.write_instruction {
+                self.observations.writes.hash += compute_hash((self.write_count, self.write_instruction));
+            }
+        }
+        self.is_deleted = event == LocalEvent::Deletion;
+        self.unclassified_read = None;
+        if let Some(read) = self.latest_observation {
+            let [read_branch, write_branch] = strands.find_branches([read, position]);
+            self.observations.reads.has_race |= read_branch.time > write_branch.time;
+            self.observations.inputs.has_race |= read_branch.time > write_branch.time && read_branch != read;
+        }
+        self.observations.writes.has_race |= strands.advance(&mut self.latest_write, position).is_some();
+        add_strand(&mut self.writers, position);
+    }
+
+    fn into_observations(mut self) -> Observations {
+        self.writers.sort_unstable();
+        if self.writers.iter().chain(&self.observers).all(|strand| Some(strand) == self.writers.first()) {
+            (self.observations.reads.hash, self.observations.writes.hash) = Default::default();
+        }
+        let has_writing_observer = self.observers.iter().any(|strand| self.writers.binary_search(strand).is_ok());
+        if self.writers.first() != self.writers.last() && (has_writing_observer || !self.is_assigned) {
+            self.observations.inputs = Digest::default();
+        }
+        self.observations
+    }
+}
+
+/// The running code.
+struct LocalAccess<'a> {
+    context: &'a Context,
+    strands: &'a Strands,
+    position: Position,
+    segment: u32,
+}
+
+/// The reads of a member before its first write.
+struct InitialRead {
+    member: usize,
+    first_segment: u32,
+    last_segment: u32,
+}
+
+/// A variable or an object.
+#[derive(Default)]
+struct Owner {
+    creation: Position,
+    /// Of any member. It stands for the reads of a member before its first write.
+    latest_read: Option<Position>,
+    /// Those of the members without a history. Once it has [`MAX_READ_COUNT`] of them, any member counts as read.
+    initial_reads: SmallVec<[InitialRead; 2]>,
+    /// Whether [`ALL_MEMBERS`] stands for each member.
+    is_merged: bool,
+    histories: FxHashMap<usize, History>,
+}
+
+impl Owner {
+    fn add_access(&mut self, access: &LocalAccess, member: usize, event: LocalEvent) {
+        let member = if self.is_merged { ALL_MEMBERS } else { member };
+        if event == LocalEvent::Read {
+            access.strands.advance(&mut self.latest_read, access.position);
+            if let Some(history) = self.histories.get_mut(&member) {
+                history.add_access(access, event, self.creation);
+            } else if self.initial_reads.len() < MAX_READ_COUNT {
+                match self.initial_reads.iter_mut().find(|read| read.member == member) {
+                    Some(read) => read.last_segment = access.segment,
+                    None => self.initial_reads.push(InitialRead {
+                        member,
+                        first_segment: access.segment,
+                        last_segment: access.segment,
+                    }),
+                }
+            }
+            return;
+        }
+        let is_repeated = self
+            .histories
+            .get(&ALL_MEMBERS)
+            .is_some_and(|all| all.segment == access.segment && all.is_written_in_segment);
+        // The bookkeeping of a scheduler such as `p-map` differs under each schedule.
+        if !is_repeated && access.context.is_library_job() {
+            return;
+        }
+        if !self.is_merged && (member == ALL_MEMBERS || self.histories.len() > MAX_MEMBER_COUNT) {
+            self.is_merged = true;
+            self.histories.entry(ALL_MEMBERS).and_modify(|history| history.latest_observation = self.latest_read);
+        }
+        let update_of_all = (member != ALL_MEMBERS).then_some((ALL_MEMBERS, LocalEvent::Update));
+        for (member, event) in update_of_all.into_iter().chain([(member, event)]) {
+            let history = self.histories.entry(member).or_insert_with(|| {
+                let is_full = self.initial_reads.len() == MAX_READ_COUNT;
+                let is_related = |read: &&InitialRead| [member, ALL_MEMBERS].contains(&read.member) || self.is_merged;
+                let iter_reads = || self.initial_reads.iter().filter(is_related);
+                let has_initial_observation = is_full || iter_reads().any(|read| read.first_segment != access.segment);
+                let is_read_in_segment = is_full || iter_reads().any(|read| read.last_segment == access.segment);
+                self.initial_reads.retain(|read| is_full || read.member != member);
+                let latest_observation = self.latest_read.filter(|_| has_initial_observation);
+                History {
+                    latest_observation,
+                    has_initial_observation,
+                    is_read_in_segment,
+                    segment: access.segment,
+                    ..History::default()
+                }
+            });
+            history.add_access(access, event, self.creation);
+            if event == LocalEvent::Update && !self.is_merged {
+                // The write of a member updates its object and a length, but takes no value from them.
+                history.observations.writes = Digest::default();
+            }
+        }
+    }
+
+    fn into_observations(mut self, strands: &Strands) -> Observations {
+        let has_initial_observation = self.histories.values().any(|history| history.has_initial_observation);
+        for history in self.histories.values_mut() {
+            history.classify_read(strands, self.creation);
+            if has_initial_observation {
+                // Two strands can exchange the old value and the new one.
+                history.observations.inputs.hash += history.overtaken_read_count;
+            }
+        }
+        let observations = self.histories.into_values().map(History::into_observations);
+        observations.fold(Observations::default(), Observations::merge)
+    }
+}
+
+/// The local state of one call, from its first strand on.
+#[derive(Default)]
+pub struct Locals {
+    /// By address. An entry is replaced when its address is reused.
+    owners: FxHashMap<usize, Owner>,
+    /// Those of the replaced entries.
+    observations: Observations,
+    /// Unlike the detector's, it ends at each event of a strand, so that it is the same code under each schedule.
+    pub segment: u32,
+    history_count: usize,
+    charged_bytes: usize,
+}
+
+impl Locals {
+    /// Returns the number of added bytes.
+    fn add_event(&mut self, access: &LocalAccess, address: usize, member: usize, event: LocalEvent) -> usize {
+        let owner = self.owners.entry(address).or_default();
+        let old_history_count = owner.histories.capacity();
+        if event == LocalEvent::Creation {
+            let replaced = std::mem::replace(owner, Owner { creation: access.position, ..Owner::default() });
+            self.observations = self.observations.merge(replaced.into_observations(access.strands));
+        } else if owner.creation != access.position {
+            owner.add_access(access, member, event);
+        }
+        self.history_count = self.history_count + owner.histories.capacity() - old_history_count;
+        let byte_count = self.owners.capacity() * size_of::<Owner>() + self.history_count * size_of::<History>();
+        let added_bytes = byte_count.saturating_sub(self.charged_bytes);
+        self.charged_bytes += added_bytes;
+        added_bytes
+    }
+
+    pub fn into_observations(self, strands: &Strands) -> Observations {
+        let observations = self.owners.into_values().map(|owner| owner.into_observations(strands));
+        observations.fold(self.observations, Observations::merge)
+    }
+}
+
+impl Runner<'_> {
+    pub(in crate::execution) fn record_local_event(&self, address: usize, member: usize, event: LocalEvent) {
+        let mut state = self.races.state.borrow_mut();
+        let Some(state) = state.as_deref_mut() else { return };
+        for detector in &mut state.detectors {
+            let Some(locals) = &mut detector.locals else { continue };
+            let access = LocalAccess {
+                context: self.context,
+                strands: &state.strands,
+                position: detector.position,
+                segment: locals.segment,
+            };
+            let added_bytes = locals.add_event(&access, address, member, event);
+            if added_bytes > 0 {
+                self.context.budget().charge_heap(added_bytes);
+            }
+        }
+    }
+}
