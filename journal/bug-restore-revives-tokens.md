@@ -18,16 +18,11 @@
 The `review3` reviewer, a model, noted that a restore also undid `replaceRef` and `revoke`, and said nothing. Script: `backup/restore_silently_undoes_replace_ref`.
 
 Those are transactions, which a restore loses like any other after its snapshot. The backup and the key are the same whether or not one ran, so a
-restore can only refuse every old token, as `--new-cluster-key` does, or serve them all. A first change only warned, after the nodes were serving.
+restore can only refuse every old token, as `--new-cluster-key` does, or serve them all. It warns of that (`a_restore_warns_that_it_undoes_later_revocations`).
+`revived_tokens_are_refused_after_each_remedy` tests the documented remedies. Until one is applied the token works (`backup/restore_revives_revoked_token`, open).
 
-**Fix:** the input is ambiguous, so `--cluster-key` is refused before anything is written, unless `--accept-revived-tokens` accompanies it. An operator who
-does not know the revocations can then rotate the key and convert only the tokens that must work.
-
-**Cost:** scripts that restore must add that option too.
-
-**Test:** `a_restore_revives_revoked_tokens_only_if_the_operator_accepts_that`, which fails without the fix, and runs each remedy.
-
-**Remains:** after that acceptance the token works (`backup/restore_revives_revoked_token`, open). In that script nothing that the restore reads has the revocation.
+**Failed attempt:** 851c155 refused `--cluster-key` without a further option that accepts this. Every restore that keeps its tokens needed the option, whether or not anything was revoked,
+so it distinguished no case and the token still worked. It broke a restore command of 0.2.0's documents that has only one meaning, and was undone.
 
 **Not built:** applying revocations from a later backup or from the archive.
 

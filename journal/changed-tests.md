@@ -201,8 +201,3 @@ By the `last3` fixer, a model, which wrote none of them. The new tests pass, and
 ## The fixture of bundle format 3
 
 `format_3_is_stable` has a new `format-3.bin`, because that unreleased format gained `stale_properties` and `enum_names`. Its bundle sets both. The fixtures of formats 1 and 2 are unchanged.
-
-## Restores with `--accept-revived-tokens`
-
-Every test, fault test and script that restores with `--cluster-key` now passes that option, which the command requires. Their assertions are unchanged.
-`backup/restore_silently_undoes_replace_ref` omits it, and is stricter: it needs a refusal of the token or of the restore, where a warning used to pass.

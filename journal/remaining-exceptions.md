@@ -19,7 +19,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 |---|---|
 | Silent sockets before a handshake | [Reproduced and fixed](bug-silent-connections.md) |
 | Column names have no cost | True, and fixed: they count toward the cost of a step. Test: `column_names_count_toward_the_step_cost_and_not_the_commit_cost`. The effect on real steps was not measured |
-| A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now [needs the operator's acceptance](bug-restore-revives-tokens.md#revocations-by-the-application) |
+| A restore silently undoes `replaceRef` and `revoke` | True, since the backup cannot know of them. The command now [warns](bug-restore-revives-tokens.md#revocations-by-the-application) |
 | A drain removes a running node after a brief failure of the copy | [Reproduced and fixed](bug-drain-removes-node-without-copy.md) |
 | An interrupted drain of a dead node blocks `skip_to_end` | [Reproduced and fixed](bug-inactive-node-blocks-skip-to-end.md) |
 | The console's count of dead letters confirms no leadership | [Reproduced and fixed](bug-console-miscounts-dead-letters.md) |

@@ -115,7 +115,7 @@ class Cluster:
             if self.backup_arguments:
                 (hosts_file := self.directory / "hosts.txt").write_text(f"127.0.0.1:{self.base_port} nodes={len(self.node_ids)}\n")
                 has_key = any(str(argument).endswith("cluster-key") for argument in self.backup_arguments)
-                key_options = [] if has_key else ["--cluster-key", f"{self.backup_arguments[0]}/cluster.key", "--accept-revived-tokens"]
+                key_options = [] if has_key else ["--cluster-key", f"{self.backup_arguments[0]}/cluster.key"]
                 self.run_json("restore", *self.backup_arguments, *key_options, "--hosts-file", hosts_file)
             else:
                 self.run_json("cluster", "init", "--hosts", "127.0.0.1", "--nodes-per-host", len(self.node_ids), "--base-port", self.base_port)

@@ -238,7 +238,7 @@ async def restore_cluster(location, node_count=3, *options, configuration="", bi
     cluster.environment = environment or {}
     (hosts_path := WORK_DIRECTORY / f"hosts-{cluster.base_port}").write_text("127.0.0.1\n" * node_count)
     if not any(str(option).endswith("cluster-key") for option in options):
-        options = (*options, "--cluster-key", f"{location}/cluster.key", "--accept-revived-tokens")
+        options = (*options, "--cluster-key", f"{location}/cluster.key")
     cluster.restore_summary = await cluster.read_json("restore", location, "--hosts-file", hosts_path, "--base-port", cluster.base_port, *options)
     await cluster.start_nodes(node_count, configuration)
     if (token_path := cluster.directory / "root.token").exists():

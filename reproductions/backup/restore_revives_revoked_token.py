@@ -25,7 +25,7 @@ async def check_product():
     if IS_CONTROL:
         await source.run_command("backup", location)
     source.stop_nodes()
-    restored, options = Cluster(), ["--cluster-key", source.directory / "cluster.key", "--accept-revived-tokens"]
+    restored, options = Cluster(), ["--cluster-key", source.directory / "cluster.key"]
     (hosts_path := WORK_DIRECTORY / "hosts").write_text("127.0.0.1\n" * 3)
     await restored.run_command("restore", location, "--hosts-file", hosts_path, "--base-port", restored.base_port, *options)
     await restored.start_nodes(3)

@@ -25,7 +25,7 @@ async def check_product():
 
     restored = Cluster()
     (hosts_path := WORK_DIRECTORY / "hosts").write_text("127.0.0.1\n" * 3)
-    await restored.run_command("restore", WORK_DIRECTORY / "backup", "--cluster-key", WORK_DIRECTORY / "backup/cluster.key", "--accept-revived-tokens",
+    await restored.run_command("restore", WORK_DIRECTORY / "backup", "--cluster-key", WORK_DIRECTORY / "backup/cluster.key",
                                "--hosts-file", hosts_path, "--base-port", restored.base_port)
     for node_id in [] if IS_CONTROL else source.processes:
         for name in ("record", "archive-spool"):

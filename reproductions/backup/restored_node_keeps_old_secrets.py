@@ -23,7 +23,7 @@ async def check_product():
     restored = Cluster()
     restored.base_port = source.base_port
     (hosts_path := WORK_DIRECTORY / "hosts").write_text("127.0.0.1\n" * 3)
-    key_options = ("--cluster-key", source.directory / "cluster.key", "--accept-revived-tokens") if KEEPS_KEY else ("--new-cluster-key",)
+    key_options = ("--cluster-key", source.directory / "cluster.key") if KEEPS_KEY else ("--new-cluster-key",)
     await restored.run_command("restore", WORK_DIRECTORY / "backup", "--hosts-file", hosts_path, "--base-port", restored.base_port, *key_options)
     for node_id in (1, 2, 3):
         shutil.rmtree(source.get_node_directory(node_id) / "data")

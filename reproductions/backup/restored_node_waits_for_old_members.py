@@ -27,7 +27,7 @@ async def check_product():
     restored.base_port = source.base_port
     (hosts_path := WORK_DIRECTORY / "hosts").write_text("127.0.0.1\n" * NODE_COUNT)
     await restored.run_command("restore", WORK_DIRECTORY / "backup", "--hosts-file", hosts_path, "--base-port", restored.base_port,
-                               "--cluster-key", source.directory / "cluster.key", "--accept-revived-tokens")
+                               "--cluster-key", source.directory / "cluster.key")
     for node_id in range(1, NODE_COUNT + 1):
         host_directory = source.get_node_directory(node_id)
         shutil.rmtree(host_directory / "data")

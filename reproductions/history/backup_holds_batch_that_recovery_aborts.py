@@ -54,7 +54,7 @@ def read_restored_count(cluster, seller):
     def run_command(*arguments):
         return subprocess.run([BINARY, *arguments, "--cluster", cluster.directory / "restored"], check=True, stdout=subprocess.PIPE).stdout
 
-    run_command("restore", cluster.directory / "backup", "--nodes", "1", "--cluster-key", cluster.directory / "cluster" / "cluster.key", "--accept-revived-tokens")
+    run_command("restore", cluster.directory / "backup", "--nodes", "1", "--cluster-key", cluster.directory / "cluster" / "cluster.key")
     try:
         return int(run_command("query", seller["$ref"], "getSaleCount"))
     finally:

@@ -122,7 +122,7 @@ class Cluster:
 
     def build_restore_arguments(self):
         hosts_path = self.write_file("hosts", "127.0.0.1\n" * self.node_count)
-        return "restore", self.backup_directory, "--cluster-key", f"{self.backup_directory}/cluster.key", "--accept-revived-tokens", "--hosts-file", hosts_path, "--base-port", self.base_port
+        return "restore", self.backup_directory, "--cluster-key", f"{self.backup_directory}/cluster.key", "--hosts-file", hosts_path, "--base-port", self.base_port
 
     def compile_library(self, name):
         """Compiles NAME.c beside this file, and returns the path for LD_PRELOAD."""

@@ -74,7 +74,7 @@ def measure_restore(cluster):
     print_result("backup", seconds=backup_seconds, **load.summarize())
     cluster.run("cluster", "stop")
     with Cluster(cluster.options, "restored", port_offset=40) as restored:
-        arguments = ["--nodes", 5, "--base-port", restored.base_port, "--cluster-key", cluster.path / "cluster.key", "--accept-revived-tokens"]
+        arguments = ["--nodes", 5, "--base-port", restored.base_port, "--cluster-key", cluster.path / "cluster.key"]
         restore_seconds = measure_seconds(lambda: restored.run_on_node_cores("restore", location, *arguments))
         with Furlong(restored, 10, "--audit") as load:
             pass

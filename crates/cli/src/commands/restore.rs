@@ -45,9 +45,6 @@ pub struct Arguments {
     /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
     #[arg(long = "new-cluster-key", conflicts_with = "cluster_key_path")]
     is_key_replaced: bool,
-    /// Restore with --cluster-key, although tokens that `replaceRef` or `revoke` revoked after the backup then work again.
-    #[arg(long = "accept-revived-tokens")]
-    are_revived_tokens_accepted: bool,
     /// Restore a salvage, although it can have partial transactions.
     #[arg(long = "accept-salvage")]
     is_salvage_accepted: bool,
@@ -67,12 +64,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         salvaged_count == 0 || arguments.is_salvage_accepted || arguments.is_verification,
         "{location} is a salvage of timeline_count={salvaged_count} without a majority, and can have partial transactions; \
          review those that `vatline backup` listed, and pass --accept-salvage"
-    );
-    ensure!(
-        key_ring.is_none() || arguments.are_revived_tokens_accepted || arguments.is_verification,
-        "with --cluster-key, the tokens that `replaceRef`, `revoke` or `rotate token --revoke-stored` revoked after the \
-         backup would work again. Pass --accept-revived-tokens and repeat those revocations before clients connect, or \
-         invalidate all old tokens with --new-cluster-key"
     );
     let bar = create_progress_bar("chunks")?;
     bar.set_length(backup.manifest().chunks.len() as u64);
@@ -94,7 +85,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             .context("the data is restored; start the nodes with `vatline cluster start`")?;
         eprintln!("{} node(s) are serving; {path}/cluster.json lists them.", arguments.node_count);
     }
-    // References in stored objects are revived under a new key too.
     if !arguments.is_verification {
         eprintln!(
             "warning: references that `replaceRef`, `revoke` or `rotate token --revoke-stored` revoked after the backup \

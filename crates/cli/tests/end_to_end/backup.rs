@@ -50,10 +50,7 @@ pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&s
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
     let key_argument = format!("--cluster-key={backup_path}/cluster.key");
     let has_key = extra_arguments.iter().any(|argument| argument.ends_with("cluster-key"));
-    let mut arguments = [&arguments, extra_arguments].concat();
-    arguments.extend((!has_key).then_some(key_argument.as_str()));
-    arguments.extend((!arguments.contains(&"--new-cluster-key")).then_some("--accept-revived-tokens"));
-    cluster.run(&arguments);
+    cluster.run(&[&arguments, extra_arguments, (!has_key).then_some(key_argument.as_str()).as_slice()].concat());
     cluster
 }
 
@@ -293,8 +290,7 @@ fn damaged_backups_and_wrong_keys_are_refused() {
 
     let (restored, base_port) = (TestCluster::new(), reserve_ports(2).to_string());
     let key_argument = format!("--cluster-key={path}/cluster.key");
-    let restore =
-        ["restore", &path, "--nodes", "1", "--base-port", &base_port, &key_argument, "--accept-revived-tokens"];
+    let restore = ["restore", &path, "--nodes", "1", "--base-port", &base_port, &key_argument];
     let assert_edit_is_refused = |file: &Path, edit: &dyn Fn(&mut Vec<u8>), expected| {
         let original = fs::read(file).unwrap();
         let mut edited = original.clone();

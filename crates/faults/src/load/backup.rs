@@ -51,7 +51,6 @@ impl Load {
                 "--hosts-file",
                 &hosts.to_string_lossy(),
                 &key_argument,
-                "--accept-revived-tokens",
             ])
             .await?;
         let _node = operator.spawn_node(1)?;

@@ -104,16 +104,11 @@ fn a_restore_needs_an_explicit_key_so_that_it_revives_no_replaced_token() {
 }
 
 #[test]
-fn a_restore_revives_revoked_tokens_only_if_the_operator_accepts_that() {
+fn revived_tokens_are_refused_after_each_remedy() {
     let (cluster, _) = start_market();
     let [revoked, retained] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
     let backup = take_backup(&cluster, "backup");
     cluster.run(&["call", &revoked, "resetAccess"]);
-    let key_option = format!("--cluster-key={}/cluster.key", cluster.path.display());
-    let (refused, base_port) = (TestCluster::new(), crate::harness::reserve_ports(2).to_string());
-    let arguments = ["restore", &backup, &key_option, "--nodes=1", "--base-port", &base_port];
-    refused.assert_failure(&arguments, "--accept-revived-tokens");
-    assert!(!refused.path.join("nodes").exists());
     assert_refused(&restore_backup(&backup, &["--new-cluster-key"]), &revoked);
 
     let restored = restore_backup(&backup, &[]);
@@ -131,14 +126,8 @@ fn a_restore_warns_that_it_undoes_later_revocations() {
     let (backup, hosts_path) = (take_backup(&cluster, "backup"), cluster.path.join("hosts"));
     fs::write(&hosts_path, "127.0.0.1\n").unwrap();
     let key_option = format!("--cluster-key={backup}/cluster.key");
-    let output = TestCluster::new().try_run(&[
-        "restore",
-        &backup,
-        &key_option,
-        "--accept-revived-tokens",
-        "--hosts-file",
-        hosts_path.to_str().unwrap(),
-    ]);
+    let output =
+        TestCluster::new().try_run(&["restore", &backup, &key_option, "--hosts-file", hosts_path.to_str().unwrap()]);
     assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("`replaceRef`"), "{output:?}");
 }
 
