@@ -417,8 +417,8 @@ impl Transactions {
                     self.call_executor(host, |executor, context| executor.start_delivery(context, epoch, delivery));
                 }
             }
-            Request::Delivered { destination, position } => {
-                leader.handle_delivered(services, host, destination, position)
+            Request::Delivered { destination, position, needs_lost_timeline } => {
+                leader.handle_delivered(services, host, destination, position, needs_lost_timeline)
             }
         }
     }

@@ -159,6 +159,8 @@ pub(crate) enum Request {
     Delivered {
         destination: ChannelId,
         position: Position,
+        /// The handler of the next message needs a timeline without a majority.
+        needs_lost_timeline: bool,
     },
     Legacy(Box<legacy::Message>),
     /// See [`Prepare::part_count`].

@@ -2,8 +2,13 @@
 
 use std::time::Duration;
 
-use vatline_model::{ErrorCode, TimelineId};
-use vatline_simulator::{Simulation, cluster::Crash, workload::Step};
+use vatline_model::{ErrorCode, NodeId, TimelineId};
+use vatline_simulator::{
+    Simulation,
+    checker::Violation,
+    cluster::{ClusterOptions, Crash},
+    workload::Step,
+};
 
 use crate::support::*;
 
@@ -236,4 +241,139 @@ fn timer_waits_for_earlier_messages_that_make_progress() -> TestResult {
     simulation.verify()?;
     assert_eq!(get_length(&mut simulation, B, 2)?, 1);
     Ok(())
+}
+
+#[test]
+fn stalled_channel_counts_toward_the_backlog_of_no_sender() -> TestResult {
+    let (mut simulation, _) = start_cluster_with_lost_vats()?;
+    let replicas = [2, 1, 3].map(NodeId);
+    simulation.move_timeline(A, &replicas)?;
+    let steps = (0..500).map(|_| create_cross_timeline_send(&mut simulation, C)).collect();
+    simulation.submit_call(A, steps);
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(simulation.find_leader(A)?, simulation.find_leader(B)?);
+    // Backpressure starts with an acknowledgement that takes over 100 ms.
+    for _ in 0..10 {
+        replicas[1..].iter().for_each(|&node| simulation.cluster.set_paused(node, true));
+        for (source, object_index) in [(B, 2), (A, 1), (A, 1)] {
+            let send = create_send(&mut simulation, source, 0, vec![append(B, object_index)]);
+            simulation.submit_call(source, vec![send]);
+        }
+        simulation.run_for(Duration::from_millis(150))?;
+        replicas[1..].iter().for_each(|&node| simulation.cluster.set_paused(node, false));
+        for _ in 0..20 {
+            let send = create_send(&mut simulation, A, 0, vec![append(B, 1)]);
+            simulation.submit_call(A, vec![send]);
+            simulation.run_for(Duration::from_millis(20))?;
+        }
+    }
+    assert_eq!(sum_reports(&simulation, None, |report| report.overloaded_total), 0);
+    assert_eq!(get_length(&mut simulation, B, 2)?, 10);
+    simulation.verify()
+}
+
+/// Returns a cluster of 5 nodes in which `A` and `B` have a majority, and 10 vats that have none. Each node has one background thread.
+fn start_cluster_with_lost_vats() -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let mut options = ClusterOptions::new(5);
+    options.settings.transaction.background_thread_count = 1;
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(12)?;
+    let lost_vats: Vec<_> = (3..=12).map(TimelineId).collect();
+    for (timeline, nodes) in lost_vats.iter().map(|&vat| (vat, [4, 5, 3])).chain([(A, [1, 2, 3]), (B, [2, 1, 4])]) {
+        simulation.move_timeline(timeline, &nodes.map(NodeId))?;
+    }
+    [4, 5].into_iter().for_each(|node| simulation.cluster.crash_node(NodeId(node), Crash::Process));
+    simulation.run_for(Duration::from_secs(3))?;
+    Ok((simulation, lost_vats))
+}
+
+#[test]
+fn timers_that_need_different_lost_vats_delay_no_other_timer() -> TestResult {
+    let (mut simulation, lost_vats) = start_cluster_with_lost_vats()?;
+    let handlers = lost_vats.iter().map(|&vat| vec![append(A, 1), append(vat, 1)]).chain([vec![append(B, 2)]]);
+    let steps = handlers.map(|steps| create_send(&mut simulation, B, 100, steps)).collect();
+    let (_, task) = simulation.submit_call(B, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!([get_length(&mut simulation, A, 1)?, get_length(&mut simulation, B, 2)?], [0, 1]);
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, A, 1)?, 10);
+    Ok(())
+}
+
+#[test]
+fn handlers_do_not_wait_for_prefetches_from_lost_vats() -> TestResult {
+    let (mut simulation, lost_vats) = start_cluster_with_lost_vats()?;
+    let create_message = |&vat: &TimelineId| {
+        let prefetch = Step::Prefetch(get_field(vat, 1));
+        let mut handler = simulation.generator.create_program(vec![Step::ListRecords(A), append(B, 2), prefetch]);
+        handler.is_prefetching = true;
+        Step::Send { sender: get_field(B, 0).object, destination: B, delay_ms: 0, handler }
+    };
+    let steps = lost_vats.iter().map(create_message).collect();
+    let (_, task) = simulation.submit_call(B, steps);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!(get_length(&mut simulation, B, 2)?, 10);
+    simulation.verify()
+}
+
+#[test]
+fn calls_wait_for_different_lost_vats_without_a_background_thread() -> TestResult {
+    let (mut simulation, lost_vats) = start_cluster_with_lost_vats()?;
+    let submit_call = |&vat: &TimelineId| simulation.submit_call(B, vec![Step::ExceedBudget, append(vat, 1)]).1;
+    let tasks: Vec<_> = lost_vats.iter().map(submit_call).collect();
+    simulation.run_for(Duration::from_millis(100))?;
+    let (_, task) = simulation.submit_call(B, vec![Step::ExceedBudget, append(B, 1)]);
+    expect_commit_within(&mut simulation, task, Duration::from_secs(1))?;
+    assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [Some(ErrorCode::TimelineUnavailable); 10]);
+    simulation.verify()
+}
+
+/// Returns a cluster of 5 nodes whose directory has no majority. Node 1 leads `A` and `B`, and has one background thread.
+fn start_cluster_without_directory() -> Result<Simulation, Violation> {
+    let mut options = ClusterOptions::new(5);
+    options.settings.transaction.background_thread_count = 1;
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(2)?;
+    [A, B].into_iter().try_for_each(|timeline| simulation.move_timeline(timeline, &[1, 2, 3].map(NodeId)))?;
+    [3, 4, 5].into_iter().for_each(|node| simulation.cluster.crash_node(NodeId(node), Crash::Process));
+    simulation.run_for(Duration::from_secs(3))?;
+    Ok(simulation)
+}
+
+/// No node has a spare of this kind.
+const CREATE_VAT: Step = Step::CreateVat { replica_count: Some(5) };
+
+#[test]
+fn timer_that_waits_for_a_new_vat_delays_no_other_timer() -> TestResult {
+    let mut simulation = start_cluster_without_directory()?;
+    let handlers = [vec![CREATE_VAT, append(B, 1)], vec![append(B, 2)]];
+    let steps = handlers.map(|steps| create_send(&mut simulation, B, 100, steps));
+    let (_, task) = simulation.submit_call(B, steps.into());
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!([get_length(&mut simulation, B, 1)?, get_length(&mut simulation, B, 2)?], [0, 1]);
+    simulation.verify()?;
+    assert_eq!(get_length(&mut simulation, B, 1)?, 1);
+    Ok(())
+}
+
+#[test]
+fn call_waits_for_a_new_vat_without_a_background_thread() -> TestResult {
+    let mut simulation = start_cluster_without_directory()?;
+    let submit_creation =
+        |simulation: &mut Simulation| simulation.submit_call(A, vec![Step::ExceedBudget, CREATE_VAT]).1;
+    let creation = submit_creation(&mut simulation);
+    simulation.run_for(Duration::from_secs(1))?;
+    let (_, task) = simulation.submit_call(B, vec![Step::ExceedBudget, append(B, 1)]);
+    expect_commit_within(&mut simulation, task, Duration::from_secs(1))?;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(wait_for_errors(&mut simulation, &[creation])?, [Some(ErrorCode::TimelineUnavailable)]);
+
+    let creation = submit_creation(&mut simulation);
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.cluster.start_node(NodeId(3));
+    expect_commit(&mut simulation, creation)?;
+    simulation.verify()
 }

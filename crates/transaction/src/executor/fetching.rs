@@ -54,7 +54,10 @@ impl Executor {
             fetch.scans.push(scan);
             *is_fetch_needed |= is_needed;
         }
-        let is_lost = |timeline| context.services.router.get_health(timeline) == Health::Unavailable;
+        let mut is_lost = |timeline| {
+            context.services.router.get_health(timeline) == Health::Unavailable
+                || transaction.must_defer_for(context, timeline)
+        };
         if let Some(timeline) =
             needs.blocking_timeline.filter(|&timeline| fetches.contains_key(&timeline) && is_lost(timeline))
         {
@@ -63,6 +66,11 @@ impl Executor {
         if fetches.is_empty() && needs.vats.is_empty() && !needs.is_partial {
             return self.suspend(context, transaction, Phase::Sleeping);
         }
+        // If the execution does use a timeline that is left out here, that becomes its blocking one.
+        fetches.retain(|&timeline, (_, is_needed)| match is_needed {
+            true => !transaction.must_defer_for(context, timeline),
+            false => !context.services.router.is_presumed_lost(context.host, timeline),
+        });
         if let Some(query) = &mut transaction.query {
             self.plan_snapshot_reads(context, query, transaction.lane, &mut fetches, create_fetch);
         }
@@ -249,9 +257,12 @@ impl Executor {
         }
         take_spare_vats(context.host, &mut transaction, &mut round);
         let is_late = transaction.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;
-        if !round.missing_vats.is_empty() && is_late {
-            transaction.has_vat_timeout = true;
-            return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
+        if !round.missing_vats.is_empty() {
+            if is_late {
+                transaction.has_vat_timeout = true;
+                return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
+            }
+            context.services.router.probe_timeline(context.host, TimelineId::DIRECTORY);
         }
         self.continue_round(context, transaction, round);
     }
@@ -262,6 +273,19 @@ impl Executor {
         mut transaction: Box<Transaction>,
         mut round: Round,
     ) {
+        let lacks_vats = !round.missing_vats.is_empty();
+        if lacks_vats && transaction.must_defer_for(context, TimelineId::DIRECTORY) {
+            return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));
+        }
+        if transaction.job.is_some()
+            && !round.is_complete()
+            && let Some(timeline) = lacks_vats.then_some(TimelineId::DIRECTORY).or(round.blocking_timeline)
+            && context.services.router.is_presumed_lost(context.host, timeline)
+        {
+            // The job ends as incomplete, and the transaction then repeats the round without a thread.
+            self.release_reservations(context, &mut transaction);
+            return self.suspend(context, transaction, Phase::InBackground);
+        }
         self.fetch_window.rounds.extend(round.enlist_in_window().then_some((transaction.id, transaction.round)));
         if !round.is_complete() {
             return self.suspend(context, transaction, Phase::Fetching(round));

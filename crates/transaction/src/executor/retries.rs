@@ -131,7 +131,9 @@ impl Executor {
         if transaction.cache.vats.len() < vat_count {
             return self.resume(context, transaction);
         }
-        if context.services.router.probe_timeline(context.host, timeline) == Health::Unavailable {
+        if context.services.router.probe_timeline(context.host, timeline) == Health::Unavailable
+            || transaction.must_defer_for(context, timeline)
+        {
             return self.fail(context, transaction, describe_unavailable(timeline));
         }
         self.suspend(context, transaction, Phase::Sleeping);

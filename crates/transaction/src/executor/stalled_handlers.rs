@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use vatline_model::{Message, RowAddress, client::ResponseBody};
+use vatline_model::{Message, RowAddress, TimelineId, client::ResponseBody};
 
-use super::{Executor, Transaction, answers::Durability};
+use super::{Executor, Origin, Transaction, answers::Durability};
 use crate::{
     cells::{Sending, Workspace, Write},
     channel::ChannelId,
@@ -19,6 +19,14 @@ const RETRY_SPACING_FACTOR: u32 = 3;
 /// The clock does not advance within a step, which can run many handlers.
 const MIN_RETRY_SPACING: Duration = Duration::from_millis(1);
 
+impl Transaction {
+    /// Returns true if it is a handler that must not wait for `timeline`. Unlike a call, it runs again if that was not lost.
+    pub(super) fn must_defer_for(&self, context: &mut Context, timeline: TimelineId) -> bool {
+        matches!(self.origin, Origin::Delivery { .. })
+            && context.services.router.is_presumed_lost(context.host, timeline)
+    }
+}
+
 impl Executor {
     /// Runs a transaction again after its sleep. A handler can sleep without end, so it yields if others need its room.
     pub(super) fn end_sleep(&mut self, context: &mut Context, transaction: Box<Transaction>) {
@@ -26,7 +34,7 @@ impl Executor {
         let is_room_needed = context.services.channel_memory.must_evict_inboxes(settings)
             || self.waiting.len() >= settings.max_running_transactions / 2;
         if is_room_needed && matches!(transaction.get_claim(), Some(Claim::Inbox { .. })) {
-            self.evict_handler(context, transaction);
+            self.evict_handler(context, transaction, false);
         } else {
             self.resume(context, transaction);
         }
@@ -59,16 +67,16 @@ impl Executor {
             leader.commit_directly(context.services, context.host, &workspace.into_footprint(false));
             self.finish(context, transaction, ResponseBody::Done, Durability::Proposed);
         } else {
-            self.evict_handler(context, transaction);
+            self.evict_handler(context, transaction, true);
         }
     }
 
     /// Ends a handler without consuming its message, which its sender ships again.
-    fn evict_handler(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+    fn evict_handler(&mut self, context: &mut Context, transaction: Box<Transaction>, needs_lost_timeline: bool) {
         let leader =
             context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
         if let (Some(leader), Some(source)) = (leader, transaction.get_claim().and_then(|claim| claim.get_channel())) {
-            leader.evict_inbox(context.services, context.host, source);
+            leader.evict_inbox(context.services, context.host, source, needs_lost_timeline);
         }
         self.interrupt(context, transaction);
     }

@@ -76,14 +76,21 @@ impl Leader {
         } else {
             return next;
         }
-        self.acknowledge_messages(services, host, source);
+        self.acknowledge_messages(services, host, source, false);
         next
     }
 
-    fn acknowledge_messages(&mut self, services: &mut Services, host: &mut Host, source: ChannelId) {
+    fn acknowledge_messages(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        source: ChannelId,
+        needs_lost_timeline: bool,
+    ) {
         let request = Request::Delivered {
             destination: ChannelId { peer: self.timeline, ..source },
             position: self.read_inbox_position(host, source),
+            needs_lost_timeline,
         };
         self.after_commit(
             services,
@@ -94,9 +101,15 @@ impl Leader {
     }
 
     /// Drops the messages of `source`, which ships them again. The caller ends the running one.
-    pub fn evict_inbox(&mut self, services: &mut Services, host: &mut Host, source: ChannelId) {
+    pub fn evict_inbox(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        source: ChannelId,
+        needs_lost_timeline: bool,
+    ) {
         self.inboxes.remove(&source);
-        self.acknowledge_messages(services, host, source);
+        self.acknowledge_messages(services, host, source, needs_lost_timeline);
     }
 
     pub fn has_inbox(&self, source: ChannelId) -> bool {

@@ -45,12 +45,30 @@ pub(super) struct Channel {
     reship_at: Duration,
     reship_count: u32,
     flow_state: FlowState,
+    /// The receiver has said so of the first message. The channel then has no part in the backpressure of its destination.
+    needs_lost_timeline: bool,
 }
 
 impl Channel {
     /// Returns true if the receiver has a majority and has ignored two shipments.
     fn is_stalled(&self) -> bool {
         self.reship_count >= 2
+    }
+
+    /// Returns the number of its messages that count toward the backpressure of its destination.
+    fn get_backlog_length(&self) -> i64 {
+        if self.needs_lost_timeline { 0 } else { self.message_count }
+    }
+
+    fn set_needs_lost_timeline(&mut self, services: &mut Services, host: &Host, destination: TimelineId, value: bool) {
+        let previous_length = self.get_backlog_length();
+        if std::mem::replace(&mut self.needs_lost_timeline, value) != value {
+            services.backpressure.resize_backlog(
+                host.now.monotonic,
+                destination,
+                self.get_backlog_length() - previous_length,
+            );
+        }
     }
 
     /// Returns a lower bound of the undelivered messages, unless they wait for an undecided attempt.
@@ -103,14 +121,16 @@ impl Leader {
     /// Returns true if calls must not send to `destination` now.
     pub(super) fn is_outbox_full(&self, services: &Services, host: &Host, destination: TimelineId) -> bool {
         let is_at_limit = |channel: &Channel| channel.message_count >= services.settings.max_outbox_messages;
-        self.channels.get(&ChannelId::for_messages(destination)).is_some_and(is_at_limit)
+        let channel = self.channels.get(&ChannelId::for_messages(destination));
+        channel.is_some_and(is_at_limit)
             || (services.backpressure.check_sender(host.now.monotonic, destination).is_err()
+                && !channel.is_some_and(|channel| channel.needs_lost_timeline)
                 && services.router.get_health(destination) != Health::Unavailable)
     }
 
     pub(super) fn close_channels(&self, services: &mut Services) {
         for (id, channel) in &self.channels {
-            services.backpressure.resize_backlog(Duration::ZERO, id.peer, -channel.message_count);
+            services.backpressure.resize_backlog(Duration::ZERO, id.peer, -channel.get_backlog_length());
         }
     }
 
@@ -134,7 +154,9 @@ impl Leader {
                     false if position.is_timer() => MessageOrigin::Timer,
                     false => MessageOrigin::Handler,
                 };
-                services.backpressure.charge_message(host.now.monotonic, id.peer, origin);
+                if !self.channels[&id].needs_lost_timeline {
+                    services.backpressure.charge_message(host.now.monotonic, id.peer, origin);
+                }
             }
         }
     }
@@ -158,12 +180,22 @@ impl Leader {
         }
     }
 
-    pub fn handle_delivered(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, position: Position) {
+    pub fn handle_delivered(
+        &mut self,
+        services: &mut Services,
+        host: &mut Host,
+        id: ChannelId,
+        position: Position,
+        needs_lost_timeline: bool,
+    ) {
         let is_bypassing_stall =
             id.is_for_timers && self.channels.get(&ChannelId::for_messages(id.peer)).is_some_and(Channel::is_stalled);
         let Some(channel) = self.channels.get_mut(&id) else { return };
         let delivered_count = channel.shipped.partition_point(|&shipped| shipped <= position);
         if delivered_count == 0 {
+            if needs_lost_timeline && position >= channel.acknowledged {
+                channel.set_needs_lost_timeline(services, host, id.peer, true);
+            }
             return;
         }
         channel.acknowledged = channel.shipped[delivered_count - 1];
@@ -173,6 +205,7 @@ impl Leader {
         if !is_bypassing_stall {
             services.backpressure.record_delivery(host.now.monotonic, id.peer, delivered_count, age);
         }
+        channel.set_needs_lost_timeline(services, host, id.peer, needs_lost_timeline);
         for position in channel.shipped.drain(..delivered_count) {
             host.timelines.write_row(self.timeline, get_outbox_key(id, position), Row::default());
         }
@@ -207,8 +240,10 @@ impl Leader {
     }
 
     fn resize_channel(&mut self, services: &mut Services, host: &mut Host, id: ChannelId, delta: i64) {
-        services.backpressure.resize_backlog(host.now.monotonic, id.peer, delta);
         let channel = self.channels.entry(id).or_default();
+        if !channel.needs_lost_timeline {
+            services.backpressure.resize_backlog(host.now.monotonic, id.peer, delta);
+        }
         let is_new = channel.message_count == 0;
         channel.message_count += delta;
         let key = id.get_key(KeySpace::Channel);

@@ -1,5 +1,6 @@
 //! Carries the layer's messages: to the leader of a timeline or to a node, and directly, through a relay or on a detour.
 
+mod lost_replicas;
 mod probes;
 mod processes;
 mod requests;
@@ -41,6 +42,7 @@ pub(crate) struct Router {
     probes: BTreeMap<TimelineId, Probe>,
     /// The start time tells a probe from an earlier one of the same timeline.
     probe_timers: Timers<(TimelineId, Duration)>,
+    lost_replicas: lost_replicas::LostReplicas,
     /// For timelines that this node hosts and does not serve, the nodes that have probed them, and when the last did.
     watchers: BTreeMap<TimelineId, (BTreeSet<NodeId>, Duration)>,
     /// Messages from this node to itself. Queueing them keeps every handler from being re-entered.
@@ -66,6 +68,7 @@ impl Router {
             hints: FxHashMap::default(),
             probes: BTreeMap::new(),
             probe_timers: Timers::new(),
+            lost_replicas: Default::default(),
             watchers: BTreeMap::new(),
             loopback: VecDeque::new(),
             messages: Vec::new(),

@@ -77,6 +77,21 @@ impl Router {
         self.probe_timeline(host, timeline).max(if is_confirmed { Health::Healthy } else { Health::Suspected })
     }
 
+    /// Returns true if `timeline` is unavailable, or another one on the same nodes is.
+    ///
+    /// It is for work that can be skipped or repeated, and that would otherwise wait for the probes of many timelines in turn.
+    /// A wrong prediction ends with the leader's answer.
+    pub fn is_presumed_lost(&mut self, host: &mut Host, timeline: TimelineId) -> bool {
+        if self.get_health(timeline) == Health::Unavailable {
+            return true;
+        }
+        let is_predicted = self.lost_replicas.predicts_loss(timeline, host.placement.get_replicas(timeline));
+        if is_predicted {
+            self.start_probe(host, timeline);
+        }
+        is_predicted
+    }
+
     /// Returns true if neither a probe nor the failure detector has any evidence against `timeline`.
     pub fn is_presumed_healthy(&self, host: &Host, timeline: TimelineId) -> bool {
         self.get_health(timeline) == Health::Healthy && has_reachable_majority(host, timeline)
@@ -183,6 +198,7 @@ impl Router {
     pub fn confirm_leader(&mut self, host: &mut Host, timeline: TimelineId, leader: NodeId) {
         self.hints.insert(timeline, Hint { leader, confirmed_at: Some(host.now.monotonic) });
         let probe = self.probes.remove(&timeline);
+        self.lost_replicas.record_confirmation(timeline, host.placement.get_replicas(timeline));
         probe
             .iter()
             .filter_map(|probe| probe.silent_leader)
@@ -201,12 +217,13 @@ impl Router {
         };
         if now > probe.requested_at + PROBE_IDLE_TIMEOUT {
             self.probes.remove(&timeline);
-            return;
+            return self.lost_replicas.forget_timeline(timeline);
         }
         let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + timeouts.unavailability / 6);
         if has_no_quorum || now >= probe.started_at + timeouts.unavailability {
             probe.health = Health::Unavailable;
             probe.parked = Vec::new();
+            self.lost_replicas.record_unavailability(timeline, host.placement.get_replicas(timeline));
         } else if now >= probe.started_at + timeouts.suspicion {
             probe.health = probe.health.max(Health::Suspected);
         }
