@@ -321,12 +321,13 @@ pub(crate) async fn send_to_node(
                     }
                     Some(answer) => return Some((connection, answer)),
                 }
-            } else if let Some(error) = connection.get_error() {
-                if matches!(error, ConnectionError::Rejected(_))
-                    || (!was_sent && start_time.elapsed() > UNREACHABLE_DELAY)
-                {
-                    break;
-                }
+            } else if let Some(error) = connection.get_error()
+                && (matches!(error, ConnectionError::Rejected(_))
+                    || (!was_sent && start_time.elapsed() > UNREACHABLE_DELAY))
+            {
+                break;
+            } else {
+                // A detour whose relay is lost has no error, and only another task closes it.
                 sleep(RESEND_DELAY / 4).await;
             }
         }
