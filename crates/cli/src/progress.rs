@@ -103,10 +103,14 @@ async fn poll_moves(
                 bar.set_length(total_count);
                 bar.set_position(total_count - u64::from(remaining_count));
             }
-            Err(error) if !error.is_retryable() && error.code() != ErrorCode::Timeout => {
+            Err(error)
+                if !error.is_retryable()
+                    && !matches!(error.code(), ErrorCode::Timeout | ErrorCode::PermissionDenied) =>
+            {
                 return Err(explain_error(error));
             }
-            Err(error) if last_answer.elapsed() >= OUTAGE_TIMEOUT => {
+            // A rotation can retire the credential with which the moves were started.
+            Err(error) if last_answer.elapsed() >= OUTAGE_TIMEOUT || error.code() == ErrorCode::PermissionDenied => {
                 return Err(explain_error(error).context("moves that have begun continue; repeat the command to wait"));
             }
             Err(_) => {}
@@ -154,5 +158,13 @@ mod tests {
                 is_error_expected
             );
         }
+    }
+
+    #[tokio::test]
+    async fn retired_credential_does_not_deny_the_moves() {
+        let failure = vatline_model::Failure::new(ErrorCode::PermissionDenied, "retired");
+        let count_remaining = async || Err(Error::Refused(failure.clone()));
+        let error = poll_moves("moving", STALL_TIME, async || None, count_remaining).await.unwrap_err();
+        assert!(error.to_string().starts_with("moves that have begun continue"), "{error}");
     }
 }

@@ -111,11 +111,12 @@ impl Client {
         let id = getrandom::u64().expect("the operating system provides random bytes");
         let start_time = Instant::now();
         let is_retried = |error: &Error| error.is_retryable() && start_time.elapsed() < self.timeout;
+        let mut may_be_sent = false;
         let reply: DeployReply = loop {
-            match self.replace_latest_deploy(id, application.clone()).await {
+            match self.replace_latest_deploy(id, application.clone(), &mut may_be_sent).await {
                 Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
-                // It describes only the last copy of the request.
-                Err(error) if error.is_retryable() => {
+                // It describes only the last copy of the request, and a rotation can retire the credential of an earlier one.
+                Err(error) if error.is_retryable() || (may_be_sent && error.code() == ErrorCode::PermissionDenied) => {
                     return Err(qualify_deploy_error("the deploy may still take effect", error));
                 }
                 result => break result?,
@@ -143,11 +144,17 @@ impl Client {
         self.send_admin_request(Destination::AnyNode, &request).await
     }
 
-    async fn replace_latest_deploy(&self, id: u64, application: Application) -> Result<DeployReply, Error> {
+    async fn replace_latest_deploy(
+        &self,
+        id: u64,
+        application: Application,
+        may_be_sent: &mut bool,
+    ) -> Result<DeployReply, Error> {
         let request = AdminRequest::Directory(DirectoryRequest::DescribeDeploy);
         let latest: Option<DeployDescription> = self.send_admin_request(Destination::AnyNode, &request).await?;
         let previous = Some(latest.map_or(DeployNumber(0), |latest| latest.version));
         let request = AdminRequest::Directory(DirectoryRequest::Deploy { id, previous, application });
+        *may_be_sent = true;
         self.send_admin_request(Destination::AnyNode, &request).await
     }
 }

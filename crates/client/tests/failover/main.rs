@@ -14,7 +14,7 @@ use vatline_client::*;
 use vatline_model::OverloadScope;
 use vatline_model::{
     ClassId, ObjectId, Reference,
-    admin::{AdminRequest, transaction::TransactionRequest},
+    admin::{AdminRequest, directory::Application, transaction::TransactionRequest},
 };
 
 const LED_BY_1: [Role; 3] = [Leader, Follower(Some(1)), Follower(Some(1))];
@@ -498,4 +498,43 @@ async fn upload_acknowledgement_does_not_replace_an_announced_address() {
     cluster.state.lock().notifications = vec![announcement, Default::default()];
     client.send_admin_json(Destination::AnyNode, "{}".into()).await.unwrap();
     assert_eq!(client.send_admin_json(Destination::Node(seed.id), "{}".into()).await, Ok("1".into()));
+}
+
+#[test]
+fn request_continues_after_the_loss_of_its_relay() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let send_requests = async {
+        let cluster = MockCluster::start(LED_BY_1).await;
+        let client = cluster.create_client();
+        cluster.kill_node(1);
+        let send_request = || client.send_admin_json(Destination::Node(NodeId(1)), "{}".into());
+        for relay in [2, 3, 2, 3] {
+            send_request().await?;
+            cluster.state.lock().disconnecting_node = Some(relay);
+        }
+        send_request().await
+    };
+    // A task that never yields also stops the timers of its runtime.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    std::thread::spawn(move || sender.send(runtime.block_on(send_requests)));
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(Ok("1".into())));
+}
+
+#[tokio::test]
+async fn deploy_whose_credential_is_retired_is_refused_only_before_it_is_sent() {
+    for accepted_count in [0, 1, 2] {
+        let (cluster, mut request_count) = (MockCluster::start(LED_BY_1).await, 0);
+        cluster.state.lock().admin_handler = Some(Box::new(move |_, _| {
+            request_count += 1;
+            match request_count {
+                _ if request_count > accepted_count => Err(Failure::new(ErrorCode::PermissionDenied, "retired")),
+                1 => Ok(serde_json::Value::Null),
+                _ => Err(Failure::new(ErrorCode::Timeout, "the deploy may take effect")),
+            }
+        }));
+        let application = Application { bundle: Default::default(), classes: Vec::new(), root_class: "Root".into() };
+        let error = cluster.create_client().deploy(application).await.unwrap_err();
+        assert_eq!(error.code(), ErrorCode::PermissionDenied);
+        assert_eq!(matches!(error, Error::Refused(_)), accepted_count == 0, "accepted_count={accepted_count}");
+    }
 }
