@@ -173,9 +173,10 @@ impl<'a> PageReader<'a> {
         let (filter @ TurnFilter { object, transaction, .. }, view) = (&self.request.filter, turn.view);
         let concerns_object = |expected| {
             let is_change = |effect| matches!(effect, TurnEffect::Object { object, .. } if object == expected);
-            // Release 0.2.0, which wrote no time, named no further objects in a full turn.
+            // Release 0.1.0 named no changed objects, and 0.2.0, which wrote no time, no further ones in a full turn.
             let details = view.get_details();
-            let may_lack_objects = details.len() > MAX_TURN_DETAIL_BYTES && split_turn_time(details).0.is_none();
+            let may_lack_objects = (details.is_empty() && view.get_error().is_none())
+                || (details.len() > MAX_TURN_DETAIL_BYTES && split_turn_time(details).0.is_none());
             (view.root == turn.timeline && view.object == expected)
                 || may_lack_objects
                 || view.decode_details().1.any(is_change)

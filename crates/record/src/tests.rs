@@ -215,3 +215,23 @@ fn an_unchanged_count_is_no_change() {
         assert_eq!(turn.changes.len(), expected_change_count);
     }
 }
+
+#[test]
+fn a_committed_turn_without_details_is_in_the_history_of_every_object() {
+    let create_turn = |error| TurnRecord {
+        timestamp: Timestamp(1),
+        root: TimelineId(8),
+        object: ObjectId([2; 12]),
+        method: b"pay"[..].into(),
+        error,
+        details: Default::default(),
+    };
+    let turns = [Some(vatline_model::ErrorCode::ApplicationError), None].map(create_turn);
+    let filter = TurnFilter { object: Some(ObjectId([1; 12])), ..TurnFilter::default() };
+    let (request, class_names) =
+        (PageRequest { timeline: TIMELINE, limit: 20, filter, ..PageRequest::default() }, ClassNames::default());
+    let mut reader = PageReader::new(&request, None, &class_names);
+    reader.read_history(&HistoryRun::from_turns(ChainPosition::default(), Timestamp(0), turns.into_iter()));
+    let turns = reader.into_page().unwrap().turns;
+    assert_eq!(Vec::from_iter(turns.iter().map(|turn| (turn.index, turn.is_truncated))), [(2, true)]);
+}

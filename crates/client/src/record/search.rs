@@ -304,6 +304,11 @@ impl Client {
     }
 
     async fn complete_transaction(&self, known: RecordedTurn) -> RecordedTurn {
+        // Release 0.1.0 wrote no tag that links a participant's turn to that of its root.
+        if known.timeline != known.root && known.transaction.ends_with(&format!("-{}-{}", known.timeline, known.index))
+        {
+            return known;
+        }
         let Some(mut transaction) = self.find_turn(known.root, &known).await else {
             return RecordedTurn { missing_timelines: vec![known.root], ..known };
         };
