@@ -100,6 +100,11 @@ pub fn split_run(remaining: &mut &[u8]) -> Result<HistoryRun> {
     Ok(HistoryRun::decode(&decompress_payload(split_block(remaining)?)?)?)
 }
 
+pub fn decode_object(object: &[u8]) -> Result<impl Iterator<Item = Result<HistoryRun>>> {
+    let mut remaining = strip_magic(object, OBJECT_MAGIC)?;
+    Ok(std::iter::from_fn(move || (!remaining.is_empty()).then(|| split_run(&mut remaining))))
+}
+
 pub fn decompress_payload(payload: &[u8]) -> Result<Vec<u8>> {
     Ok(lz4_flex::decompress_size_prepended(payload)?)
 }

@@ -10,7 +10,7 @@ use vatline_replication::HistoryRun;
 
 use super::{
     Archiver,
-    format::{OBJECT_MAGIC, ObjectName, split_run, strip_magic},
+    format::{ObjectName, decode_object, split_run},
     spool::{find_system_error, list_blocks},
     upload::list_objects,
 };
@@ -77,11 +77,12 @@ impl ArchiveLookup {
     }
 
     pub fn find_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
-        if self.timeline == request.timeline {
-            let found = self.find_listed_runs(request)?;
-            if found.runs.first().is_some_and(|run| run.get_start().turn_count < found.from_index) {
-                return Ok(found);
-            }
+        // The last listing can lack new objects, and have deleted ones.
+        if self.timeline == request.timeline
+            && let Ok(found) = self.find_listed_runs(request)
+            && found.runs.first().is_some_and(|run| run.get_start().turn_count < found.from_index)
+        {
+            return Ok(found);
         }
         let names = self.runtime.block_on(async {
             let marker = &self.archiver.shared.marker;
@@ -114,10 +115,10 @@ impl ArchiveLookup {
             return Ok(runs.clone());
         }
         let path = name.to_path(self.timeline);
-        let runs = self.runtime.block_on(read_object(&*self.store, &path)).and_then(|object| {
-            let mut remaining = strip_magic(&object, OBJECT_MAGIC)?;
-            std::iter::from_fn(|| (!remaining.is_empty()).then(|| split_run(&mut remaining))).collect()
-        });
+        let runs = self
+            .runtime
+            .block_on(read_object(&*self.store, &path))
+            .and_then(|object| decode_object(&object)?.collect());
         let runs: Vec<_> = runs.with_context(|| format!("cannot use {}/{path}", self.archiver.get_location()))?;
         self.last_object = Some((name, runs.clone()));
         Ok(runs)

@@ -20,6 +20,7 @@ mod tests;
 mod upload;
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::{self, JoinHandle},
@@ -82,6 +83,8 @@ struct Shared {
 struct State {
     report: ArchiveReport,
     is_stopped: bool,
+    /// Those whose spooled runs have matched the archive up to its end, since this archiver started.
+    verified_timelines: BTreeSet<TimelineId>,
 }
 
 impl Shared {
@@ -106,7 +109,7 @@ impl Archiver {
             marker: Marker::load(data_directory, &options)?,
             options,
             spool,
-            state: Mutex::new(State { report, is_stopped: false }),
+            state: Mutex::new(State { report, is_stopped: false, verified_timelines: BTreeSet::new() }),
             spool_change: Condvar::new(),
             upload_request: Notify::new(),
             stop_request: Notify::new(),

@@ -239,3 +239,48 @@ fn the_nodes_of_one_host_do_not_confirm_a_directory_for_each_other() {
         assert_eq!(spool_path.exists(), is_spooled, "node={node}");
     }
 }
+
+/// Spools one run of [`TIMELINE`] with `methods`, which follows `earlier_methods`.
+fn spool_run(data_directory: &Path, earlier_methods: &[&str], methods: &[&str]) {
+    let (spool, _) = Spool::open(data_directory.join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
+    let run = HistoryRun::decode(&encode_run(compute_position(earlier_methods), methods)).unwrap();
+    spool.write_file(&[(TIMELINE, run)]).unwrap().publish().unwrap();
+}
+
+#[test]
+fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
+    for (earlier_methods, methods, is_divergent) in [
+        (&["a"][..], &["b"][..], false),
+        (&["a", "b"], &["c", "d"], false),
+        (&["a", "b", "c"], &["d"], false),
+        (&["a", "b", "c", "d"], &["e"], false),
+        (&["a"], &["x"], true),
+        (&["a", "b"], &["x", "d"], true),
+        (&["a", "x", "c"], &["d"], true),
+    ] {
+        let directory = TempDir::new().unwrap();
+        spool_run(directory.path(), &[], &["a"]);
+        spool_run(directory.path(), &["a"], &["b", "c"]);
+        upload_once(directory.path(), CLUSTER_ID);
+        spool_run(directory.path(), earlier_methods, methods);
+        let report = upload_once(directory.path(), CLUSTER_ID).get_report();
+        assert_eq!([report.is_failing, report.spooled_bytes > 0], [is_divergent; 2], "{earlier_methods:?} {methods:?}");
+    }
+}
+
+#[test]
+fn a_lookup_skips_the_objects_that_were_deleted_after_its_listing() {
+    let directory = TempDir::new().unwrap();
+    spool_run(directory.path(), &[], &["a"]);
+    upload_once(directory.path(), CLUSTER_ID);
+    let first_object = directory.path().join(format!("archive/{TIMELINE}")).read_dir().unwrap().next().unwrap();
+    spool_run(directory.path(), &["a"], &["b"]);
+    let mut lookup = ArchiveLookup::new(&upload_once(directory.path(), CLUSTER_ID)).unwrap();
+    let mut find_start = |from_index| {
+        let request = PageRequest { timeline: TIMELINE, from_index, ..PageRequest::default() };
+        lookup.find_runs(&request).unwrap().runs[0].get_start().turn_count
+    };
+    assert_eq!(find_start(2), 1);
+    std::fs::remove_file(first_object.unwrap().path()).unwrap();
+    assert_eq!(find_start(1), 1);
+}

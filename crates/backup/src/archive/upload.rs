@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, path::Path};
 use tokio::time::{sleep, timeout};
@@ -10,10 +10,10 @@ use vatline_model::{TimelineId, Timestamp, TurnView};
 
 use super::{
     Shared,
-    format::{Extent, OBJECT_MAGIC, ObjectName, split_run},
+    format::{Extent, OBJECT_MAGIC, ObjectName, decode_object, split_run},
     spool::{SpooledBlock, find_system_error, list_blocks},
 };
-use crate::location::convert_error;
+use crate::location::{convert_error, read_object};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the open files and the indexes in memory.
@@ -117,6 +117,40 @@ fn is_covered(extent: Extent, objects: &[ObjectName]) -> bool {
     next_index > extent.last_entry_index
 }
 
+/// Fails if the object `name` and the sorted `blocks` differ in the digest of their last common entry. They do after all
+/// replicas have returned to old data, which uses the later entry indexes again. Unreadable data is no evidence.
+async fn compare_histories(
+    store: &dyn ObjectStore,
+    timeline: TimelineId,
+    name: ObjectName,
+    blocks: &[SpooledBlock],
+) -> Result<()> {
+    let has_common_entry = |block: &&SpooledBlock| {
+        let extent = block.record.extent;
+        extent.first_entry_index <= name.extent.last_entry_index + 1
+            && extent.last_entry_index >= name.extent.first_entry_index
+    };
+    let Some(block) = blocks.iter().rfind(has_common_entry) else { return Ok(()) };
+    let entry_index = block.record.extent.last_entry_index.min(name.extent.last_entry_index);
+    let path = name.to_path(timeline);
+    let compare_digests = async {
+        let object = read_object(store, &path).await?;
+        let expected = split_run(&mut &block.read()?[..])?.compute_position(entry_index);
+        let run =
+            decode_object(&object)?.find(|run| !run.as_ref().is_ok_and(|run| run.get_last_entry_index() < entry_index));
+        anyhow::Ok(run.context("the object is truncated")??.compute_position(entry_index) == expected)
+    };
+    match compare_digests.await {
+        Ok(is_equal) => ensure!(
+            is_equal,
+            "the archive has another history of timeline={timeline} at entry_index={entry_index}, as after a return to old data \
+             directories; set a new archive.location on every node, and restart them"
+        ),
+        Err(error) => tracing::warn!(%path, "cannot compare the spool with an archived object: {error:#}"),
+    }
+    Ok(())
+}
+
 async fn upload_timeline(
     shared: &Shared,
     store: &dyn ObjectStore,
@@ -125,7 +159,16 @@ async fn upload_timeline(
 ) -> Result<()> {
     // Runs overlap after a restart, and leave a gap after a snapshot.
     blocks.sort_by_key(|block| block.record.extent);
-    let archived = list_objects(store, timeline, blocks[0].record.extent.first_entry_index).await?;
+    let archived = list_objects(store, timeline, blocks[0].record.extent.first_entry_index - 1).await?;
+    if !shared.lock_state().verified_timelines.contains(&timeline) {
+        for &name in &archived {
+            compare_histories(store, timeline, name, &blocks).await?;
+        }
+        let spooled_end = blocks.iter().map(|block| block.record.extent.last_entry_index).max();
+        if archived.iter().map(|name| name.extent.last_entry_index).max() <= spooled_end {
+            shared.lock_state().verified_timelines.insert(timeline);
+        }
+    }
     let put_object = async |(name, object): (ObjectName, Vec<u8>)| {
         let byte_count = object.len() as u64;
         // Another replica's object of the same name has the same entries, in other blocks.
