@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellValue, DeployNumber, Failure, Key, Reference, Row, RowAddress, Scan, TimelineId};
+use crate::{CellValue, ConsoleLine, DeployNumber, Failure, Key, Reference, Row, RowAddress, Scan, TimelineId};
 
 /// The encoding of `undefined` in the value format. Every other value is opaque below the engine.
 pub const ENCODED_UNDEFINED: &[u8] = &[0];
@@ -109,6 +109,14 @@ pub trait Engine {
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution;
+
+    /// Takes the console output of the latest execution, if that has returned or failed.
+    fn take_console_lines(&mut self) -> Vec<ConsoleLine> {
+        Vec::new()
+    }
+
+    /// Outputs `lines`, which may be another engine's. Requires that the reads of their execution are validated.
+    fn publish_console_lines(&mut self, _lines: Vec<ConsoleLine>) {}
 
     /// Returns the total elapsed time in `execute`, so that the caller can yield to replication between executions.
     fn get_busy_time(&self) -> Duration {

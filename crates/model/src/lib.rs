@@ -8,6 +8,7 @@
 pub mod admin;
 mod byte_reserve;
 pub mod client;
+mod console;
 mod encoding;
 mod execution;
 mod failure;
@@ -26,6 +27,7 @@ mod turn;
 mod worker;
 
 pub use byte_reserve::ByteReserve;
+pub use console::*;
 pub use encoding::*;
 pub use execution::*;
 pub use failure::*;

@@ -8,7 +8,7 @@ use vatline_model::{
 };
 
 use crate::{
-    ConsoleSink, Limits,
+    ConsoleLine, ConsoleSink, Limits,
     application::Application,
     execution::{Runner, Settings, Tables, run_checked},
     quickjs::heap_account::HeapAccount,
@@ -35,6 +35,8 @@ pub struct ScriptEngine {
     /// Empty between executions. It is kept for its capacity.
     tables: Tables,
     console_sink: Option<ConsoleSink>,
+    /// Those of the latest execution.
+    console_lines: Vec<ConsoleLine>,
     busy_time: Duration,
 }
 
@@ -55,6 +57,7 @@ impl ScriptEngine {
             is_loading_detached: false,
             tables: Tables::default(),
             console_sink: None,
+            console_lines: Vec::new(),
             busy_time: Duration::ZERO,
         }
     }
@@ -65,7 +68,7 @@ impl ScriptEngine {
         self.memory = (self.lane == Lane::Background).then(|| memory.clone());
     }
 
-    /// Sets the receiver of console output. Without one, the output is discarded.
+    /// Sets the receiver of published console lines. Without one, executions produce no lines.
     pub fn set_console_sink(&mut self, sink: ConsoleSink) {
         self.console_sink = Some(sink);
     }
@@ -147,14 +150,23 @@ impl Engine for ScriptEngine {
             (shortage.map_or(execution, Execution::Failed), replay)
         });
 
-        if let (Execution::Returned(_) | Execution::Failed(_), Some(sink)) = (&execution, &mut self.console_sink) {
-            console_lines.into_iter().for_each(sink);
-        }
+        let is_complete = matches!(execution, Execution::Returned(_) | Execution::Failed(_));
+        self.console_lines = if is_complete { console_lines } else { Vec::new() };
         if retained_bytes > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
             self.reload_application();
         }
         self.busy_time += start.elapsed();
         execution
+    }
+
+    fn take_console_lines(&mut self) -> Vec<ConsoleLine> {
+        std::mem::take(&mut self.console_lines)
+    }
+
+    fn publish_console_lines(&mut self, lines: Vec<ConsoleLine>) {
+        if let Some(sink) = &mut self.console_sink {
+            lines.into_iter().for_each(sink);
+        }
     }
 
     fn get_busy_time(&self) -> Duration {

@@ -17,7 +17,6 @@
 
 mod application;
 mod collation;
-mod console;
 mod engine;
 mod execution;
 pub mod layout;
@@ -32,8 +31,8 @@ mod random;
 mod renumbering;
 mod stack_trace;
 
-pub use console::{ConsoleLevel, ConsoleLine, ConsoleSink};
 pub use engine::ScriptEngine;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};
 pub use load_time::add_load_time;
 pub use quickjs::read_other_thread_cpu_time;
+pub use vatline_model::{ConsoleLevel, ConsoleLine, ConsoleSink};

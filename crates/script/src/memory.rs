@@ -80,6 +80,8 @@ impl MemoryStore {
         let mut turn = MemoryTurn::new(self, invocation.target.timeline);
         loop {
             let execution = engine.execute(invocation, &mut turn);
+            let console_lines = engine.take_console_lines();
+            engine.publish_console_lines(console_lines);
             let trace = turn.trace.clone();
             match (&execution, invocation.kind) {
                 (

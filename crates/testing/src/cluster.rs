@@ -113,7 +113,7 @@ impl Cluster {
             settings,
         };
         let (now, log_options) = (self.now, LogOptions::for_simulation(self.rng.random()));
-        let (mut inline_engine, jobs) = (ScriptEngine::new(Lane::Inline), Jobs::new(self.create_console_sink()));
+        let (mut inline_engine, jobs) = (ScriptEngine::new(Lane::Inline), Jobs::default());
         inline_engine.set_console_sink(self.create_console_sink());
         let machine = self.get_machine(id)?;
         ensure!(machine.process.is_none(), "node {id} is already running");

@@ -10,7 +10,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use vatline_model::{DeployNumber, Engine, Lane};
 use vatline_node::{BackgroundJob, Fetched, JobId, JobResult, Needs};
-use vatline_script::{ConsoleLine, ConsoleSink, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
+use vatline_script::{REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 
 pub(crate) enum JobCommand {
     Start(Box<BackgroundJob>),
@@ -22,33 +22,24 @@ pub(crate) enum JobProgress {
     Finished(Box<JobResult>),
 }
 
-enum WorkerEvent {
-    Progress(JobProgress),
-    Console(ConsoleLine),
-}
-
 type Deploy = (DeployNumber, Bytes);
 
 /// Dropping it ends the thread.
 struct Worker {
     jobs: Sender<(Box<BackgroundJob>, Option<Deploy>)>,
     fetched_rows: Sender<Option<Fetched>>,
-    events: Receiver<WorkerEvent>,
+    events: Receiver<JobProgress>,
 }
 
+#[derive(Default)]
 pub(crate) struct Jobs {
     /// The deploy that the node has installed.
     pub deploy: Option<Deploy>,
-    console_sink: ConsoleSink,
     idle_workers: Vec<Worker>,
     waiting_workers: BTreeMap<JobId, Worker>,
 }
 
 impl Jobs {
-    pub fn new(console_sink: ConsoleSink) -> Self {
-        Self { deploy: None, console_sink, idle_workers: Vec::new(), waiting_workers: BTreeMap::new() }
-    }
-
     /// Returns when the job has finished or needs rows.
     pub fn run_job(&mut self, command: JobCommand) -> anyhow::Result<JobProgress> {
         // If the thread has panicked, receiving its event fails.
@@ -65,12 +56,7 @@ impl Jobs {
                 worker
             }
         };
-        let progress = loop {
-            match worker.events.recv().context("a background thread has panicked")? {
-                WorkerEvent::Console(line) => (self.console_sink)(line),
-                WorkerEvent::Progress(progress) => break progress,
-            }
-        };
+        let progress = worker.events.recv().context("a background thread has panicked")?;
         match &progress {
             JobProgress::Fetching(job, _) => drop(self.waiting_workers.insert(*job, worker)),
             JobProgress::Finished(_) => self.idle_workers.push(worker),
@@ -84,10 +70,11 @@ fn start_worker() -> std::io::Result<Worker> {
         (channel(), channel(), channel());
     let worker = Worker { jobs, fetched_rows, events };
     thread::Builder::new().name("background".into()).stack_size(REQUIRED_THREAD_STACK_BYTES).spawn(move || {
-        let (mut engine, line_sender) = (ScriptEngine::new(Lane::Background), event_sender.clone());
-        engine.set_console_sink(Box::new(move |line| drop(line_sender.send(WorkerEvent::Console(line)))));
+        let mut engine = ScriptEngine::new(Lane::Background);
+        // This only enables console lines. The inline engine publishes them.
+        engine.set_console_sink(Box::new(drop));
         // The receiver is gone if the node has crashed.
-        let report_progress = |progress| event_sender.send(WorkerEvent::Progress(progress)).ok();
+        let report_progress = |progress| event_sender.send(progress).ok();
         for (job, deploy) in job_receiver {
             if let Some((deploy, bundle)) = deploy.filter(|(deploy, _)| *deploy != engine.get_deploy()) {
                 engine.install_deploy(deploy, &bundle).expect("the inline engine has loaded this bundle");

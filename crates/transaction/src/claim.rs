@@ -187,6 +187,7 @@ pub(crate) fn execute_turn(
         Ok(())
     };
     let mut execution = checked.map_or_else(Execution::MethodMissing, |()| engine.execute(invocation, &mut turn));
+    let console_lines = engine.take_console_lines();
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }
@@ -196,10 +197,11 @@ pub(crate) fn execute_turn(
     }
     workspace.read_large_rows();
     workspace.remove_duplicate_scans();
-    match claim.map(|_| workspace.check_limits()) {
-        Some(Err(failure)) => (Execution::Failed(failure), Workspace::without_reads()),
-        _ => (execution, workspace),
+    if let Some(Err(failure)) = claim.map(|_| workspace.check_limits()) {
+        (execution, workspace) = (Execution::Failed(failure), Workspace::without_reads());
     }
+    workspace.console_lines = console_lines;
+    (execution, workspace)
 }
 
 /// Sets the time of `invocation` for an execution that starts now.

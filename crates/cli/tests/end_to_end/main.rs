@@ -7,6 +7,7 @@ mod bench;
 mod clock;
 mod commands;
 mod compatibility;
+mod console_lines;
 mod deadlines;
 mod disk_errors;
 mod founding;

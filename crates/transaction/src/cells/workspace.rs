@@ -120,6 +120,8 @@ pub(crate) struct Workspace {
     pub guessed_objects: Vec<(RowAddress, ClassId)>,
     /// No commit can validate the failure of its execution.
     pub has_lost_reads: bool,
+    /// The output of its execution, which is published only if the reads are validated.
+    pub console_lines: Vec<vatline_model::ConsoleLine>,
 }
 
 impl Workspace {

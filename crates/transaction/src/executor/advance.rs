@@ -55,6 +55,10 @@ impl Executor {
         }
         let Some(mut transaction) = self.continue_ordering(context, transaction) else { return };
         if let Some(failure) = transaction.forced_failure.clone() {
+            // Only an exceeded limit is the verdict of an execution, and that one has read a snapshot.
+            if failure.code != ErrorCode::LimitExceeded {
+                transaction.console_lines.clear();
+            }
             return self.submit(context, transaction, Workspace::default(), Err(failure), Freshness::Current);
         }
         if let Err(failure) = transaction.check_deadline(context.host) {
@@ -157,9 +161,10 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
         execution: Execution,
-        workspace: Workspace,
+        mut workspace: Workspace,
         freshness: Freshness,
     ) {
+        transaction.console_lines = std::mem::take(&mut workspace.console_lines);
         match execution {
             Execution::Returned(result) => {
                 let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
@@ -252,6 +257,7 @@ impl Executor {
         transaction.end_snapshot_reads();
         let Some(claim) = transaction.get_claim() else {
             context.services.counters.queries_total += 1;
+            transaction.publish_console_lines(context.host);
             let body = match verdict {
                 Ok(result) => ResponseBody::QueryResult(result),
                 Err(failure) if is_unavailable => ResponseBody::Refused(failure),

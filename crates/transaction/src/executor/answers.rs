@@ -72,10 +72,11 @@ impl Executor {
     pub(super) fn answer_with_verdict(
         &mut self,
         context: &mut Context,
-        transaction: Box<Transaction>,
+        mut transaction: Box<Transaction>,
         verdict: Verdict,
         durability: Durability,
     ) {
+        transaction.publish_console_lines(context.host);
         if transaction.guessing == super::Guessing::Used {
             self.guesses.record_success(&transaction.invocation.method);
         }

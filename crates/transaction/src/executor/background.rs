@@ -132,6 +132,7 @@ impl BackgroundJob {
             return result;
         }
         let mut workspace = std::mem::take(&mut result.workspace);
+        result.workspace.console_lines = std::mem::take(&mut workspace.console_lines);
         result.large_result = self.claim.map(|claim| {
             claim.record_verdict(&mut workspace, &self.invocation, &self.idempotency_key, &verdict);
             let written_bytes = if verdict.is_ok() { workspace.get_written_byte_count() } else { 0 };
@@ -206,6 +207,7 @@ impl Executor {
             let is_ready = transaction.forced_failure.is_some() || transaction.is_restarting;
             return self.suspend(context, transaction, if is_ready { Phase::Ready } else { Phase::Sleeping });
         } else if let Some(result) = large_result {
+            transaction.console_lines = workspace.console_lines;
             return self.submit_large_result(context, transaction, result);
         }
         match execution {

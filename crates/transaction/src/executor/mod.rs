@@ -144,6 +144,8 @@ struct Transaction {
     query: Option<Box<queries::Query>>,
     /// Takes the place of execution.
     forced_failure: Option<Failure>,
+    /// Those of its latest execution. They are published with that execution's verdict.
+    console_lines: Vec<vatline_model::ConsoleLine>,
     lane: Lane,
     guessing: Guessing,
     job: Option<Job>,
@@ -217,7 +219,12 @@ impl Transaction {
         }
     }
 
+    fn publish_console_lines(&mut self, host: &mut crate::Host) {
+        host.engine.publish_console_lines(std::mem::take(&mut self.console_lines));
+    }
+
     fn begin_execution(&mut self, host: &crate::Host) {
+        self.console_lines.clear();
         // With a new time, the keys that it derives from the time would be outside its reservations again.
         let is_repeated = self.reservation_count > 1 && !self.reserved.is_empty();
         if !is_repeated || self.get_claim().is_some() {

@@ -185,6 +185,7 @@ impl Executor {
             phase: Phase::Ready,
             cache: Fetched::default(),
             forced_failure: None,
+            console_lines: Vec::new(),
             lane: Lane::Inline,
             job: None,
             round: 0,

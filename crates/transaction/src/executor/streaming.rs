@@ -379,6 +379,8 @@ impl Executor {
         };
         *commit_count += u64::from(verdict.is_ok());
         transaction.reserved.retain(|timeline| commit.branches.iter().all(|branch| branch.timeline != *timeline));
+        // The sequencer's execution has committed, and the sequencer publishes its lines.
+        transaction.console_lines.clear();
         self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
     }
 

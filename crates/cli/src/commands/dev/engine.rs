@@ -1,6 +1,6 @@
 //! The engine of `vatline dev`: it repeats some executions on purpose, and reports failures to the console.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use vatline_compiler::Bundle;
@@ -10,9 +10,8 @@ use vatline_script::{ConsoleLevel, ConsoleLine, ConsoleSink, ScriptEngine};
 pub struct DevelopmentEngine {
     engine: ScriptEngine,
     bundle: Option<Bundle>,
-    sink: ConsoleSink,
-    /// The output of the current execution.
-    lines: Rc<RefCell<Vec<ConsoleLine>>>,
+    /// The output of the latest execution.
+    lines: Vec<ConsoleLine>,
     /// One in this many calls is discarded. 0 means none.
     reexecution_interval: u32,
     call_count: u32,
@@ -20,12 +19,11 @@ pub struct DevelopmentEngine {
 
 impl DevelopmentEngine {
     pub fn new(lane: Lane, sink: ConsoleSink, reexecution_interval: u32) -> Self {
-        let (mut engine, lines) = (ScriptEngine::new(lane), Rc::<RefCell<Vec<_>>>::default());
-        let shared_lines = Rc::clone(&lines);
-        engine.set_console_sink(Box::new(move |line| shared_lines.borrow_mut().push(line)));
+        let mut engine = ScriptEngine::new(lane);
+        engine.set_console_sink(sink);
         // An execution is discarded by passing it to the background lane, whose own executions are final.
         let reexecution_interval = if lane == Lane::Inline { reexecution_interval } else { 0 };
-        Self { engine, bundle: None, sink, lines, reexecution_interval, call_count: 0 }
+        Self { engine, bundle: None, lines: Vec::new(), reexecution_interval, call_count: 0 }
     }
 
     fn report_failure(&mut self, invocation: &Invocation, failure: &Failure) {
@@ -33,7 +31,7 @@ impl DevelopmentEngine {
         let class = self.bundle.as_ref().and_then(|bundle| bundle.get_class(target.class));
         let method = if *kind == InvocationKind::CreateRoot { "the constructor" } else { method };
         let text = format!("{method} failed with {failure}\n{}", failure.stack.as_deref().unwrap_or_default());
-        (self.sink)(ConsoleLine {
+        self.lines.push(ConsoleLine {
             level: ConsoleLevel::Error,
             text: text.trim_end().to_owned(),
             timeline: target.timeline,
@@ -67,15 +65,23 @@ impl Engine for DevelopmentEngine {
         let is_complete_call = invocation.kind == InvocationKind::Call && matches!(execution, Execution::Returned(_));
         self.call_count = self.call_count.wrapping_add(u32::from(is_complete_call));
         let is_discarded = is_complete_call && self.call_count.checked_rem(self.reexecution_interval) == Some(0);
-        for mut line in self.lines.take() {
-            if is_discarded {
-                line.text.insert_str(0, "(discarded execution) ");
-            }
-            (self.sink)(line);
+        self.lines = self.engine.take_console_lines();
+        if is_discarded {
+            self.lines.iter_mut().for_each(|line| line.text.insert_str(0, "(discarded execution) "));
+            self.engine.publish_console_lines(std::mem::take(&mut self.lines));
+            return Execution::OverBudget;
         }
         if let Execution::Failed(failure) | Execution::MethodMissing(failure) = &execution {
             self.report_failure(invocation, failure);
         }
-        if is_discarded { Execution::OverBudget } else { execution }
+        execution
+    }
+
+    fn take_console_lines(&mut self) -> Vec<ConsoleLine> {
+        std::mem::take(&mut self.lines)
+    }
+
+    fn publish_console_lines(&mut self, lines: Vec<ConsoleLine>) {
+        self.engine.publish_console_lines(lines);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 use vatline_commit::stream::{Executed, Slot, StreamId};
-use vatline_model::{Execution, KeySpace, TimelineId, Timestamp};
+use vatline_model::{ConsoleLine, Execution, KeySpace, TimelineId, Timestamp};
 
 use super::source::{PredictedRows, SubmissionSource};
 use crate::{
@@ -36,6 +36,7 @@ pub(super) struct FormingBatch {
     pub timestamp: Timestamp,
     pub executed: Vec<Executed>,
     pub byte_count: usize,
+    pub console_lines: Vec<ConsoleLine>,
     predicted: PredictedRows,
     /// The footprint in the sequencer's timeline, apart from its rows.
     footprint: Footprint,
@@ -44,7 +45,7 @@ pub(super) struct FormingBatch {
 impl FormingBatch {
     pub fn new(stream: StreamId, timestamp: Timestamp) -> Self {
         let (predicted, footprint) = (PredictedRows::new(stream), Footprint::default());
-        Self { timestamp, executed: Vec::new(), byte_count: 0, predicted, footprint }
+        Self { timestamp, executed: Vec::new(), byte_count: 0, console_lines: Vec::new(), predicted, footprint }
     }
 
     pub fn into_parts(self) -> (Vec<Executed>, Footprint) {
@@ -83,6 +84,7 @@ impl FormingBatch {
             }
         };
         claim.record_verdict(&mut workspace, invocation, &submission.idempotency_key, &verdict);
+        let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
         let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
         let own_footprint = footprints.remove(&leader.timeline).unwrap_or_default();
@@ -128,6 +130,7 @@ impl FormingBatch {
             is_contended,
         });
         self.byte_count += written_bytes;
+        self.console_lines.extend(console_lines);
         self.add_own_footprint(own_footprint);
         if invocation.target.timeline == leader.timeline {
             services.router.reply(attempt.executor, Reply::Executed { attempt, verdict });

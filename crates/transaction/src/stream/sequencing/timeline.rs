@@ -9,7 +9,7 @@ use vatline_commit::{
         Slot, StoredBatch, Stream, StreamId,
     },
 };
-use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp, Urgency};
+use vatline_model::{ConsoleLine, Key, KeySpace, Row, TimelineId, Timestamp, Urgency};
 
 use super::{
     batch::{FormingBatch, RemoteWrites},
@@ -94,6 +94,8 @@ pub(super) struct SequencingTimeline {
     search: Option<MirrorSearch>,
     first_opened_at: Option<Timestamp>,
     queue: VecDeque<Arc<Submission>>,
+    /// By grant id, those of the pending batches that have any.
+    console_lines: rustc_hash::FxHashMap<AttemptId, Vec<ConsoleLine>>,
     timer_count: u32,
     confirmation_time: Duration,
 }
@@ -295,14 +297,16 @@ impl SequencingTimeline {
         leader: &mut Leader,
         services: &mut Services,
         host: &mut Host,
-        batch: FormingBatch,
+        mut batch: FormingBatch,
         effects: &mut Vec<SequencerEffect>,
     ) {
         let (timeline, timestamp) = (leader.timeline, batch.timestamp);
+        let console_lines = std::mem::take(&mut batch.console_lines);
         let (executed, footprint) = batch.into_parts();
         host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
         if self.open.pending_count == 0 && executed.iter().all(|executed| executed.amendments.is_empty()) {
             leader.commit_directly(services, host, &footprint);
+            host.engine.publish_console_lines(console_lines);
             effects.extend(executed.into_iter().map(|Executed { attempt, is_contended, .. }| {
                 let commit = Commit { attempt, slot: Slot { timestamp, index: 0 }, branches: Vec::new(), is_contended };
                 SequencerEffect::Send(Envelope::Learner(attempt, LearnerMessage::Chosen(commit)), Gate::Commit)
@@ -318,6 +322,9 @@ impl SequencingTimeline {
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
         let (grant, rows) = (get_grant_id(&stored), encode_pending_rows(&stored, &footprint));
         (self.open.appended_at, self.open.last_batch_timestamp) = (host.now.monotonic, timestamp);
+        if !console_lines.is_empty() {
+            self.console_lines.insert(grant, console_lines);
+        }
         self.open.pending_count += 1;
         self.open.retained_bytes += rows[0].1.get_byte_count();
         host.timelines.close_full_entry(timeline);
@@ -381,7 +388,9 @@ impl SequencingTimeline {
                     } else {
                         leader.record_recovered_batch(services);
                     }
+                    let console_lines = self.console_lines.remove(&grant).unwrap_or_default();
                     if is_applied {
+                        host.engine.publish_console_lines(console_lines);
                         services.counters.accepted_batches_total += 1;
                         host.timelines.close_full_entry(timeline);
                     } else {

@@ -1,6 +1,6 @@
 //! Output of `console.log` and its relatives.
 
-use vatline_model::{ObjectId, TimelineId};
+use crate::{ObjectId, TimelineId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConsoleLevel {
@@ -21,6 +21,5 @@ pub struct ConsoleLine {
     pub class_name: String,
 }
 
-/// Receives the lines of each execution that returns or fails, when it ends. The lines of an execution that is
-/// incomplete or over budget are dropped, because it runs again. A transaction that conflicts can still print twice.
+/// Receives the lines of [`crate::Engine::publish_console_lines`].
 pub type ConsoleSink = Box<dyn FnMut(ConsoleLine)>;
