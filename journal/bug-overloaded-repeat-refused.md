@@ -16,7 +16,7 @@ fields (`http/outline.rs`), so that it can name the `id`, and still gives 429 to
 
 **A 403** cannot follow that rule: a caller repeats a 504, and would do so forever with a replaced token. Looking up the key for an invalid token would tell
 its holder which ids exist. A first copy can have been accepted only if the cluster has replaced a token or retired a key. On such a cluster the 403 of a call
-now says that an earlier copy may have committed. Its status and its error class are unchanged.
+now says that an earlier copy may have committed. Its status is unchanged, and [its error class changed later](bug-repeat-with-replaced-token.md).
 
 **Tests.** `key_that_an_overloaded_node_refuses_is_unresolved`, `a_key_is_unresolved_if_the_gateway_has_no_room_for_its_body`,
 `a_repeat_is_not_refused_after_its_token_was_replaced`, and "a key is not reported as without effect..." in `routing.test.ts`.

@@ -85,6 +85,9 @@ impl ClusterOptions {
 /// Converts a client's error into one that says what to do next.
 pub fn explain_error(error: Error) -> anyhow::Error {
     let hint = match (&error, error.code()) {
+        (Error::Unresolved(_), ErrorCode::InvalidReference) => {
+            "\nCheck the token. If it was replaced, repeat the call with the new one and the same --id."
+        }
         (Error::Timeout { id: Some(_), .. } | Error::Unresolved(_), _) => {
             "\nRepeat the call with that --id, or run `vatline outcome TOKEN ID`."
         }

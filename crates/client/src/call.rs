@@ -166,7 +166,9 @@ impl PreparedCall {
         }
         let response = answer.map_err(|error| match error {
             // Another process may have sent an id that the caller chose, and its copy may be running or in transit.
-            Error::Refused(failure) if is_transient(&failure) && !self.is_numbered_by_session => {
+            Error::Refused(failure)
+                if (is_transient(&failure) || failure.may_follow_rotation()) && !self.is_numbered_by_session =>
+            {
                 Error::Unresolved(failure)
             }
             Error::Timeout { timeout, .. } => Error::Timeout { id: Some(self.id().clone()), timeout },

@@ -15,7 +15,8 @@ pub enum Error {
     #[error("refused: {0}")]
     Refused(Failure),
     /// The request started nothing, but it has the caller's key. If another process has sent that key, the call
-    /// may commit: send it again later, or ask for its outcome.
+    /// may commit: send it again later, or ask for its outcome. Unless [`Error::is_retryable`], both need the current tokens
+    /// and credential.
     #[error("unresolved: {0}; an earlier request with the same id may commit")]
     Unresolved(Failure),
     /// No final answer arrived. A call, which has an `id`, may commit: send it again or ask for its outcome.
@@ -38,7 +39,8 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         match self {
             Self::Refused(failure) => is_transient(failure),
-            Self::Timeout { .. } | Self::Unresolved(_) => true,
+            Self::Unresolved(failure) => !failure.may_follow_rotation(),
+            Self::Timeout { .. } => true,
             Self::Aborted(_) | Self::InvalidResponse { .. } => false,
         }
     }

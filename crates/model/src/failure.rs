@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 /// Precedes the retry hint, which ends a message so that the layout of [`Failure`] stays that of stored data.
 const RETRY_DELAY_PREFIX: &str = "; retry_after_ms=";
 const SCOPE_PREFIX: &str = "; scope=";
+const UNRESOLVED_SUFFIX: &str = "; an earlier copy of the call may have committed";
 
 /// The requests that a client should limit after a refusal with a retry hint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -138,6 +139,16 @@ impl Failure {
     pub fn with_retry_delay(mut self, delay: Duration) -> Self {
         write!(self.message, "{RETRY_DELAY_PREFIX}{}", delay.as_millis()).expect("a string accepts every write");
         self
+    }
+
+    /// Marks the refusal of a call whose token the cluster may have accepted before.
+    pub fn mark_unresolved(&mut self) {
+        self.message += UNRESOLVED_SUFFIX;
+    }
+
+    /// Returns true for the refusal of a token or a credential that the cluster may have accepted before.
+    pub fn may_follow_rotation(&self) -> bool {
+        self.code == ErrorCode::PermissionDenied || self.message.ends_with(UNRESOLVED_SUFFIX)
     }
 
     /// Names the scope of a refusal, before its retry hint.

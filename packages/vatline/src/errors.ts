@@ -12,6 +12,11 @@ export function isTransient(code: ErrorCode): boolean {
   return code === "overloaded" || code === "timeline_unavailable" || code === "timeout";
 }
 
+/** Returns true for the refusal of a token or a credential that the cluster may have accepted before. */
+export function mayFollowRotation({ code, message }: Failure): boolean {
+  return code === "permission_denied" || message.endsWith("; an earlier copy of the call may have committed");
+}
+
 /** Returns the retry hint with which an overloaded node ends its message. */
 export function parseRetryDelay({ code, message }: Failure): number | undefined {
   const match = code === "overloaded" ? /; retry_after_ms=(\d+)$/.exec(message) : null;
@@ -69,5 +74,19 @@ export class TimeoutError extends VatlineError {
     super({ code, message: id === undefined ? cause : `${cause}: the call with id=${id} may commit` });
     this.id = id;
     this.retryDelayMs = parseRetryDelay({ code, message: cause });
+  }
+}
+
+/**
+ * A token or the credential may have been replaced after another process sent the `id`, so the call may commit or have committed.
+ * Send it again or ask for its outcome, with the current ones.
+ */
+export class UnresolvedError extends VatlineError {
+  readonly isRetryable = false;
+  readonly id: string;
+
+  constructor(failure: Failure, id: string) {
+    super(failure);
+    this.id = id;
   }
 }

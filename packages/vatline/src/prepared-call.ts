@@ -2,7 +2,7 @@
 
 import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
-import { RefusedError, TimeoutError, VatlineError } from "./errors.js";
+import { RefusedError, TimeoutError, UnresolvedError, VatlineError, mayFollowRotation } from "./errors.js";
 import { encodeCall, type CallExpiry, type Invocation, type Response } from "./protocol.js";
 import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
@@ -100,8 +100,9 @@ export class Call implements PreparedCall<unknown> {
 
   /** Another process may have sent an id that the caller chose, and its copy may be running or in transit. */
   #qualifyRefusal(error: unknown): unknown {
-    const isUnresolved = error instanceof RefusedError && error.isRetryable && this.#callerId !== undefined;
-    return isUnresolved ? new TimeoutError(error.message, this.id, error.code) : error;
+    if (!(error instanceof RefusedError) || this.#callerId === undefined) return error;
+    if (error.isRetryable) return new TimeoutError(error.message, this.id, error.code);
+    return mayFollowRotation(error) ? new UnresolvedError(error, this.id) : error;
   }
 
   async #fetchResult(): Promise<unknown> {

@@ -89,6 +89,18 @@ for (const code of ["timeline_unavailable", "overloaded"] as const) {
   });
 }
 
+for (const failure of [
+  { code: "invalid_reference", message: "invalid token; an earlier copy of the call may have committed" },
+  { code: "permission_denied", message: "" },
+] as const) {
+  test(`a key is unresolved after a rotation with code=${failure.code}`, async (context) => {
+    const { client, account } = createClient(context, { answerRequest: () => ({ type: "refused", failure }) });
+    await assert.rejects(account.deposit(1), { name: "RefusedError", code: failure.code });
+    const call = client.prepareCall(account, { id: "order" }).deposit(1);
+    await assert.rejects(call.send(), { name: "UnresolvedError", code: failure.code, id: "order", isRetryable: false });
+  });
+}
+
 test("a call is sent again if a node takes it as expired before its timeout", async (context) => {
   const responses: Response[] = [{ type: "refused", failure: { code: "timeout", message: "" } }];
   const answerRequest = (_: number, body: Buffer) => (body[0] === CALL_REQUEST_TYPE && responses.pop()) || COMMITTED;

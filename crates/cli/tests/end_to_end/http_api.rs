@@ -4,7 +4,7 @@ use std::{fs, io::Write, net::TcpStream, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
-use vatline_client::{Client, ClientConfig, parse_token};
+use vatline_client::{CallOptions, Client, ClientConfig, Error, ErrorCode, TransactionId, parse_token};
 
 use crate::harness::{TestCluster, wait_until};
 
@@ -223,6 +223,33 @@ fn a_repeat_is_not_refused_after_its_token_was_replaced() {
         let refusal = deposit("second", 60_000);
         assert!(refusal.1.to_string().contains("an earlier copy of the call may have committed"), "{}", refusal.1);
         assert_error(refusal, 403, "invalid_reference");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_key_of_another_process_is_unresolved_after_its_token_was_replaced() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(0);
+    cluster.run(&["call", &account, "deposit", "1", "--id", "order"]);
+    cluster.run(&["rotate", "token", &account]);
+
+    let refusal = cluster.post(1, "/v1/call", json!({"ref": account, "method": "deposit", "args": [1], "id": "order"}));
+    assert_eq!((refusal.0, &refusal.1["id"]), (403, &json!("order")));
+    let refusal = cluster.call(1, &account, "deposit", json!([1]));
+    assert_eq!((refusal.0, refusal.1.get("id")), (403, None));
+
+    let target = parse_token(&account).unwrap();
+    for (operator_credential, code) in
+        [(None, ErrorCode::InvalidReference), (Some("retired".into()), ErrorCode::PermissionDenied)]
+    {
+        let client =
+            Client::new(ClientConfig { operator_credential, ..ClientConfig::load(&cluster.path).unwrap() }).unwrap();
+        let options = CallOptions { id: Some(TransactionId::Keyed("order".into())), ..CallOptions::default() };
+        let error = client.prepare_call(target, "deposit", &[1.into()], options).unwrap().send().await.unwrap_err();
+        assert!(matches!(error, Error::Unresolved(_)) && error.code() == code && !error.is_retryable(), "{error:?}");
+        let error = client.call(target, "deposit", &[1.into()]).await.unwrap_err();
+        assert!(matches!(error, Error::Refused(_)), "{error:?}");
     }
 }
 

@@ -37,6 +37,10 @@ impl ApiError {
         let build_timeout = |cause: String| (StatusCode::GATEWAY_TIMEOUT, Failure::new(ErrorCode::Timeout, cause));
         let (status, failure) = match error {
             Error::Refused(failure) => return failure.into(),
+            // A caller would repeat a 504 forever.
+            Error::Unresolved(failure) if failure.code == ErrorCode::InvalidReference => {
+                (StatusCode::FORBIDDEN, failure)
+            }
             Error::Unresolved(failure) => (StatusCode::GATEWAY_TIMEOUT, failure),
             Error::Aborted(failure) => (StatusCode::CONFLICT, failure),
             // The error's own text would show the session.

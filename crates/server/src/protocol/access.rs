@@ -266,7 +266,7 @@ impl ProtocolThread {
                         // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
                         failure.code = ErrorCode::Timeout;
                     }
-                    failure.message += "; an earlier copy of the call may have committed";
+                    failure.mark_unresolved();
                 }
                 let body = if version < self.dispatcher.applied_secrets_version {
                     // The client sends the request again.
