@@ -388,7 +388,12 @@ The simulator passed the 100,000 fresh seeds from 3,000,000 at 7eaadf7.
 | Real time within a backup | Every call in it | Nothing |
 
 Six of the new unit tests fail with the earlier checkers. The send order of a 30-node history had 650 consecutive pairs and no violation, and one
-after two indexes were swapped. The accounts still have no method that fails only on a fractured read of two of them.
+after two indexes were swapped.
+
+The accounts have no method that fails only on a fractured read of two of them, so `--comparison-workers` adds one. Pairs of cursors advance together, and a
+comparison throws, claims too many vats or allocates too much if they differ. The check `failures` allows no error but `timeline_unavailable`.
+The workers are off by default and have a test of their own, `no_failure_follows_from_part_of_a_transaction`, so the other loads are unchanged.
+With its options, the binary of 0.2.0 failed 24 of 1,101 comparisons; the five that the report shows had `limit_exceeded`. The current build failed none of 942.
 
 ## Strict forms
 

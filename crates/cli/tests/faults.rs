@@ -13,6 +13,7 @@ const LOAD: LoadOptions = LoadOptions {
     accounts_per_vat: 4,
     max_call_accounts: 32,
     scenario_worker_count: 0,
+    comparison_worker_count: 0,
     seed: 0,
 };
 const HOT_LOAD: LoadOptions = LoadOptions { rate: 100, hot_rate: 400, accounts_per_vat: 16, ..LOAD };
@@ -72,4 +73,10 @@ async fn promises_hold_while_a_stream_is_interrupted() {
 async fn promises_hold_in_scenarios_and_through_a_rotation() {
     let load = LoadOptions { rate: 100, scenario_worker_count: 1, ..LOAD };
     assert_promises_hold_with(5, load, &[KillLeader, Rotate, PauseLeader, Deploy, KillAll, EmptyDisk, Move]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_failure_follows_from_part_of_a_transaction() {
+    let load = LoadOptions { rate: 100, comparison_worker_count: 2, ..LOAD };
+    assert_promises_hold_with(5, load, &[KillLeader, PauseLeader, Move]).await;
 }

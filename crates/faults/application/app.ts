@@ -2,7 +2,7 @@
 
 import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type Ref } from "vatline";
 import { REVISION } from "./revision.js";
-import { Ledger, Table, Tally } from "./scenarios.js";
+import { Cursor, Ledger, Table, Tally } from "./scenarios.js";
 
 type Change = [account: Ref<Account>, delta: number];
 type Entry = { transaction: number; balance: number; revision: number; serial: number | null };
@@ -168,6 +168,10 @@ export default class Bank extends Persistent {
 
   createLedger(near: Ref<Account>) {
     return create(Ledger, [], { near });
+  }
+
+  createCursor(near: Ref<Account>) {
+    return create(Cursor, [], { near });
   }
 
   createTable(near: Ref<Account>) {

@@ -150,3 +150,34 @@ export class Table extends Persistent {
     return (await this.rows.scan({})).filter(([, row]) => row === expected).length;
   }
 }
+
+/** More new vats than one transaction may have. */
+const EXCESS_VAT_COUNT = 3000;
+
+/** The two cursors of a pair are in different vats, and have equal positions in every committed state. */
+export class Cursor extends Persistent {
+  position = 0;
+
+  getPosition() {
+    return this.position;
+  }
+
+  advancePosition() {
+    this.position++;
+  }
+
+  async advancePair(other: Ref<Cursor>): Promise<boolean> {
+    this.advancePosition();
+    await other.advancePosition();
+    return this.comparePair(other, "error");
+  }
+
+  /** Fails in the given way if the positions differ. */
+  async comparePair(other: Ref<Cursor>, failure: "error" | "vat_limit" | "memory_limit"): Promise<boolean> {
+    if ((await other.getPosition()) === this.position) return true;
+    if (failure === "error") throw new Error("the positions differ");
+    if (failure === "memory_limit") new Uint8Array(1 << 30).fill(1);
+    else await Promise.all(Array.from({ length: EXCESS_VAT_COUNT }, () => create(Cursor, [], { newVat: true })));
+    return false;
+  }
+}

@@ -20,7 +20,7 @@ use crate::history::{AccountIndex, Action, History, Observation, Operation, Time
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 24] = [
+const CHECKS: [(&str, Check); 25] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
     ("serial numbers", atomicity::check_serial_numbers),
@@ -42,6 +42,7 @@ const CHECKS: [(&str, Check); 24] = [
     ("lifecycles", scenarios::check_lifecycles),
     ("dead letters", scenarios::check_dead_letters),
     ("large transactions", scenarios::check_large_transactions),
+    ("failures", scenarios::check_failures),
     ("rotation", objects::check_rotation),
     ("liveness", availability::check_liveness),
     ("coverage", coverage::check_coverage),

@@ -52,6 +52,12 @@ pub fn check_guessed_rows(evidence: &Evidence) -> Vec<String> {
     violations
 }
 
+/// A call or a query fails only for a cause in a committed state. No comparison has one.
+pub fn check_failures(evidence: &Evidence) -> Vec<String> {
+    let runs = evidence.history.scenarios.runs.iter().filter(|run| matches!(run.plan, Plan::Comparison { .. }));
+    runs.flat_map(|run| run.steps.iter().filter_map(|step| check_step(run, step, Ok(json!(true))))).collect()
+}
+
 /// A tried call that fails leaves no write, callback or message, and the transaction continues.
 pub fn check_tried_calls(evidence: &Evidence) -> Vec<String> {
     let mut violations = check_effects(evidence, |plan| matches!(plan, Plan::TriedCalls { .. }));

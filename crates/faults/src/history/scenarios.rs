@@ -74,6 +74,23 @@ pub enum Plan {
     LargeWrite {
         group: usize,
     },
+    /// Advances a pair of cursors, and compares them meanwhile and afterwards. The cursor at `root` is the target.
+    Comparison {
+        pair: usize,
+        root: usize,
+        failure: FailureKind,
+    },
+}
+
+/// How a comparison fails if it sees part of a transaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureKind {
+    Error,
+    /// A limit of the commit.
+    VatLimit,
+    /// A limit of the engine.
+    MemoryLimit,
 }
 
 /// A request with all its repeats.

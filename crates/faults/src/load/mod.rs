@@ -65,6 +65,9 @@ pub struct LoadOptions {
     /// New vats can lose their majority in a fault that is meant to stop one timeline or none.
     #[arg(long = "scenario-workers", default_value_t = 0)]
     pub scenario_worker_count: u16,
+    /// Workers whose calls and queries throw or exceed a limit if they see part of a transaction.
+    #[arg(long = "comparison-workers", default_value_t = 0)]
+    pub comparison_worker_count: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -103,7 +106,7 @@ impl Load {
         let first_accounts = accounts.iter().copied().step_by(count).collect();
         Ok(Self {
             root,
-            scenarios: ScenarioLoad::set_up(operator.clone(), root, first_accounts).await?,
+            scenarios: ScenarioLoad::set_up(operator.clone(), root, first_accounts, &options).await?,
             replaced_tokens: Mutex::default(),
             clients: (0..CLIENT_COUNT).map(|_| create_client(&operator)).collect::<Result<_, _>>()?,
             http: HttpClient::new(&operator.cluster_directory)?,
@@ -160,7 +163,7 @@ impl Load {
     }
 
     pub async fn run_scenarios(&self, is_stopped: watch::Receiver<bool>) -> anyhow::Result<Vec<Scenario>> {
-        self.scenarios.run_workers(self.options.scenario_worker_count, self.options.seed, is_stopped).await
+        self.scenarios.run_workers(&self.options, is_stopped).await
     }
 
     /// Reads the replicas of one timeline after the other until `is_stopped`. Those that do not answer are skipped.

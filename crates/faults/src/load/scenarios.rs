@@ -18,10 +18,11 @@ use tokio::{
 };
 use vatline_client::{CallOptions, Client, Error, Token, Value, format_transaction_id, parse_token};
 
-use super::{create_client, format_reference};
+use super::{LoadOptions, create_client, format_reference};
 use crate::{
     history::{
-        DESTROYED_TALLY, FULL_TALLY, Ledger, Plan, Scenario, Scenarios, Step, TABLE_ROW_COUNT, get_multiplier, get_time,
+        DESTROYED_TALLY, FULL_TALLY, FailureKind, Ledger, Plan, Scenario, Scenarios, Step, TABLE_ROW_COUNT,
+        get_multiplier, get_time,
     },
     operator::{LIVENESS_TIMEOUT, Operator, retry_until, retry_until_timeout},
 };
@@ -33,6 +34,7 @@ const TALLY_COUNT: usize = 60;
 const UNUSUAL_TALLY_COUNT: usize = 3;
 /// The hosts of the tables in each group.
 const TABLE_GROUPS: [&[usize]; 3] = [&[0, 1], &[1], &[2, 0]];
+const CURSOR_PAIR_COUNT: usize = LEDGER_COUNT - 1;
 const CONCURRENT_FINAL_READS: usize = 32;
 
 type Generator = fn(&mut SmallRng) -> Plan;
@@ -59,6 +61,12 @@ const GENERATORS: [(u64, Generator); 6] = [
     (1500, |rng| Plan::LargeWrite { group: rng.random_range(0..TABLE_GROUPS.len()) }),
 ];
 
+const COMPARISON_GENERATOR: (u64, Generator) = (20, |rng| Plan::Comparison {
+    pair: rng.random_range(0..CURSOR_PAIR_COUNT),
+    root: rng.random_range(0..2),
+    failure: [FailureKind::Error, FailureKind::VatLimit, FailureKind::MemoryLimit][rng.random_range(0..3)],
+});
+
 fn choose_ledger(rng: &mut SmallRng) -> usize {
     rng.random_range(0..LEDGER_COUNT)
 }
@@ -77,12 +85,18 @@ pub struct ScenarioLoad {
     tallies: Vec<Token>,
     ledgers: Vec<Token>,
     table_groups: Vec<Vec<Token>>,
+    cursor_pairs: Vec<Vec<Token>>,
     scenario_count: AtomicI64,
 }
 
 impl ScenarioLoad {
     /// `accounts` has one account of each vat.
-    pub async fn set_up(operator: Arc<Operator>, root: Token, mut accounts: Vec<Token>) -> anyhow::Result<Self> {
+    pub async fn set_up(
+        operator: Arc<Operator>,
+        root: Token,
+        mut accounts: Vec<Token>,
+        options: &LoadOptions,
+    ) -> anyhow::Result<Self> {
         accounts[1..].rotate_right(1);
         let client = create_client(&operator)?;
         let create_object = async |method, host: usize, mut arguments: Vec<Value>| {
@@ -102,14 +116,17 @@ impl ScenarioLoad {
             try_join_all(TABLE_GROUPS.map(create_tables)),
         )?;
         client.call(tallies[DESTROYED_TALLY], "destroyTally", &[]).await?;
-        Ok(Self { operator, client, tallies, ledgers, table_groups, scenario_count: AtomicI64::new(0) })
+        let create_pair =
+            |index| try_join_all([index, index + 1].map(|host| create_object("createCursor", host, Vec::new())));
+        let pair_count = if options.comparison_worker_count > 0 { CURSOR_PAIR_COUNT } else { 0 };
+        let cursor_pairs = try_join_all((0..pair_count).map(create_pair)).await?;
+        Ok(Self { operator, client, tallies, ledgers, table_groups, cursor_pairs, scenario_count: AtomicI64::new(0) })
     }
 
-    /// Runs `worker_count` workers of each kind until `is_stopped`.
+    /// Runs the workers of `options` until `is_stopped`.
     pub async fn run_workers(
         &self,
-        worker_count: u16,
-        seed: u64,
+        options: &LoadOptions,
         is_stopped: watch::Receiver<bool>,
     ) -> anyhow::Result<Vec<Scenario>> {
         let run_worker = async |(pause_ms, generate_plan): (u64, Generator), mut rng: SmallRng| {
@@ -123,8 +140,9 @@ impl ScenarioLoad {
             }
             anyhow::Ok(runs)
         };
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let generators = GENERATORS.repeat(worker_count.into()).into_iter();
+        let mut rng = SmallRng::seed_from_u64(options.seed);
+        let generators = GENERATORS.repeat(options.scenario_worker_count.into()).into_iter();
+        let generators = generators.chain([COMPARISON_GENERATOR].repeat(options.comparison_worker_count.into()));
         Ok(try_join_all(generators.map(|generator| run_worker(generator, SmallRng::from_rng(&mut rng))))
             .await?
             .concat())
@@ -177,6 +195,17 @@ impl ScenarioLoad {
                 let reads = stream::iter(0..3).then(|_| self.read_tables(group)).try_collect::<Vec<_>>();
                 let (write, reads) = tokio::try_join!(write, reads)?;
                 [vec![write], reads].concat()
+            }
+            Plan::Comparison { pair, root, failure } => {
+                let cursors = &self.cursor_pairs[pair];
+                let (target, other) = (cursors[root], format_reference(&cursors[1 - root]));
+                let compare_pair = || self.send_call(target, "comparePair", json!([other, failure]));
+                let (write, call, query) = tokio::try_join!(
+                    self.send_call(target, "advancePair", json!([other])),
+                    compare_pair(),
+                    self.send_query(target, "comparePair", json!([other, failure])),
+                )?;
+                vec![write, call, query, compare_pair().await?]
             }
         })
     }

@@ -170,3 +170,24 @@ fn detects_partial_stale_or_repeated_large_write() {
         ],
     );
 }
+
+#[test]
+fn detects_failure_from_part_of_a_transaction() {
+    let build = |scenarios: &mut Scenarios| {
+        let plan = Plan::Comparison { pair: 0, root: 0, failure: FailureKind::VatLimit };
+        add_scenario(
+            scenarios,
+            plan,
+            &[("advancePair", Ok(json!(true))), ("comparePair", Err(ErrorCode::TimelineUnavailable))],
+        );
+    };
+    assert_corruptions_detected(
+        "failures",
+        build,
+        &[
+            |scenarios| scenarios.runs[0].steps[1].result = Err(create_failure(ErrorCode::LimitExceeded)),
+            |scenarios| scenarios.runs[0].steps[1].result = Err(create_failure(ErrorCode::ApplicationError)),
+            |scenarios| scenarios.runs[0].steps[1].result = Ok(json!(false)),
+        ],
+    );
+}
