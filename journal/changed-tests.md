@@ -136,7 +136,7 @@ The `review3` reviewer, a model, read every file of `crates/faults`, `crates/sim
 | A hot purchase on 9 nodes had 16 trips instead of 15 | Weaker without need. Restored; it takes 14 |
 | `delivery-acknowledged-early`, `message-overtakes-undecided` and `outbox-ships-before-batches` no longer applied | Updated, with the same bugs |
 | The other limits of `costs.rs`, among them a median of 15 trips for a hot query; the mirror's leader; the excuse in `availability` | Weaker, and kept as above |
-| No model has the ballots for attempts of 0.2.0 any more | Weaker. `legacy_polling.rs` and `killed_cluster.rs` test them |
+| No model has the ballots for attempts of 0.2.0 any more | Weaker. `legacy_polling.rs` and `killed_cluster.rs` test them. [A model was added later](legacy-attempt-checks.md) |
 | The injected bugs of the commit model must violate `TRUE_CONCLUSION` instead of `AGREEMENT` | As strict: it now includes agreement, and `search_finds_a_bug` still violates the latter |
 | `peak.rs` takes a seed | Stricter: seed 0 keeps its limits, and seed 4 is added |
 | `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
@@ -148,7 +148,7 @@ The `review3` reviewer, a model, read every file of `crates/faults`, `crates/sim
 All 28 mutations then ran at 00d0459. Seeds caught 20, each by seed 383, and scenarios caught 6. The process tests were not run on them.
 **`message-overtakes-undecided` and `outbox-ships-before-batches` survived** the scenarios of messages and streams, and the first also 200 s of seeds.
 Both disable the barrier that holds messages behind an undecided sender. By reading, the [lock of a channel](bug-message-order.md) now keeps later senders
-from committing, so only attempts that an earlier release prepared still need that barrier. `channel-not-locked` replaces both. No test is known to fail without the barrier.
+from committing, so only attempts that an earlier release prepared still need that barrier. `channel-not-locked` replaces both. No test was known to fail without the barrier. [One now does, and that reading was wrong](legacy-attempt-checks.md).
 
 ## Large writers (f0a3a6b, a38eb58)
 

@@ -27,7 +27,7 @@ use crate::{
     paxos::{BallotStatus, Proposer},
 };
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Descriptor {
     pub id: AttemptId,
     pub participants: Participants,
@@ -35,7 +35,7 @@ pub struct Descriptor {
     pub role: Role,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Role {
     Independent,
     Member {
@@ -45,7 +45,7 @@ pub enum Role {
     Batch(Vec<Link>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Link {
     pub member: AttemptId,
     /// All but the linker, each with the amendment that replaces its prepared writes, if they differ.
@@ -78,14 +78,14 @@ pub struct PreparedVote {
     pub timestamp: Timestamp,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
     pub descriptor: Descriptor,
     pub acceptor: Acceptor,
 }
 
 /// `Decide`, `Inquire` and `Finished` mean what those of [`crate::CommitMessage`] do.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     Propose {
         descriptor: Descriptor,
@@ -135,7 +135,7 @@ pub enum Effect {
     ApplyDecision { attempt: AttemptId, decision: Decision, amendment: Option<Bytes> },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct StoredRecord {
     record: Record,
     unfinished: BTreeSet<(AttemptId, TimelineId)>,
@@ -150,7 +150,7 @@ impl StoredRecord {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ResourceManager {
     timeline: TimelineId,
     epoch: Epoch,

@@ -23,14 +23,14 @@ pub struct PreparedVote {
     pub timestamp: Timestamp,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub struct Record {
     pub attempt: AttemptId,
     pub participants: Participants,
     pub state: RecordState,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
 pub enum RecordState {
     /// The root has applied the commit.
     Committed(Timestamp),
@@ -49,7 +49,7 @@ impl From<Record> for super::StoredRecord {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Poll {
     pub vote: Vote,
     tally: Tally,

@@ -71,13 +71,13 @@ fn two_streams_are_released_in_order() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "has never finished: it exceeds 14 GB"]
 fn two_attempts_survive_any_fault() {
     check_exhaustively(Topology::new(TWO_ATTEMPTS).with_any_faults(1));
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "has never run to its end"]
 fn two_streams_survive_any_fault() {
     check_exhaustively(Topology::new(TWO_STREAMS).with_any_faults(1));
 }

@@ -210,6 +210,38 @@ fn messages_of_two_objects_follow_the_serial_order_of_a_streamed_and_an_unstream
     Ok(())
 }
 
+/// A retry takes no lock of its channel, like the attempts of release 0.2.0. Only the outbox's barrier keeps the receiver from
+/// passing the position of the undecided message, which would then be lost.
+#[test]
+fn retried_dead_letter_waits_for_an_undecided_sender() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let (sender, participant) = (simulation.find_leader(A)?, simulation.find_leader(C)?);
+    let get_report = |simulation: &Simulation| simulation.cluster.get_report(sender).unwrap().transactions;
+    let failing_send = create_send(&mut simulation, A, 0, &[Step::Throw]);
+    simulation.submit_call(A, vec![failing_send]);
+    simulation.run_for(Duration::from_secs(1))?;
+    let list = AdminRequest::Transaction(TransactionRequest::ListNodeDeadLetters { limit: 1, after_id: None });
+    let id = simulation.request_admin::<NodeDeadLetters>(Route::Node(sender), &list)?.letters.remove(0).id;
+
+    let send = create_send(&mut simulation, A, 0, &[]);
+    let (_, task) = simulation.submit_call(A, vec![send, append(C, 0)]);
+    assert!(simulation.run_until(TIMEOUT, |simulation| get_report(simulation).prepared_count > 0)?);
+    simulation.cluster.set_paused(participant, true);
+    let retry = TransactionRequest::ResolveDeadLetter { timeline: A, id, is_discarded: false };
+    let retry_task = simulation.submit_admin(Route::Node(sender), &AdminRequest::Transaction(retry));
+    simulation.wait_for_task(retry_task, TIMEOUT)?;
+    simulation.run_for(20 * MILLISECOND)?;
+    let undecided_report = get_report(&simulation);
+    assert_eq!(undecided_report.prepared_count, 1);
+
+    simulation.cluster.set_paused(participant, false);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(get_length(&mut simulation, A, 1)?, 1);
+    assert_eq!([undecided_report.dead_letters_total, get_report(&simulation).dead_letters_total], [1, 2]);
+    Ok(())
+}
+
 #[test]
 fn timer_of_a_handler_that_waited_for_a_timeline_has_its_whole_delay() -> TestResult {
     let mut simulation = start_cluster()?;
