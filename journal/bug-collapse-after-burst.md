@@ -82,7 +82,7 @@ The six seeds that missed a target ran again at 70 to 85, and two of them at abo
 Seeds 1302 and 1303 already refused calls before their first bursts.
 
 **One collapse outlasted its burst:** the first run of seed 1302, with 0.6 to 1.3 cores for all nodes. It committed 1 to 16 calls a second until its end, beside 1,500 to 3,000
-executions a second. It has 500 queries a second on four hot objects, and no window bounds queries. That is a lead, and was not traced.
+executions a second. It has 500 queries a second on four hot objects, and no window bounded queries. That [was a bug](bug-queries-starve-calls.md).
 
 ## Calls in flight when a burst begins (open)
 

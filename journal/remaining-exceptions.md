@@ -33,7 +33,6 @@ Each was found by reading, and nobody has reproduced it.
 
 - A stored deploy that one node cannot install may be reported as refused.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
-- No window bounds queries, which may explain one [collapse of contention seed 1302](bug-collapse-after-burst.md).
 
 ## The testers' loads
 

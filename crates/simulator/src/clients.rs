@@ -75,6 +75,8 @@ pub struct Clients {
     pub can_results_expire: bool,
     /// The probability of giving up a call when each of its transmissions has been refused.
     pub abandon_probability: f64,
+    /// Give up a query that is refused as `overloaded`.
+    pub are_refused_queries_abandoned: bool,
     /// The probability of sending a request to a random replica although a leader is known.
     pub stale_route_probability: f64,
     /// While a timeline's leader is unknown, all requests together are sent once in this time, as the real client does.
@@ -107,6 +109,7 @@ impl Clients {
             placement: Vec::new(),
             can_results_expire: false,
             abandon_probability: 0.0,
+            are_refused_queries_abandoned: false,
             stale_route_probability: 0.0,
             leader_search_interval: Duration::ZERO,
             are_nodes_pinged: false,
@@ -297,6 +300,12 @@ impl Clients {
                 self.history.operations.get_mut(&program).expect("a call has an operation").answers.push(answer);
                 return self.finish_task(time, task_id, response.body);
             }
+        }
+        if self.are_refused_queries_abandoned
+            && matches!(task.body, RequestBody::Query { .. })
+            && matches!(response.body, ResponseBody::Refused(Failure { code: ErrorCode::Overloaded, .. }))
+        {
+            return self.finish_task(time, task_id, response.body);
         }
         if task.latest_request_id == Some(response.request_id) {
             self.schedule_retry(time, task_id);

@@ -7,7 +7,7 @@ use vatline_model::{TimelineId, client::ResponseBody};
 use vatline_simulator::{
     Simulation,
     checker::Violation,
-    clients::TaskId,
+    clients::{Clients, TaskId},
     cluster::{ClusterOptions, Processor},
     workload::{Field, ObjectAddress, Step},
 };
@@ -54,8 +54,8 @@ fn count_commits(simulation: &Simulation, tasks: &[TaskId], max_latency: Duratio
     tasks.iter().filter(is_timely).count()
 }
 
-fn start_small_machines(seed: u64) -> Result<(Simulation, Vec<TimelineId>), Violation> {
-    let (mut simulation, timelines) = start_cluster(seed, 24)?;
+fn start_small_machines(seed: u64, node_count: u32) -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let (mut simulation, timelines) = start_cluster(seed, node_count)?;
     simulation.cluster.are_requests_pipelined = true;
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).processor =
@@ -68,7 +68,7 @@ fn start_small_machines(seed: u64) -> Result<(Simulation, Vec<TimelineId>), Viol
 #[ignore = "fails for a known issue, on seeds that change with the random stream"]
 fn known_issue_calls_before_a_burst_end_within_250_ms() -> Result<(), Violation> {
     for seed in 1..=10 {
-        let (mut simulation, timelines) = start_small_machines(seed)?;
+        let (mut simulation, timelines) = start_small_machines(seed, 24)?;
         let tasks = submit_payments(&mut simulation, &timelines, 600, SECOND);
         simulation.run_for(SECOND)?;
         submit_payments(&mut simulation, &timelines, 9000, 2 * SECOND);
@@ -80,7 +80,7 @@ fn known_issue_calls_before_a_burst_end_within_250_ms() -> Result<(), Violation>
 
 #[test]
 fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Violation> {
-    let (mut simulation, timelines) = start_small_machines(1)?;
+    let (mut simulation, timelines) = start_small_machines(1, 24)?;
     let mut tasks = Vec::new();
     // The second phase keeps the burst from delaying the last calls of the first.
     for (rate, seconds) in [(600, 1), (600, 1), (9000, 2), (600, 2), (600, 1)] {
@@ -116,4 +116,93 @@ fn calls_that_wait_for_a_paused_node_keep_no_others_from_committing() -> Result<
         [SECOND / 2, 2 * SECOND].map(|latency| count_commits(&simulation, &tasks, latency));
     assert!(quick_count >= 570 && commit_count == 600, "quick_count={quick_count} commit_count={commit_count}");
     simulation.verify()
+}
+
+/// For one second, sends `rate` transactions from random roots. Each uses an account, and the hot field of four timelines.
+fn submit_hot_transactions(
+    simulation: &mut Simulation,
+    timelines: &[TimelineId],
+    rate: u32,
+    create_step: fn(Field) -> Step,
+) -> Vec<TaskId> {
+    let Simulation { rng, generator, clients, cluster, .. } = simulation;
+    let get_field = |timeline, index| Field { object: ObjectAddress { timeline, index }, index: 0 };
+    let submit_transaction = |index| {
+        let (root, time) = (*timelines.choose(rng).unwrap(), cluster.time() + SECOND * index / rate);
+        let hot_fields = timelines[..4].iter().map(|&timeline| get_field(timeline, 0));
+        let fields = hot_fields.chain([get_field(root, rng.random_range(1..=u8::MAX))]);
+        let program = generator.create_program(fields.map(create_step).collect());
+        let submit = if program.is_writing() { Clients::submit_call } else { Clients::submit_query };
+        submit(clients, cluster, time, root, &program)
+    };
+    (0..rate).map(submit_transaction).collect()
+}
+
+fn count_running_transactions(simulation: &Simulation) -> u64 {
+    let reports = simulation.cluster.list_nodes().filter_map(|node| simulation.cluster.get_report(node));
+    reports.map(|report| report.transactions.running_transaction_count).sum()
+}
+
+#[test]
+fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() -> Result<(), Violation> {
+    let (mut simulation, timelines) = start_small_machines(1, 9)?;
+    simulation.clients.are_refused_queries_abandoned = true;
+    let (mut tasks, mut running_counts) = (Vec::new(), Vec::new());
+    for query_rate in [100, 18_000, 18_000, 18_000, 100, 100] {
+        tasks.push(submit_hot_transactions(&mut simulation, &timelines, 100, Step::Append));
+        submit_hot_transactions(&mut simulation, &timelines, query_rate, Step::Read);
+        simulation.run_for(SECOND)?;
+        running_counts.push(count_running_transactions(&simulation));
+    }
+    simulation.run_for(SECOND)?;
+    let commit_counts = Vec::from_iter(tasks.iter().map(|tasks| count_commits(&simulation, tasks, SECOND)));
+    assert!(running_counts[3] < 14_000 && running_counts[4] < 500, "running_counts={running_counts:?}");
+    assert!(commit_counts[3] >= 40 && commit_counts[5] >= 95, "commit_counts={commit_counts:?}");
+    simulation.verify()
+}
+
+/// For one second, sends 400 calls. One in five reads all `accounts`, and the others write two.
+fn submit_wide_calls(simulation: &mut Simulation, accounts: &[Field]) -> Vec<TaskId> {
+    let Simulation { rng, generator, clients, cluster, .. } = simulation;
+    let submit_call = |index| {
+        let pair = Vec::from_iter(accounts.choose_multiple(rng, 2).copied());
+        let program = generator.create_program(if index % 5 == 0 {
+            accounts.iter().copied().map(Step::Read).collect()
+        } else {
+            pair.iter().copied().map(Step::Append).collect()
+        });
+        clients.submit_call(cluster, cluster.time() + SECOND * index / 400, pair[0].object.timeline, &program)
+    };
+    (0..400).map(submit_call).collect()
+}
+
+#[test]
+fn backlog_of_wide_conflicting_calls_ends_within_2_s_of_a_pause() -> Result<(), Violation> {
+    for paused_count in [1, 9] {
+        let (mut simulation, timelines) = start_small_machines(1, 9)?;
+        let get_account = |index: u8| Field {
+            object: ObjectAddress { timeline: timelines[usize::from(index % 9)], index },
+            index: 0,
+        };
+        let accounts = Vec::from_iter((0..216).map(get_account));
+        let (leader, mut nodes) =
+            (simulation.find_leader(timelines[0])?, Vec::from_iter(simulation.cluster.list_nodes()));
+        nodes.sort_by_key(|&node| node != leader);
+        let mut tasks = Vec::new();
+        for second in 0..6 {
+            nodes[..paused_count]
+                .iter()
+                .for_each(|&node| simulation.cluster.set_paused(node, (1..3).contains(&second)));
+            tasks.push(submit_wide_calls(&mut simulation, &accounts));
+            simulation.run_for(SECOND)?;
+        }
+        simulation.run_for(SECOND)?;
+        let quick_counts = Vec::from_iter(tasks.iter().map(|tasks| count_commits(&simulation, tasks, SECOND / 4)));
+        assert!(
+            quick_counts[1] < 380 && quick_counts[5] >= 380,
+            "paused_count={paused_count} quick_counts={quick_counts:?}"
+        );
+        simulation.verify()?;
+    }
+    Ok(())
 }

@@ -3,6 +3,8 @@
 //! Each counts against a [`CongestionWindow`] of the node, and against one for each of its timelines, from its first fetch or
 //! prepare to its answer. If one timeline is the bottleneck, its window fills first, so transactions without it do not wait.
 //! A transaction waits for the fullest of its windows, and then enters them all. See `journal/bug-collapse-after-burst.md`.
+//!
+//! Queries have a second set of windows, which they enter only while queries are slow. See `journal/bug-queries-starve-calls.md`.
 
 use std::time::Duration;
 
@@ -37,6 +39,11 @@ const MAX_GROWTH: f64 = 4.0;
 /// After this many target latencies, a transaction that waits for a lock leaves its windows to those without a conflict.
 const MAX_LATE_COUNT: u32 = 3;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// Queries enter their windows from this many refusals or turns of slow ones on, until there has been none for [`CONGESTION_TIMEOUT`].
+const MIN_SLOW_QUERY_COUNT: u32 = 8;
+const CONGESTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A query costs less than a commit, so its windows are this many times larger.
+const QUERY_SIZE_FACTOR: f64 = 4.0;
 
 /// `None` names the window of the node.
 type WindowKey = Option<TimelineId>;
@@ -46,6 +53,7 @@ type WindowKey = Option<TimelineId>;
 pub(super) struct AttemptShare {
     /// Sorted.
     timelines: SmallVec<[TimelineId; 8]>,
+    is_query: bool,
     /// `None` while it is queued.
     started_at: Option<Duration>,
     /// When it is next counted as late.
@@ -78,13 +86,24 @@ impl AttemptShare {
     }
 }
 
-#[derive(Debug)]
-pub(super) struct AttemptWindows {
+/// The windows of calls and handlers, or those of queries.
+#[derive(Debug, Default)]
+struct WindowSet {
+    /// Scales the initial and the minimum size of each window.
+    size_factor: f64,
     windows: FxHashMap<WindowKey, CongestionWindow>,
     /// The number of transactions in flight for each root that has any, and their sum.
     counts_by_root: FxHashMap<TimelineId, usize>,
     total_count: usize,
     swept_at: Duration,
+}
+
+#[derive(Debug)]
+pub(super) struct AttemptWindows {
+    call_windows: WindowSet,
+    query_windows: WindowSet,
+    slow_query_count: u32,
+    last_slow_query_at: Duration,
     /// The methods that have returned without using a timeline from which they had fetched.
     overfetching_methods: FxHashSet<String>,
     pub timers: Timers<TaskId>,
@@ -92,30 +111,20 @@ pub(super) struct AttemptWindows {
 
 impl AttemptWindows {
     pub fn new() -> Self {
-        let (windows, counts_by_root, overfetching_methods) = Default::default();
         Self {
-            windows,
-            counts_by_root,
-            overfetching_methods,
-            total_count: 0,
-            swept_at: Duration::ZERO,
+            call_windows: WindowSet { size_factor: 1.0, ..WindowSet::default() },
+            query_windows: WindowSet { size_factor: QUERY_SIZE_FACTOR, ..WindowSet::default() },
+            slow_query_count: 0,
+            last_slow_query_at: Duration::ZERO,
+            overfetching_methods: FxHashSet::default(),
             timers: Timers::new(),
         }
-    }
-
-    fn get_window(&mut self, context: &Context, key: WindowKey) -> &mut CongestionWindow {
-        self.windows.entry(key).or_insert_with(|| {
-            let node_size =
-                MIN_INITIAL_NODE_SIZE.max(INITIAL_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
-            let size = if key.is_some() { node_size * INITIAL_TIMELINE_FRACTION } else { node_size };
-            CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION)
-        })
     }
 
     /// Returns false if a call of `method` need not wait for the window of `timeline` only because it prefetches from there.
     pub fn is_prefetch_counted(&self, method: &str, timeline: TimelineId) -> bool {
         !self.overfetching_methods.contains(method)
-            || self.windows.get(&Some(timeline)).is_none_or(CongestionWindow::has_room)
+            || self.call_windows.windows.get(&Some(timeline)).is_none_or(CongestionWindow::has_room)
     }
 
     /// `workspace` is that of a complete execution.
@@ -127,6 +136,50 @@ impl AttemptWindows {
         if !share.timelines.iter().all(is_used) && !self.overfetching_methods.contains(method) {
             self.overfetching_methods.insert(method.clone());
         }
+    }
+
+    fn get_window_set(&mut self, is_query: bool) -> &mut WindowSet {
+        if is_query { &mut self.query_windows } else { &mut self.call_windows }
+    }
+
+    fn count_slow_queries(&self, now: Duration) -> u32 {
+        if now < self.last_slow_query_at + CONGESTION_TIMEOUT { self.slow_query_count } else { 0 }
+    }
+
+    fn record_slow_query(&mut self, now: Duration) {
+        (self.slow_query_count, self.last_slow_query_at) = (self.count_slow_queries(now).saturating_add(1), now);
+    }
+
+    /// Precedes each turn. A query that waits for a failed node has none, so it is no sign of congestion.
+    pub fn record_turn(&mut self, context: &Context, transaction: &Transaction) {
+        let now = context.host.now.monotonic;
+        if matches!(transaction.origin, Origin::Query { .. })
+            && transaction.lane == Lane::Inline
+            && now > transaction.started_at + context.services.timeouts().attempt_latency
+        {
+            self.record_slow_query(now);
+        }
+    }
+
+    fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
+        let root = transaction.get_root();
+        let share = transaction.attempt_share.as_mut().expect("it has a share");
+        self.get_window_set(share.is_query).start_transaction(context, root, share);
+        if share.started_at.is_none() {
+            share.started_at = Some(context.host.now.monotonic);
+            share.schedule_check(context, &mut self.timers, transaction.id);
+        }
+    }
+}
+
+impl WindowSet {
+    fn get_window(&mut self, context: &Context, key: WindowKey) -> &mut CongestionWindow {
+        self.windows.entry(key).or_insert_with(|| {
+            let node_size =
+                MIN_INITIAL_NODE_SIZE.max(INITIAL_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
+            let size = self.size_factor * node_size * if key.is_some() { INITIAL_TIMELINE_FRACTION } else { 1.0 };
+            CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION)
+        })
     }
 
     fn remove_idle_windows(&mut self, now: Duration) {
@@ -147,15 +200,11 @@ impl AttemptWindows {
             .map(|(key, _)| key)
     }
 
-    fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
-        *self.counts_by_root.entry(transaction.get_root()).or_default() += 1;
+    fn start_transaction(&mut self, context: &Context, root: TimelineId, share: &AttemptShare) {
+        *self.counts_by_root.entry(root).or_default() += 1;
         self.total_count += 1;
-        let (share, now) = (transaction.attempt_share.as_mut().expect("it has a share"), context.host.now.monotonic);
+        let now = context.host.now.monotonic;
         share.iter_keys().for_each(|key| self.get_window(context, key).start_transaction(now, share.get_width()));
-        if share.started_at.is_none() {
-            share.started_at = Some(now);
-            share.schedule_check(context, &mut self.timers, transaction.id);
-        }
     }
 
     fn end_transaction(&mut self, context: &Context, root: TimelineId, share: &AttemptShare, growth: f64) {
@@ -181,30 +230,36 @@ impl AttemptWindows {
 impl Executor {
     /// Returns `transaction` if it may send requests to `timelines`. Otherwise it waits for a window, or has been refused.
     ///
-    /// A query takes no locks, the background threads bound the rate of their lane, and a stream has a window of its own.
+    /// The background threads bound the rate of their lane, and a stream has a window of its own. A query that has a share
+    /// does not wait for further timelines, because its snapshot would age.
     pub(super) fn enter_attempt_windows(
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
         timelines: impl Iterator<Item = TimelineId>,
     ) -> Option<Box<Transaction>> {
-        let is_call = matches!(transaction.origin, Origin::Call { .. });
-        if !(is_call || transaction.get_flow().is_message)
-            || transaction.lane != Lane::Inline
-            || transaction.window.is_some()
-        {
+        let (root, now) = (transaction.get_root(), context.host.now.monotonic);
+        let is_query = matches!(transaction.origin, Origin::Query { .. });
+        let is_limited = match transaction.origin {
+            Origin::Call { .. } | Origin::Delivery { .. } => true,
+            Origin::Query { .. } => {
+                transaction.attempt_share.is_none()
+                    && self.attempt_windows.count_slow_queries(now) >= MIN_SLOW_QUERY_COUNT
+            }
+            Origin::Outcome { .. } | Origin::Upgrade { .. } => false,
+        };
+        if !is_limited || transaction.lane != Lane::Inline || transaction.window.is_some() {
             return Some(transaction);
         }
-        let (root, now) = (transaction.get_root(), context.host.now.monotonic);
         let mut timelines: SmallVec<_> = timelines.chain([root]).collect();
         timelines.sort_unstable();
         timelines.dedup();
-        let mut share = AttemptShare { timelines, started_at: None, late_at: Duration::MAX, late_count: 0 };
+        let mut share = AttemptShare { timelines, is_query, started_at: None, late_at: Duration::MAX, late_count: 0 };
         let is_new = |&key: &WindowKey| !transaction.attempt_share.as_ref().is_some_and(|held| held.contains(key));
         if share.timelines.len() == 1 || !share.iter_keys().any(|key| is_new(&key)) || !share.is_healthy(context) {
             return Some(transaction);
         }
-        let windows = &mut self.attempt_windows;
+        let windows = self.attempt_windows.get_window_set(is_query);
         windows.remove_idle_windows(now);
         // One that has reservations would delay others while it waits.
         let bottleneck =
@@ -216,12 +271,13 @@ impl Executor {
                 share = AttemptShare { timelines: share.timelines, ..*held };
             }
             transaction.attempt_share = Some(share);
-            windows.start_transaction(context, &mut transaction);
+            self.attempt_windows.start_transaction(context, &mut transaction);
             held.into_iter().for_each(|held| self.start_queued_transactions(context, &held));
             return Some(transaction);
         };
         let window = windows.get_window(context, key);
-        if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_call) {
+        let is_refusable = !transaction.get_flow().is_message;
+        if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_refusable) {
             self.refuse_for_window(context, transaction, key, overload);
             return None;
         }
@@ -254,13 +310,18 @@ impl Executor {
         key: WindowKey,
         overload: Overload,
     ) {
-        let cause = key.map_or("commits across timelines".into(), |id| format!("commits in timeline {id}"));
+        let is_query = matches!(transaction.origin, Origin::Query { .. });
+        if is_query {
+            self.attempt_windows.record_slow_query(context.host.now.monotonic);
+        }
+        let kind = if is_query { "queries" } else { "commits" };
+        let cause = key.map_or_else(|| format!("{kind} across timelines"), |id| format!("{kind} in timeline {id}"));
         let failure = context.describe_delay(&cause, overload);
         self.refuse(context, transaction, failure);
     }
 
     fn release_share(&mut self, context: &mut Context, root: TimelineId, share: &AttemptShare, growth: f64) {
-        self.attempt_windows.end_transaction(context, root, share, growth);
+        self.attempt_windows.get_window_set(share.is_query).end_transaction(context, root, share, growth);
         self.start_queued_transactions(context, share);
     }
 
@@ -268,13 +329,18 @@ impl Executor {
     fn start_queued_transactions(&mut self, context: &mut Context, released: &AttemptShare) {
         let now = context.host.now.monotonic;
         for key in released.iter_keys() {
-            while let Some((task, overload)) =
-                self.attempt_windows.get_window(context, key).pop_overdue_transaction(now)
+            while let Some((task, overload)) = self
+                .attempt_windows
+                .get_window_set(released.is_query)
+                .get_window(context, key)
+                .pop_overdue_transaction(now)
             {
                 let transaction = self.waiting.remove(&task).expect("a queued transaction waits until it is resumed");
                 self.refuse_for_window(context, transaction, key, overload);
             }
-            while let Some((task, _)) = self.attempt_windows.get_window(context, key).pop_transaction(now) {
+            while let Some((task, _)) =
+                self.attempt_windows.get_window_set(released.is_query).get_window(context, key).pop_transaction(now)
+            {
                 let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
                 self.attempt_windows.start_transaction(context, next);
                 next.phase = Phase::Ready;
@@ -295,11 +361,13 @@ impl Executor {
         let (root, now) = (transaction.get_root(), context.host.now.monotonic);
         let Some(mut share) = transaction.attempt_share.take_if(|share| now >= share.late_at) else { return };
         share.late_count += 1;
-        let is_blocked = matches!(transaction.phase, Phase::Fetching(_)) && !transaction.reserved.is_empty();
+        let is_blocked =
+            matches!(transaction.phase, Phase::Fetching(_)) && (share.is_query || !transaction.reserved.is_empty());
         if !share.is_healthy(context) || (is_blocked && share.late_count >= MAX_LATE_COUNT) {
             return self.release_share(context, root, &share, 0.0);
         }
-        self.attempt_windows.resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
+        let windows = self.attempt_windows.get_window_set(share.is_query);
+        windows.resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
         share.schedule_check(context, &mut self.attempt_windows.timers, task);
         transaction.attempt_share = Some(share);
     }

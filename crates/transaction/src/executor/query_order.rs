@@ -96,7 +96,13 @@ impl Executor {
             QueryStep::Validating(verdict) if query.is_ordered() => {
                 self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
             }
-            QueryStep::Validating(_) => self.restart_query(context, transaction),
+            step @ QueryStep::Validating(_) => {
+                // A query that waits for a window continues here.
+                query.step = step;
+                let timelines = query.order.create_range_reads().into_keys();
+                let transaction = self.enter_attempt_windows(context, transaction, timelines)?;
+                self.restart_query(context, transaction);
+            }
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
             step @ QueryStep::Restarting(_) if has_reserved_once => {
                 query.step = step;

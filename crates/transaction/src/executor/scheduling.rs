@@ -169,6 +169,7 @@ impl Executor {
 
     /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
     fn run_turn(&mut self, context: &mut Context, transaction: Box<Transaction>) -> Duration {
+        self.attempt_windows.record_turn(context, &transaction);
         let start = context.host.engine.get_busy_time();
         self.advance(context, transaction);
         if context.services.settings.is_time_virtual {

@@ -28,7 +28,9 @@ impl Executor {
             self.leave_window(context, &mut transaction, false);
         }
         let is_waiting_for_vat = matches!(&phase, Phase::Fetching(round) if !round.missing_vats.is_empty());
-        if is_waiting_for_vat || matches!(phase, Phase::InBackground | Phase::Sleeping | Phase::CheckingDeploy) {
+        if is_waiting_for_vat
+            || matches!(phase, Phase::InBackground | Phase::Sleeping | Phase::CheckingDeploy | Phase::Upgrading(_))
+        {
             self.leave_attempt_windows(context, &mut transaction, false);
         }
         if !matches!(phase, Phase::Fetching(_)) {
@@ -94,7 +96,10 @@ impl Executor {
     pub(crate) fn handle_task_timer(&mut self, context: &mut Context, id: TaskId) {
         let Some(mut transaction) = self.waiting.remove(&id) else { return };
         transaction.has_timer = false;
-        if matches!(transaction.phase, Phase::Ready | Phase::Committing { .. } | Phase::InBackground) {
+        if matches!(
+            transaction.phase,
+            Phase::Ready | Phase::Committing { .. } | Phase::InBackground | Phase::AwaitingWindow { .. }
+        ) {
             self.waiting.insert(id, transaction);
             return;
         }
