@@ -201,3 +201,8 @@ By the `last3` fixer, a model, which wrote none of them. The new tests pass, and
 ## The fixture of bundle format 3
 
 `format_3_is_stable` has a new `format-3.bin`, because that unreleased format gained `stale_properties` and `enum_names`. Its bundle sets both. The fixtures of formats 1 and 2 are unchanged.
+
+## `history/repair_keeps_blocked_destination`
+
+Its `repair_delay` is 8 s instead of 1 s. With the fix, the repair ended before the script had seen it blocked in 3 of 4 runs, which is no trigger.
+The assertion and its limit of 30 s are unchanged, and the script still fails without the fix.

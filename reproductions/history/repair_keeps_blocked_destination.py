@@ -22,7 +22,7 @@ async def wait_for_blocked_destination(cluster, timeline):
 
 
 async def check_product():
-    async with start_cluster(ACCOUNTS_SOURCE, 7, '[placement]\nrepair_delay = "1s"\n') as cluster:
+    async with start_cluster(ACCOUNTS_SOURCE, 7, '[placement]\nrepair_delay = "8s"\n') as cluster:
         await cluster.move_object(0, [1, 2, 3])
         timeline = (await cluster.locate_object(await cluster.create_account([4, 5, 6])))["timeline"]
         # The destination is not known in advance. Node 1 keeps the survivors connected to the directory.
