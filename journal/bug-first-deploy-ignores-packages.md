@@ -12,7 +12,8 @@ accepted again, and so were the two of them that 0.1.0 compiles.
 
 ## What remains
 
-Exchanged labels of a tuple still pass (`applications/first_deploy_exchanges_tuple_labels`). The sources before and after that edit give the same bundle in 0.2.0, apart
-from positions, so no check can tell them apart. Refusing each labeled tuple would refuse the unchanged source.
+Exchanged labels of a tuple still pass (`applications/first_deploy_exchanges_tuple_labels`). The sources before and after that edit give the same bundle: deployed by 0.1.0, both
+stored the same 740 bytes, and by 0.2.0 the same 831. No file of the node had a label. So each source is the unchanged one of a cluster that stores exactly that bundle, and any check that refuses the edit also refuses the
+unchanged source, which is the only remedy. The later deploy, which changes an index, is an ordinary edit.
 
 An unchanged `super.migrate(Math.min(version, 2))` counts as a change, because of the nested parentheses, and needs `--accept-changed-source`.
