@@ -137,7 +137,7 @@ impl Printer<'_> {
 fn format_transaction(transaction: &RecordedTurn) -> String {
     let RecordedTurn { time, root, object, method, participants, missing_timelines, .. } = transaction;
     let operation = match transaction.kind {
-        Some(TurnKind::CreateRoot) => "(creation of the root)",
+        Some(TurnKind::CreateRoot) => "(deploy)",
         Some(TurnKind::Upgrade) => "(upgrade)",
         Some(TurnKind::ReplaceReference) => "(replacement of the reference)",
         _ => method,
@@ -189,5 +189,16 @@ fn format_value(value: &JsonText) -> String {
     match text.char_indices().nth(MAX_VALUE_CHARACTERS) {
         Some((index, _)) => format!("{}... ({} bytes; see --json)", &text[..index], text.len()),
         None => text.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_deploy_is_not_labeled_as_a_creation() {
+        let json = r#"{"time": "12:00", "root": 1, "object": "ab", "kind": "create_root"}"#;
+        assert_eq!(format_transaction(&serde_json::from_str(json).unwrap()), "12:00  1/ab  (deploy)  committed\n");
     }
 }
