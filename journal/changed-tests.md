@@ -206,3 +206,7 @@ By the `last3` fixer, a model, which wrote none of them. The new tests pass, and
 
 Its `repair_delay` is 8 s instead of 1 s. With the fix, the repair ended before the script had seen it blocked in 3 of 4 runs, which is no trigger.
 The assertion and its limit of 30 s are unchanged, and the script still fails without the fix.
+
+## The report of a failed installation
+
+`a_failed_installation_is_reported` required a refusal, which was [the bug](bug-stored-deploy-reported-as-refused.md). It now requires the same node, version and cause in the reply.

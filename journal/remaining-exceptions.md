@@ -31,7 +31,6 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A stored deploy that one node cannot install may be reported as refused.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
 
 ## The testers' loads

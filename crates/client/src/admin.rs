@@ -122,6 +122,10 @@ impl Client {
                 result => break result?,
             }
         };
+        if let Some(error) = &reply.installation_error {
+            let message = format!("version={} is stored, but {error}", reply.version);
+            return Err(Error::Unresolved(Failure::new(ErrorCode::ApplicationError, message)));
+        }
         loop {
             let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
             match self.prepare_call(reply.root, "", &[], options)?.send().await {

@@ -148,3 +148,16 @@ fn a_node_does_not_start_if_it_cannot_record_the_members() {
     let error = Server::start(config, ServerOptions::default()).err().unwrap();
     assert!(error.to_string().contains("set known_members_file"), "{error:#}");
 }
+
+#[tokio::test]
+async fn a_stored_deploy_that_a_node_cannot_install_is_not_reported_as_refused() {
+    let (_server, client, root, _path) = start_application().await;
+    let mut bundle = vatline_compiler::compile_sources(&[("app.ts", SOURCE)]).unwrap();
+    bundle.modules[0].code += "throw new Error('cannot load');";
+    let result = client.deploy(bundle.to_application()).await;
+    let Err(Error::Unresolved(failure)) = result else { panic!("{result:?}") };
+    assert!(failure.message.contains("version=2 is stored, but node=1 cannot install"), "{failure}");
+    assert_eq!(client.check_deploy(bundle.to_application()).await.unwrap().0, 3);
+    deploy_classes(&client, &["Root", "Item"]).await;
+    client.call(root, "createItem", &[]).await.unwrap();
+}

@@ -89,8 +89,11 @@ impl<'a, 'b> Session<'a, 'b> {
         // Each deploy needs a new id, also after a refusal.
         self.deploy_count += 1;
         let id = self.deploy_count;
-        let DeployReply { root, .. } =
+        let DeployReply { root, installation_error, .. } =
             self.ask_directory(DirectoryRequest::Deploy { id, previous: None, application })?;
+        if let Some(error) = installation_error {
+            anyhow::bail!("the deploy is stored, but {error}");
+        }
         let call = self.create_call(CallKind::CreateRoot, root, String::new(), Value::Array(Vec::new()).encode()?);
         convert_response(self.requests.perform_request(None, call)?)?;
         Ok(root)

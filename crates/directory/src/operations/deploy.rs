@@ -90,6 +90,8 @@ pub struct Deployment {
     /// The last search for objects that the new code cannot read.
     search: Option<DeploySearch>,
     is_retiring: bool,
+    /// See [`DeployReply::installation_error`].
+    installation_error: Option<String>,
     step: Step,
 }
 
@@ -139,6 +141,7 @@ impl Deployment {
             search_epoch: 0,
             search: None,
             is_retiring: false,
+            installation_error: None,
             step: Step::Synchronize(call),
         }
     }
@@ -174,7 +177,8 @@ impl Deployment {
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
         let rollbacks = std::mem::take(&mut self.plan.rollbacks);
-        Some(Ok(DeployReply { root, version: self.get_number(), unreachable_nodes, orphaned_classes, rollbacks }))
+        let (version, installation_error) = (self.get_number(), self.installation_error.take());
+        Some(Ok(DeployReply { root, version, unreachable_nodes, orphaned_classes, rollbacks, installation_error }))
     }
 
     pub fn poll_check(
@@ -301,7 +305,7 @@ impl Deployment {
             },
             Step::Install(id) => {
                 let Some(answers) = exchanges.take_answers(context, timelines, *id) else { return Ok(None) };
-                check_installations(self.get_number(), &answers)?;
+                self.installation_error = find_installation_error(&answers);
                 let mut unreachable_nodes = context.map.get_nodes();
                 unreachable_nodes.retain(|node| !answers.contains_key(node));
                 if self.plan.unreadable_generations.is_empty() {
@@ -473,12 +477,9 @@ fn refuse_conflicts(generations: &[&UnreadableGeneration]) -> Result<(), Failure
     if conflicts.is_empty() { Ok(()) } else { refuse_request(Vec::from_iter(conflicts).join("\n")) }
 }
 
-fn check_installations(deploy: DeployNumber, answers: &Answers) -> Result<(), Failure> {
-    for (node, answer) in answers {
-        if let Answer::Installation(Err(failure)) = answer {
-            let message = format!("node={node} cannot install deploy={deploy}: {}", failure.message);
-            return Err(Failure { message, ..failure.clone() });
-        }
-    }
-    Ok(())
+fn find_installation_error(answers: &Answers) -> Option<String> {
+    answers.iter().find_map(|(node, answer)| {
+        let Answer::Installation(Err(failure)) = answer else { return None };
+        Some(format!("node={node} cannot install it: {}", failure.message))
+    })
 }

@@ -108,8 +108,9 @@ fn a_deploy_that_would_orphan_objects_is_refused() {
 
 #[test]
 fn a_failed_installation_is_reported() {
-    let failure = deploy(&mut Cluster::start(3, 4), "invalid", &["Root"]).unwrap_err();
-    assert_eq!(failure.message, "node=1 cannot install deploy=1: no syntax");
+    let reply = deploy(&mut Cluster::start(3, 4), "invalid", &["Root"]).unwrap();
+    assert_eq!(reply.version, DeployNumber(1));
+    assert_eq!(reply.installation_error.unwrap(), "node=1 cannot install it: no syntax");
 }
 
 #[test]

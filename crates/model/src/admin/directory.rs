@@ -129,6 +129,9 @@ pub struct DeployReply {
     /// The classes whose code is that of an earlier version, with that version.
     #[serde(default)]
     pub rollbacks: Vec<(String, u32)>,
+    /// Describes a node that cannot load the code. The deploy is stored nevertheless, so this is no refusal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub installation_error: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
