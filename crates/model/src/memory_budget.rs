@@ -44,22 +44,31 @@ struct SharedBudget {
 struct LargeExecutions {
     /// The one that continues under high pressure.
     exempt: Weak<ExecutionId>,
-    /// The size of each large heap, and of each large set of fetched rows. Each has [`Exemption::is_heap`].
-    parts: Vec<(ExecutionId, bool, Weak<AtomicUsize>)>,
+    /// The size of each large part of an execution.
+    parts: Vec<(ExecutionId, PartKind, Weak<AtomicUsize>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum PartKind {
+    #[default]
+    Rows,
+    Heap,
+    /// An estimate of the tables that index the fetched rows and record their reads.
+    RowOverhead,
 }
 
 impl LargeExecutions {
     /// It replaces the same part of an earlier execution of the invocation, which another thread may still be freeing.
-    fn register_part(&mut self, execution: ExecutionId, is_heap: bool, byte_count: usize) -> Arc<AtomicUsize> {
+    fn register_part(&mut self, execution: ExecutionId, kind: PartKind, byte_count: usize) -> Arc<AtomicUsize> {
         let size = Arc::new(AtomicUsize::new(byte_count));
-        self.parts.retain(|(id, kind, size)| size.strong_count() > 0 && (*id, *kind) != (execution, is_heap));
-        self.parts.push((execution, is_heap, Arc::downgrade(&size)));
+        self.parts.retain(|(id, other, size)| size.strong_count() > 0 && (*id, *other) != (execution, kind));
+        self.parts.push((execution, kind, Arc::downgrade(&size)));
         size
     }
 
-    fn sum_parts(&self, execution: ExecutionId) -> usize {
-        let sizes = self.parts.iter().filter(|(id, ..)| *id == execution).filter_map(|(.., size)| size.upgrade());
-        sizes.map(|size| size.load(Ordering::Relaxed)).sum()
+    fn sum_parts(&self, execution: ExecutionId, kinds: &[PartKind]) -> usize {
+        let parts = self.parts.iter().filter(|(id, kind, _)| *id == execution && kinds.contains(kind));
+        parts.filter_map(|(.., size)| size.upgrade()).map(|size| size.load(Ordering::Relaxed)).sum()
     }
 
     fn request_exemption(&mut self, execution: ExecutionId) -> Option<Arc<ExecutionId>> {
@@ -74,13 +83,17 @@ impl LargeExecutions {
 pub struct Exemption {
     holder: Option<Arc<ExecutionId>>,
     size: Option<Arc<AtomicUsize>>,
-    is_heap: bool,
+    kind: PartKind,
 }
 
 impl Exemption {
     /// The default is for fetched rows.
     pub fn for_heap() -> Self {
-        Self { is_heap: true, ..Self::default() }
+        Self { kind: PartKind::Heap, ..Self::default() }
+    }
+
+    pub fn for_row_overhead() -> Self {
+        Self { kind: PartKind::RowOverhead, ..Self::default() }
     }
 }
 
@@ -126,13 +139,23 @@ impl MemoryBudget {
         MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 8 * 3)
     }
 
+    /// Records that `part` of `execution` now takes `byte_count`.
+    pub fn record_size(&self, execution: ExecutionId, byte_count: usize, part: &mut Exemption) {
+        if let Some(size) = &part.size {
+            size.store(byte_count, Ordering::Relaxed);
+        } else if byte_count > MAX_SMALL_EXECUTION_BYTES {
+            part.size = Some(self.lock_executions().register_part(execution, part.kind, byte_count));
+        }
+    }
+
     /// Decides on `execution`, whose `part` grows to `byte_count` by allocating `added_bytes`.
     ///
     /// The first large execution to meet high pressure is exempt for as long as its parts exist, so that they do not all
     /// end together. It may exhaust the budget: that stops new work, which would otherwise end each of its repeats. It fits
     /// while all other usage is below 3/8 of the limit.
     ///
-    /// The result is `limit_exceeded` only for the execution's own size, and `overloaded` whenever other usage matters.
+    /// The result is `limit_exceeded` only for an execution above half of the limit. Its row overhead counts only in a shortage,
+    /// so that the estimate fails no execution that fits.
     pub fn admit_growth(
         &self,
         execution: ExecutionId,
@@ -140,23 +163,17 @@ impl MemoryBudget {
         added_bytes: usize,
         part: &mut Exemption,
     ) -> Result<(), Failure> {
-        if let Some(size) = &part.size {
-            size.store(byte_count, Ordering::Relaxed);
-        }
+        self.record_size(execution, byte_count, part);
         if byte_count <= MAX_SMALL_EXECUTION_BYTES {
             return Ok(());
         }
-        part.size.get_or_insert_with(|| self.lock_executions().register_part(execution, part.is_heap, byte_count));
         let max_bytes = self.0.limit_bytes / 2;
         // The first condition spares most allocations the lock.
         if byte_count + self.get_max_execution_bytes() > max_bytes
-            && let total_bytes = self.lock_executions().sum_parts(execution)
+            && let total_bytes = self.lock_executions().sum_parts(execution, &[PartKind::Heap, PartKind::Rows])
             && total_bytes > max_bytes
         {
-            let message = format!(
-                "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, half of memory_limit_bytes"
-            );
-            return Err(Failure::new(ErrorCode::LimitExceeded, message));
+            return Err(describe_excess(total_bytes, max_bytes));
         }
         if self.predict_pressure(added_bytes) == MemoryPressure::Low {
             return Ok(());
@@ -164,9 +181,19 @@ impl MemoryBudget {
         part.holder = part.holder.take().or_else(|| self.lock_executions().request_exemption(execution));
         part.holder.as_ref().ok_or_else(|| self.describe_shortage())?;
         let used_bytes = self.get_used_bytes().saturating_add(added_bytes);
-        let has_room = used_bytes < self.0.limit_bytes / 4 * 3
-            || used_bytes.saturating_sub(self.lock_executions().sum_parts(execution)) < self.0.limit_bytes / 8 * 3;
-        if has_room { Ok(()) } else { Err(self.describe_shortage()) }
+        if used_bytes < self.0.limit_bytes / 4 * 3 {
+            return Ok(());
+        }
+        let measured_bytes = self.lock_executions().sum_parts(execution, &[PartKind::Heap, PartKind::Rows]);
+        let total_bytes = measured_bytes + self.lock_executions().sum_parts(execution, &[PartKind::RowOverhead]);
+        let max_other_bytes = self.0.limit_bytes / 8 * 3;
+        if used_bytes >= total_bytes + max_other_bytes {
+            Err(self.describe_shortage())
+        } else if total_bytes > max_bytes && used_bytes >= measured_bytes + max_other_bytes {
+            Err(describe_excess(total_bytes, max_bytes))
+        } else {
+            Ok(())
+        }
     }
 
     fn lock_executions(&self) -> MutexGuard<'_, LargeExecutions> {
@@ -179,6 +206,13 @@ impl MemoryBudget {
         let message = format!("the node is short of memory: used_bytes={used_bytes}, limit_bytes={limit_bytes}");
         Failure::new(ErrorCode::Overloaded, message)
     }
+}
+
+fn describe_excess(total_bytes: usize, max_bytes: usize) -> Failure {
+    let message = format!(
+        "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, half of memory_limit_bytes"
+    );
+    Failure::new(ErrorCode::LimitExceeded, message)
 }
 
 impl Default for MemoryBudget {
@@ -236,6 +270,23 @@ mod tests {
             assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut heap), Some(ErrorCode::LimitExceeded));
             drop(rows);
             assert_ne!(get_refusal(&budget, 1, LIMIT_BYTES / 4 + 1, &mut heap), Some(ErrorCode::LimitExceeded));
+        }
+    }
+
+    #[test]
+    fn row_overhead_is_not_the_usage_of_other_work() {
+        for (overhead_eighths, other_eighths, expected) in [
+            (2, 2, None),
+            (3, 0, None),
+            (3, 1, Some(ErrorCode::LimitExceeded)),
+            (2, 3, Some(ErrorCode::Overloaded)),
+            (3, 3, Some(ErrorCode::Overloaded)),
+        ] {
+            let budget =
+                MemoryBudget::new(LIMIT_BYTES, move || LIMIT_BYTES / 8 * (2 + overhead_eighths + other_eighths));
+            let mut overhead = Exemption::for_row_overhead();
+            budget.record_size([1; 16], LIMIT_BYTES / 8 * overhead_eighths, &mut overhead);
+            assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut Exemption::for_heap()), expected);
         }
     }
 

@@ -300,6 +300,38 @@ fn an_execution_whose_heap_and_rows_can_never_fit_together_exceeds_a_limit() {
 }
 
 #[test]
+fn many_lookups_of_small_entries_get_a_final_answer() {
+    const ENTRY_COUNT: usize = 180_000;
+    let cluster = TestCluster::start(1);
+    cluster.restart_with_setting(1, &format!("memory_limit_bytes = {}", LIMIT_BYTES / 2));
+    let root = cluster.run_json(&["deploy", APPLICATION_PATH])["root"].take();
+    let send_until_final = |method: &str, arguments: Json| {
+        let (body, mut status) = (json!({"ref": root, "method": method, "args": arguments, "timeout_ms": 120_000}), 0);
+        wait_until(|| {
+            status = cluster.post(1, "/v1/call", body.clone()).0;
+            status != 429
+        });
+        status
+    };
+    for key in (0..ENTRY_COUNT).step_by(5000) {
+        assert_eq!(send_until_final("setEntries", json!([key, 5000, 100])), 200);
+    }
+    assert!(matches!(send_until_final("lookUpEntries", json!([ENTRY_COUNT])), 200 | 409));
+    assert_eq!(send_until_final("lookUpEntries", json!([ENTRY_COUNT / 4])), 200);
+}
+
+#[test]
+fn an_inspection_lists_entries_that_exceed_one_scan() {
+    let node = LimitedNode::start();
+    (0..7).for_each(|key| drop(node.call(&node.root, "setEntries", json!([key, 1, 4 * MEGABYTE]))));
+    node.call(&node.root, "setEntries", json!([7, 53, 1]));
+    for (start, entry_count, next) in [("0", 1, json!(1)), ("7", 50, json!(57)), ("52", 8, Json::Null)] {
+        let page = node.cluster.run_json(&["inspect", "root", "entries", "--start", start]);
+        assert_eq!((page["entries"].as_array().unwrap().len(), &page["next"]), (entry_count, &next));
+    }
+}
+
+#[test]
 fn a_reverse_scan_past_a_full_page_of_unequal_entries_is_validated() {
     let node = LimitedNode::start();
     for (key, length) in [1000].into_iter().chain([3_600_000; 6]).chain([1000]).enumerate() {

@@ -123,6 +123,12 @@ export default class Root extends Persistent {
     return texts.length;
   }
 
+  async lookUpEntries(entryCount: number) {
+    for (let start = 0; start < entryCount; start += 1000) {
+      await Promise.all(Array.from({ length: 1000 }, (_, offset) => this.entries.get(start + offset)));
+    }
+  }
+
   async deleteEntriesAndFindLast(keys: number[]) {
     this.allocateBuffers(8);
     keys.forEach((key) => this.entries.delete(key));

@@ -14,6 +14,8 @@ use crate::{
 const MAX_PAGE_ENTRY_COUNT: usize = 50;
 /// A page ends with the entry that reaches this size.
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// This many entries of the maximum size fit in the result of one scan.
+const SCAN_ENTRY_COUNT: u32 = 4;
 /// A container takes up to 3 of the 127 levels that `serde_json` parses, and the description takes some itself.
 const MAX_EMBEDDED_DEPTH: usize = 39;
 
@@ -83,7 +85,7 @@ impl Runner<'_> {
             Kind::String => range.start = start.with_cesu8(|text| EntryKey::String(text).append_to(prefix.clone()))?,
             _ => return Err(refuse("start must be a string or a number other than NaN".into()).into()),
         }
-        let rows = self.turn().scan_rows(target.timeline, &Scan::forward(range, MAX_PAGE_ENTRY_COUNT as u32 + 1))?;
+        let rows = self.scan_page_rows(target, range)?;
 
         let mut byte_count = 0;
         let page = rows.iter().take(MAX_PAGE_ENTRY_COUNT).take_while(|(_, row)| {
@@ -111,6 +113,21 @@ impl Runner<'_> {
             writer.write_encoded(&encode_key(key)?);
         }
         Ok(writer.finish())
+    }
+
+    /// Returns the first rows of `range`: all of them, or at least one more than a page holds.
+    fn scan_page_rows(&self, target: &Reference, mut range: KeyRange) -> Step<Vec<(Key, Row)>> {
+        let mut rows = Vec::new();
+        loop {
+            let expected_count = rows.len() + SCAN_ENTRY_COUNT as usize;
+            rows.extend(self.turn().scan_rows(target.timeline, &Scan::forward(range.clone(), SCAN_ENTRY_COUNT))?);
+            let Some(((last_key, _), earlier_rows)) = rows.split_last() else { return Ok(rows) };
+            let byte_count: usize = earlier_rows.iter().map(|(_, row)| row.get_byte_count()).sum();
+            if rows.len() < expected_count || rows.len() > MAX_PAGE_ENTRY_COUNT || byte_count >= MAX_PAGE_BYTES {
+                return Ok(rows);
+            }
+            range.start = last_key.get_successor();
+        }
     }
 }
 

@@ -67,9 +67,11 @@ impl PendingFetch {
         fetched: &mut Fetched,
     ) {
         for (key, row) in self.fetch.keys.iter().zip(rows) {
+            fetched.account.add_overhead(key, false);
             fetched.rows.insert(RowAddress { timeline, key: key.clone() }, row);
         }
         for (scan, rows) in self.fetch.scans.iter().zip(scans) {
+            rows.iter().for_each(|(key, _)| fetched.account.add_overhead(key, true));
             fetched.insert_scan(timeline, scan.clone(), rows);
         }
     }

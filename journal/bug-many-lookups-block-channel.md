@@ -1,0 +1,19 @@
+# A handler with many lookups was `overloaded` forever
+
+**Found by** the `clients4` tester, a model. Script: `clients/many_lookups_block_channel`.
+
+**Symptom.** On an idle node with a budget of 512 MiB, a handler that looked up 300,000 entries of 100 bytes was repeated without end, and blocked its channel.
+Release 0.2.0 did the same.
+
+**Cause.** An execution's size was its heap and the values of its rows. The cache and the workspace take several hundred bytes more for each row. Those counted as
+[the usage of other work](bug-shortage-fails-handler.md), so the execution caused its own retryable shortage.
+
+**Fix.** The budget has an estimate of that overhead, and uses it only where it would otherwise return `overloaded`. If the remaining usage is below 3/8, the execution
+continues within half of the budget, and gets `limit_exceeded` beyond it.
+
+**Rejected.** Counting the overhead at any usage fails programs that commit today, such as 400,000 lookups at 512 MiB. Only excluding it from the other usage lets an execution exceed the budget.
+
+**Cost.** An execution that exceeds one half only with its overhead commits if it fits, and otherwise fails. So other work can decide its result.
+With the smallest budget, 256 MiB, such executions reached a resident size of 291 MiB in a release build before the fix, and of 322 MiB in a debug build after it.
+
+**Tests.** `many_lookups_of_small_entries_get_a_final_answer` failed before the fix. `row_overhead_is_not_the_usage_of_other_work` covers each threshold.
