@@ -1,6 +1,6 @@
-# Quiet vats are refused in a burst of many others (partly fixed)
+# Quiet vats are refused in a burst of many others
 
-Known bug K23, traced by the `breakload3` tester, a model. Scripts: `scale/quiet_vats_refused_in_burst`, which still fails, and `applications/overloaded_node_refuses_quiet_vats`.
+Known bug K23, traced by the `breakload3` tester, a model. Scripts: `scale/quiet_vats_refused_in_burst` and `applications/overloaded_node_refuses_quiet_vats`.
 
 **Symptom.** While 1,000 vats overloaded three nodes with cheap calls, 32 vats with 3% of the rate of each had about one call in seven refused.
 
@@ -23,11 +23,23 @@ Debug builds with that tracing, in alternating runs, on 32 cores at a load avera
 **Cost.** At the start of an overload, each client sends up to two more requests for each vat. In four bursts of Furlong with each build, a run had 9,300 to 14,400 commits a second before and 9,000 to 11,400 after,
 with medians of 10,100 and 10,300. The p99 of refusals was 86 to 146 ms and 85 to 181 ms. We did not repeat the measurements of `docs/overload.md`.
 
-## What remains
+## Three more causes
 
-The script in `scale` overloads its generator too. It commits 82 to 98% of the quiet calls in six runs, and needs 99%. The other script passed three times.
+After those fixes the script in `scale` still committed only 82 to 98% of the quiet calls, and it needs 99%.
 
-- A client that sends fewer than about eight requests for each vat in the first 250 ms still refuses quiet ones. A longer warm-up would leave a node with many slow clients unprotected for as long.
-  Counts from before the overload would help, at the cost of a map update for every request. That is untried.
-- The cost of a turn is its elapsed time, up to 5 ms. One preemption is then the share of several seconds. The thread's CPU clock would take a system call for each turn.
-- While a node answers less than about a tenth of the requests, a vat with 3% of the rate is near half of an equal share, and sometimes above it.
+| Cause | Fix | Test that fails without it |
+|---|---|---|
+| A client with fewer than about eight requests for each vat in the first 250 ms could not yet tell the quiet ones | The warm-up has a bound in requests instead of time: three for each vat, and 8,192 in all | `quiet_vat_is_not_refused_by_a_slow_client_or_before_the_first_answer`, and `retry-budget.test.ts` |
+| While a node answered under a tenth of the requests, a vat with 3% of the rate often exceeded half of an equal share | A vat below an eighth of the mean requests is quiet too | The same |
+| The cost of a turn was its elapsed time, up to 5 ms. In a trace, one preempted turn got a vat's next calls refused with an estimate of 1.2 s | The engine subtracts the time off the CPU, unless the thread has blocked (`busy_clock.rs`). The CPU clock alone would not charge a vat for its disk reads | `preempted_time_is_no_busy_time` |
+
+The script then passed 9 runs of 9 at a load average near 60, with one refused quiet call in all, and the other script committed 360 of 360 three times.
+With one or two busy loops on most of their cores, the old build passed 1 of 6 and the new one 4 of 6. Neither failure had a quiet call that got `overloaded`.
+In the one that we examined, the generator was 3 s behind and every quiet call committed, but the script counts only commits before the end of the run.
+
+**Cost.** At the start of an overload, each client sends a node up to 8,192 requests without a token. A busy engine makes two system calls in each millisecond,
+and two after each execution of over 0.2 ms. In four bursts of Furlong with each debug build, a run had 21,700 to 33,300 commits a second before and
+15,800 to 32,100 after, with medians of 28,400 and 26,500.
+
+**Limit.** By reading, a client that overloads more than about 2,000 vats of one node can use up its warm-up before it has seen four requests for each,
+and then limits all vats alike until it has. Without any bound, a client that repeats no vat would have no budget at all.

@@ -210,3 +210,9 @@ The assertion and its limit of 30 s are unchanged, and the script still fails wi
 ## The report of a failed installation
 
 `a_failed_installation_is_reported` required a refusal, which was [the bug](bug-stored-deploy-reported-as-refused.md). It now requires the same node, version and cause in the reply.
+
+## The warm-up of a retry budget
+
+Its bound is now [in requests instead of time](bug-quiet-vats-refused-in-burst.md#three-more-causes), so three tests have the new exact counts.
+`new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones` and its counterpart in TypeScript expect three free requests of a vat instead of two.
+`warmup_ends_for_a_client_that_repeats_no_vat` expects the end after 8,192 requests instead of 250 ms, and has a new counterpart.

@@ -11,7 +11,6 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | `applications/discarded_execution_logs_torn_read` | Only validation shows that reads were inconsistent, and it follows the execution. A fix exists: publish the lines of the validated execution only. It would have to carry them through sequencers and recoveries, and would hide those of a call that never finishes. [Fixed later](bug-console-shows-torn-read.md) |
 | `applications/no_outcome_without_majority` | [The lost majority may have either outcome](bug-outcome-without-majority.md) |
 | `history/stalled_message_blocks_channel` | Send order is promised for each pair of vats. Running the later message breaks it, and so does a dead letter that is retried. So order and progress exclude each other here |
-| `applications/overloaded_node_refuses_quiet_vats` | [Fairness was traded for throughput under overload](admission.md). Quiet vats committed 223 of 371 and 273 of 360 calls, on a saturated machine |
 
 ## Leads
 

@@ -26,11 +26,12 @@ const RECOVERY_TIME: Duration = Duration::from_millis(500);
 const MAX_ANSWERS_PER_VAT: usize = 64;
 /// Before this many requests per vat, a busy vat too can have had none. Each multiple exempts one more request of a vat.
 const MIN_REQUESTS_PER_VAT: usize = 4;
-/// Arrivals are random, so a vat may exceed half of an equal share by this many requests.
+/// Arrivals are random, so a vat may exceed the requests of a quiet one by this many.
 const MAX_EXCESS_REQUEST_COUNT: usize = 3;
-/// A new [`Demand`] cannot tell quiet vats from busy ones. For this time, the first requests of each vat need no token.
-const WARMUP_TIME: Duration = Duration::from_millis(250);
-const WARMUP_REQUESTS_PER_VAT: usize = 2;
+/// A vat whose requests are this many times below the mean is quiet, however few answers have arrived.
+const QUIET_REQUEST_DIVISOR: usize = 8;
+/// A new [`Demand`] cannot tell quiet vats from busy ones. So the first requests of each vat need no token, up to this many in all.
+const MAX_WARMUP_REQUEST_COUNT: usize = 8192;
 
 /// The recent requests for each vat of one node.
 #[derive(Default)]
@@ -41,16 +42,19 @@ struct Demand {
 }
 
 impl Demand {
-    /// Returns the number of the vat's requests, with this one, above half of an equal share of the answers.
+    /// Returns the number of the vat's requests, with this one, above those of a quiet vat: half of an equal share of the
+    /// answers, or an eighth of an equal share of the requests.
     fn record_request(&mut self, timeline: TimelineId) -> usize {
         if self.answer_count > MAX_ANSWERS_PER_VAT * self.request_counts.len() {
             self.answer_count /= 2;
+            self.total_request_count /= 2;
             self.request_counts.values_mut().for_each(|count| *count /= 2);
             self.request_counts.retain(|_, count| *count > 0);
         }
         self.total_request_count += 1;
         let request_count = *self.request_counts.entry(timeline).and_modify(|count| *count += 1).or_insert(1);
-        request_count.saturating_sub(self.answer_count / (2 * self.request_counts.len()))
+        let quiet_total = (self.answer_count / 2).max(self.total_request_count / QUIET_REQUEST_DIVISOR);
+        request_count.saturating_sub(quiet_total / self.request_counts.len())
     }
 
     /// Returns the highest result of [`Self::record_request`] for a vat that does not cause the overload.
@@ -65,7 +69,7 @@ struct Throttle {
     retry_delay: Duration,
     retry_time: Instant,
     expiry_time: Instant,
-    warmup_end_time: Instant,
+    warmup_request_count: usize,
     /// Negative if requests that needed no token have taken one.
     token_count: f64,
     /// Only for [`OverloadScope::Node`].
@@ -80,7 +84,7 @@ impl Throttle {
             retry_delay: Duration::ZERO,
             retry_time: now,
             expiry_time: now,
-            warmup_end_time: now + WARMUP_TIME,
+            warmup_request_count: 0,
             token_count: INITIAL_TOKEN_COUNT,
             demand: (refusal.get_scope() == OverloadScope::Node).then(Demand::default),
         }
@@ -93,8 +97,9 @@ impl Throttle {
         };
         if excess_count <= max_excess_count || self.token_count >= 1.0 {
             self.add_tokens(-1.0);
-        } else if excess_count <= WARMUP_REQUESTS_PER_VAT && now < self.warmup_end_time {
+        } else if excess_count <= MAX_EXCESS_REQUEST_COUNT && self.warmup_request_count < MAX_WARMUP_REQUEST_COUNT {
             // It takes no token, because the node refuses many of these, and no answer would repay that debt.
+            self.warmup_request_count += 1;
         } else if now >= self.retry_time {
             self.retry_delay = (self.retry_delay * 2).min(MAX_BACKOFF);
             self.retry_time = now + self.retry_delay;

@@ -118,7 +118,7 @@ pub trait Engine {
     /// Outputs `lines`, which may be another engine's. Requires that the reads of their execution are validated.
     fn publish_console_lines(&mut self, _lines: Vec<ConsoleLine>) {}
 
-    /// Returns the total elapsed time in `execute`, so that the caller can yield to replication between executions.
+    /// Returns the total time in `execute`, without preemptions, so that the caller can yield to replication between executions.
     fn get_busy_time(&self) -> Duration {
         Duration::ZERO
     }

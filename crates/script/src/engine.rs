@@ -1,6 +1,6 @@
 //! The implementation of [`Engine`].
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use vatline_model::{
@@ -11,6 +11,7 @@ use crate::{
     ConsoleLine, ConsoleSink, Limits,
     application::Application,
     execution::{Runner, Settings, Tables, run_checked},
+    quickjs::busy_clock::BusyClock,
     quickjs::heap_account::HeapAccount,
     quickjs::loader::{Loader, load_application, unload_application},
 };
@@ -37,7 +38,7 @@ pub struct ScriptEngine {
     console_sink: Option<ConsoleSink>,
     /// Those of the latest execution.
     console_lines: Vec<ConsoleLine>,
-    busy_time: Duration,
+    busy_clock: BusyClock,
 }
 
 impl ScriptEngine {
@@ -58,7 +59,7 @@ impl ScriptEngine {
             tables: Tables::default(),
             console_sink: None,
             console_lines: Vec::new(),
-            busy_time: Duration::ZERO,
+            busy_clock: BusyClock::new(),
         }
     }
 
@@ -132,7 +133,7 @@ impl Engine for ScriptEngine {
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
         let Some(application) = &self.application else { return Execution::DeployMissing(DeployNumber(1)) };
-        let start = Instant::now();
+        let start = self.busy_clock.start_execution();
         let settings = Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() };
         let (mut console_lines, mut retained_bytes) = (Vec::new(), 0);
         let execution = run_checked(turn, |turn, replay| {
@@ -155,7 +156,7 @@ impl Engine for ScriptEngine {
         if retained_bytes > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
             self.reload_application();
         }
-        self.busy_time += start.elapsed();
+        self.busy_clock.end_execution(start);
         execution
     }
 
@@ -170,6 +171,6 @@ impl Engine for ScriptEngine {
     }
 
     fn get_busy_time(&self) -> Duration {
-        self.busy_time
+        self.busy_clock.get_total_time()
     }
 }

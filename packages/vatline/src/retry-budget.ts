@@ -18,11 +18,12 @@ const RECOVERY_TIME_MS = 500;
 const MAX_ANSWERS_PER_VAT = 64;
 /** Before this many requests per vat, a busy vat too can have had none. Each multiple exempts one more request of a vat. */
 const MIN_REQUESTS_PER_VAT = 4;
-/** Arrivals are random, so a vat may exceed half of an equal share by this many requests. */
+/** Arrivals are random, so a vat may exceed the requests of a quiet one by this many. */
 const MAX_EXCESS_REQUEST_COUNT = 3;
-/** A new `Demand` cannot tell quiet vats from busy ones. For this time, the first requests of each vat need no token. */
-const WARMUP_TIME_MS = 250;
-const WARMUP_REQUESTS_PER_VAT = 2;
+/** A vat whose requests are this many times below the mean is quiet, however few answers have arrived. */
+const QUIET_REQUEST_DIVISOR = 8;
+/** A new `Demand` cannot tell quiet vats from busy ones. So the first requests of each vat need no token, up to this many in all. */
+const MAX_WARMUP_REQUEST_COUNT = 8192;
 
 type Scope = "method" | "vat" | "node";
 
@@ -32,17 +33,22 @@ class Demand {
   #totalRequestCount = 0;
   readonly #requestCounts = new Map<number, number>();
 
-  /** Returns the number of the vat's requests, with this one, above half of an equal share of the answers. */
+  /**
+   * Returns the number of the vat's requests, with this one, above those of a quiet vat: half of an equal share of the
+   * answers, or an eighth of an equal share of the requests.
+   */
   recordRequest(timeline: number): number {
     const counts = this.#requestCounts;
     if (this.answerCount > MAX_ANSWERS_PER_VAT * counts.size) {
       this.answerCount >>= 1;
+      this.#totalRequestCount /= 2;
       counts.forEach((count, key) => (count > 1 ? counts.set(key, count >> 1) : counts.delete(key)));
     }
     const requestCount = (counts.get(timeline) ?? 0) + 1;
     counts.set(timeline, requestCount);
     this.#totalRequestCount++;
-    return Math.max(0, requestCount - Math.floor(this.answerCount / (2 * counts.size)));
+    const quietTotal = Math.max(this.answerCount / 2, this.#totalRequestCount / QUIET_REQUEST_DIVISOR);
+    return Math.max(0, requestCount - Math.floor(quietTotal / counts.size));
   }
 
   /** Returns the highest result of `recordRequest` for a vat that does not cause the overload. */
@@ -60,10 +66,9 @@ class Throttle {
   /** Negative if requests that needed no token have taken one. */
   #tokenCount = INITIAL_TOKEN_COUNT;
   readonly #demand: Demand | undefined;
-  readonly #warmupEndTime: number;
+  #warmupRequestCount = 0;
 
-  constructor(now: number, refusal: RefusedError, scope: Scope) {
-    this.#warmupEndTime = now + WARMUP_TIME_MS;
+  constructor(refusal: RefusedError, scope: Scope) {
     this.#refusal = refusal;
     this.#demand = scope === "node" ? new Demand() : undefined;
   }
@@ -73,8 +78,9 @@ class Throttle {
     const excessCount = this.#demand?.recordRequest(timeline) ?? Infinity;
     if (excessCount <= (this.#demand?.getMaxExcessCount() ?? 0) || this.#tokenCount >= 1) {
       this.addTokens(-1);
-    } else if (excessCount <= WARMUP_REQUESTS_PER_VAT && now < this.#warmupEndTime) {
+    } else if (excessCount <= MAX_EXCESS_REQUEST_COUNT && this.#warmupRequestCount < MAX_WARMUP_REQUEST_COUNT) {
       // It takes no token, because the node refuses many of these, and no answer would repay that debt.
+      this.#warmupRequestCount++;
     } else if (now >= this.#retryTime) {
       this.#retryDelayMs = Math.min(this.#retryDelayMs * 2, MAX_BACKOFF_MS);
       this.#retryTime = now + this.#retryDelayMs;
@@ -139,7 +145,7 @@ export class RetryBudget {
     const scope = (/; scope=(vat|node); [^;]+$/.exec(refusal.message)?.[1] ?? "method") as Scope;
     const otherKeys = Object.values(keys).filter((key) => key !== keys[scope]);
     for (const other of this.#listThrottles(now, otherKeys)) other.addTokens(1);
-    const [throttle = new Throttle(now, refusal, scope)] = this.#listThrottles(now, [keys[scope]]);
+    const [throttle = new Throttle(refusal, scope)] = this.#listThrottles(now, [keys[scope]]);
     throttle.recordRefusal(now, refusal);
     this.#throttles.set(keys[scope], throttle);
   }

@@ -76,11 +76,18 @@ test("a new budget of a node refuses no quiet vat, and bounds the requests of bu
   const budget = createBudget(createRefusal("; scope=node"));
   const countRequests = (index: number) => countAllowedRequests(budget, createInvocation(2 * index, "buy"));
   for (let index = 0; index < 100; index++) budget.acquireToken(createInvocation(2 * index, "buy"));
-  assert.equal(countRequests(100), 2);
-  now = 250;
-  assert.equal(countRequests(101), 0);
-  for (let count = 0; count < 2000; count++) countRequests(count % 100);
-  assert.deepEqual([0, 102].map(countRequests), [0, 3]);
+  assert.equal(countRequests(100), 3);
+  now = 10_000;
+  assert.equal(countRequests(101), 3);
+  for (let count = 0; count < 8000; count++) countRequests(count % 100);
+  assert.deepEqual([0, 102].map(countRequests), [0, 80 / 8 + 3]);
+});
+
+test("the warm-up of a budget ends for a client that repeats no vat", () => {
+  const budget = createBudget(createRefusal("; scope=node"));
+  const acquireToken = (index: number) => budget.acquireToken(createInvocation(2 * index, "buy"));
+  for (let index = 1; index <= 8 + 8192; index++) acquireToken(index);
+  assert.throws(() => acquireToken(0), RefusedError);
 });
 
 test("a call that another client may have sent is limited only by a vat's or a node's refusal", () => {

@@ -88,7 +88,7 @@ fn new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_one
         assert!([1000 + round as u32; 2].iter().all(is_sent), "round={round}");
         sent_count
     });
-    assert_eq!(sent_counts[..3], [1000, 1000, 0]);
+    assert_eq!(sent_counts[..3], [1000; 3]);
     assert_eq!(sent_counts[3..].iter().sum::<usize>(), 2);
 }
 
@@ -97,5 +97,20 @@ fn warmup_ends_for_a_client_that_repeats_no_vat() {
     let (budget, start_time) = create_budget(OverloadScope::Node);
     let now = start_time + Duration::from_millis(250);
     let is_sent = |index: &u32| budget.acquire_token(now, &create_key(2 * index, "play")).is_ok();
-    assert_eq!((0..1000).filter(is_sent).count(), 8 + 1);
+    assert_eq!((0..100_000).filter(is_sent).count(), 8 + 8192 + 1);
+}
+
+#[test]
+fn quiet_vat_is_not_refused_by_a_slow_client_or_before_the_first_answer() {
+    let ((budget, start_time), refusal) = (create_budget(OverloadScope::Node), create_refusal(OverloadScope::Node));
+    for index in 0..100_000 {
+        let (now, busy) =
+            (start_time + Duration::from_millis(index.into()), create_key(2 + 2 * (index % 1000), "play"));
+        if budget.acquire_token(now, &busy).is_ok() {
+            budget.record_result(now, &busy, Some(&refusal));
+        }
+        if index % 10_000 == 500 {
+            assert_eq!(budget.acquire_token(now, &create_key(0, "play")), Ok(()), "index={index}");
+        }
+    }
 }

@@ -22,6 +22,21 @@ pub fn read_other_thread_cpu_time(_thread: &JoinHandle<()>) -> Option<Duration> 
     None
 }
 
+/// Returns how often the calling thread has blocked, or `None` if the system is not Linux.
+#[cfg(target_os = "linux")]
+pub(super) fn count_voluntary_switches() -> Option<u64> {
+    let mut usage = std::mem::MaybeUninit::uninit();
+    // SAFETY: `usage` is valid for writes.
+    let status = unsafe { libc::getrusage(libc::RUSAGE_THREAD, usage.as_mut_ptr()) };
+    // SAFETY: a successful call has initialized the field.
+    (status == 0).then(|| unsafe { (*usage.as_ptr()).ru_nvcsw } as u64)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn count_voluntary_switches() -> Option<u64> {
+    None
+}
+
 fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` is valid for writes.

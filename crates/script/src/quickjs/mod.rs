@@ -14,6 +14,7 @@
 mod allocation_sweep;
 mod allocator;
 mod budget;
+pub mod busy_clock;
 mod callbacks;
 mod context;
 mod cpu_clock;
