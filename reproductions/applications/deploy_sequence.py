@@ -14,20 +14,29 @@ def build_source(version, members, migration=None):
     return f"export class Item extends Persistent {{ static version = {version}; {members} {method} touchItem() {{}} }}\n{ROOT_SOURCE}"
 
 
-def run_sequence(first_source, steps, expected, allows_refusal=True, release_variable=None):
+def write_files(cluster, files):
+    for path, text in files.items():
+        cluster.write_file(path, text)
+
+
+def run_sequence(first_source, steps, expected, allows_refusal=True, release_variable=None, files=None):
     """Creates an Item under first_source, performs steps (sources and method names), and compares getValue() of the latest Item with expected.
 
     The node runs the binary in the environment variable release_variable, if that is given, until the step "upgradeNode".
+    files has the other modules by path. A step that is a dictionary replaces some of them.
     """
     def check_promise():
         current_binary = harness.BINARY
         if release_variable:
             harness.BINARY = os.path.realpath(os.environ[release_variable])
         with Cluster(1) as cluster:
+            write_files(cluster, files or {})
             cluster.deploy_source(first_source)
             item = cluster.fetch_result(cluster.root, "createItem")
             for step in steps:
-                if step == "createItem":
+                if isinstance(step, dict):
+                    write_files(cluster, step)
+                elif step == "createItem":
                     item = cluster.fetch_result(cluster.root, step)
                 elif step == "upgradeNode":
                     cluster.kill_node(1)

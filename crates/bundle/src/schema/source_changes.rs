@@ -50,7 +50,9 @@ type Outlines<'a> = BTreeMap<&'a str, Outline>;
 /// Describes a definition, an import or an export in which the bundles differ. Types, comments and layout are ignored.
 pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Option<String> {
     let entry_names = [earlier, later].map(|bundle| bundle.modules.first().map_or("", |module| &module.name));
+    let is_format_1 = earlier.schema.histories.is_empty();
     let find_change = |keeps_base_calls| {
+        let class_modules = earlier.classes.iter().map(|class| &*earlier.modules[class.module_index as usize].name);
         let [earlier, later] =
             [earlier, later].map(|bundle| {
                 let modules = bundle.modules.iter().filter(|module| !module.name.starts_with("vatline:"));
@@ -58,8 +60,11 @@ pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Optio
                     (&*module.name, Outline::parse_module(&undo_rewrites(&module.code, keeps_base_calls)))
                 }))
             });
-        find_extra_definition(&later, &earlier)
-            .or_else(|| find_extra_definition(&earlier, &later))
+        // Format 1 also has the modules that only supply types. They have no effects, and later compilers omit them.
+        let used_names = list_used_modules(&earlier, class_modules.chain([entry_names[0]]).collect());
+        let required_modules = earlier.iter().filter(|(name, _)| !is_format_1 || used_names.contains(*name));
+        find_extra_definition(later.iter(), &earlier)
+            .or_else(|| find_extra_definition(required_modules, &later))
             .or_else(|| find_unpaired_module([&earlier, &later], entry_names))
     };
     // The bundle does not tell whether a call outside `migrate` was removed.
@@ -67,9 +72,24 @@ pub(super) fn find_changed_definition(earlier: &Bundle, later: &Bundle) -> Optio
     find_change(keeps_base_calls).filter(|_| find_change(!keeps_base_calls).is_some())
 }
 
-fn find_extra_definition(outlines: &Outlines, others: &Outlines) -> Option<String> {
+/// Returns the modules in `pending_names`, and those from which they import values, directly or indirectly.
+fn list_used_modules<'a>(outlines: &'a Outlines, mut pending_names: Vec<&'a str>) -> BTreeSet<&'a str> {
+    let mut names = BTreeSet::new();
+    while let Some(name) = pending_names.pop() {
+        if let Some(outline) = outlines.get(name).filter(|_| names.insert(name)) {
+            let sources = outline.bindings.values().flat_map(|binding| &binding.source);
+            pending_names.extend(sources.chain(&outline.star_sources).map(String::as_str));
+        }
+    }
+    names
+}
+
+fn find_extra_definition<'a>(
+    mut outlines: impl Iterator<Item = (&'a &'a str, &'a Outline)>,
+    others: &Outlines,
+) -> Option<String> {
     let others: BTreeSet<_> = others.values().flat_map(|outline| &outline.definitions).collect();
-    outlines.iter().find_map(|(module_name, outline)| {
+    outlines.find_map(|(module_name, outline)| {
         Some(outline.definitions.iter().find(|definition| !others.contains(definition))?.format_excerpt(module_name))
     })
 }

@@ -199,6 +199,27 @@ fn the_first_deploy_needs_the_order_of_definitions_and_the_sources_of_star_expor
 }
 
 #[test]
+fn the_first_deploy_can_omit_a_module_that_only_supplies_types() {
+    let compile_with_import = |import: &str| {
+        let root = format!(
+            "import {{ Persistent }} from 'vatline'; {import} export default class Root extends Persistent {{}}"
+        );
+        let item = "import { Persistent } from 'vatline'; export class Item extends Persistent {}";
+        let files = [("app.ts", &*root), ("types.ts", "export enum State { Free, Sold }"), ("item.ts", item)];
+        vatline_compiler::compile_sources(&files).unwrap()
+    };
+    let later = compile_with_import("import type { State } from './types.ts';");
+    // The entry module of format 1 imports every module, also one that only supplies types.
+    plan_first_deploy(compile_with_import("import './types.ts';"), &later).unwrap();
+    for (import, expected) in
+        [("export { State } from './types.ts';", "State"), ("import type { Item } from './item.ts';", "Item")]
+    {
+        let message = plan_first_deploy(compile_with_import(import), &later).unwrap_err();
+        assert!(message.contains("the deploy changes") && message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn the_rewrites_of_a_later_compiler_are_no_change_of_the_source() {
     let source = "const CENTS = 100; enum Price { Unknown = -1, Album = Math.max(CENTS, 1) }
         const Tariff = class { #rate = 1; getRate() { return this.#rate; } };
