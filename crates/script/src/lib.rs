@@ -30,6 +30,7 @@ mod quickjs;
 mod random;
 mod renumbering;
 mod stack_trace;
+mod stale_properties;
 
 pub use engine::ScriptEngine;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};

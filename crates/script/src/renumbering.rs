@@ -174,24 +174,30 @@ impl<'a> Renumbering<'a> {
         })
     }
 
-    /// Returns a member whose old value remains at any index or key, while its new value is rarer than the old one was.
+    /// Returns a member whose old value remains at any index or key, while its new value is rarer than the old one was:
+    /// at that path, and in the whole cell, because a converted value can move to another path.
     fn find_moved_member(&self, values: [&Value; 2]) -> Option<&'a str> {
         let mut scalars = Scalars::new();
         for (index, value) in values.into_iter().enumerate() {
             self.collect_scalars([vec![ValueType::ROOT], vec![ValueType::ROOT]], value, index, &mut scalars);
         }
-        scalars.iter().find_map(|(ids, [before, after])| {
-            let (stored, deployed) =
-                (list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1]));
+        self.member_names.iter().copied().find(|name| {
+            let Some(new_value) = self.get_new_value(name) else { return false };
+            let old_value = &self.stored.enum_members[*name];
             let count_matches =
                 |values: &[&Value], guard| values.iter().filter(|value| is_literal(value, guard)).count();
-            self.member_names.iter().copied().filter(|name| self.may_have_enum(name, &stored, &deployed, &ids[1])).find(
-                |name| {
-                    let old_value = &self.stored.enum_members[*name];
-                    let is_missing = |new_value| count_matches(after, new_value) < count_matches(before, old_value);
-                    count_matches(after, old_value) > 0 && self.get_new_value(name).is_some_and(is_missing)
-                },
-            )
+            let (mut has_old_value, mut old_total, mut new_total) = (false, 0, 0);
+            for (ids, [before, after]) in &scalars {
+                let (stored, deployed) =
+                    (list_alternatives(self.stored, &ids[0]), list_alternatives(self.deployed, &ids[1]));
+                if self.may_have_enum(name, &stored, &deployed, &ids[1]) {
+                    let (old_count, new_count) = (count_matches(before, old_value), count_matches(after, new_value));
+                    has_old_value |= new_count < old_count && count_matches(after, old_value) > 0;
+                    old_total += old_count;
+                    new_total += new_count;
+                }
+            }
+            has_old_value && new_total < old_total
         })
     }
 
@@ -310,7 +316,7 @@ fn list_alternatives<'a>(value_type: &'a ValueType, ids: &[GuardId]) -> Vec<&'a 
     ids.iter().flat_map(|&id| value_type.iter_members(id)).map(|(_, guard)| guard).collect()
 }
 
-fn select_guards(guards: &[&Guard], selector: Selector) -> Vec<GuardId> {
+pub fn select_guards(guards: &[&Guard], selector: Selector) -> Vec<GuardId> {
     let select_guard = |guard: &&Guard| match (guard, selector) {
         (Guard::Array(id) | Guard::Set(id), Selector::Index(_))
         | (Guard::Map { key: id, .. }, Selector::MapKey)

@@ -233,7 +233,7 @@ impl ValueType {
 }
 
 impl Content {
-    fn list_types(&self) -> Vec<&ValueType> {
+    pub fn list_types(&self) -> Vec<&ValueType> {
         match self {
             Self::Value(value) | Self::List(value) => vec![value],
             Self::Map { key, value } => vec![key, value],

@@ -37,7 +37,12 @@ fn list_objects(content: &Content) -> Objects<'_> {
 
 /// Returns the names of the properties in `content` that the corresponding object types in `other` lack.
 pub(super) fn list_extra_properties<'a>(content: &'a Content, other: &Content) -> Vec<&'a str> {
+    list_extra_properties_with_holders(content, other).into_iter().map(|(_, name)| name).collect()
+}
+
+/// Like [`list_extra_properties`], with the [holder](Objects) before each name.
+pub(super) fn list_extra_properties_with_holders<'a>(content: &'a Content, other: &Content) -> Vec<(&'a str, &'a str)> {
     let other = list_objects(other);
     let is_extra = |property: &(&str, &str)| other.holders.contains(property.0) && !other.properties.contains(property);
-    list_objects(content).properties.into_iter().filter(is_extra).map(|(_, name)| name).collect()
+    list_objects(content).properties.into_iter().filter(is_extra).collect()
 }

@@ -124,7 +124,7 @@ impl Runner<'_> {
         let stored_values = state.stored_values.borrow();
         let Some(stored) = stored_values.get(field_name) else { return Ok(()) };
         let Some(value) = self.get_unassigned_field(instance, state, field_name)? else { return Ok(()) };
-        let properties = upgrade.stored_generation.details.stale_properties.get(field_name);
+        let properties = self.get_stale_properties(instance, upgrade, field_name);
         let name = format_field_name(field_name);
         let describe_field = || format!("{}.{name}", self.get_class(instance).name);
         let retained = match self.tables.get_attachment(&value) {

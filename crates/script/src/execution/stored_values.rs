@@ -11,16 +11,35 @@ use super::{Runner, objects::Instance, upgrades::UpgradeState};
 use crate::{
     migrations::Upgrade,
     quickjs::{JsResult, Kind, Value},
-    renumbering::{Renumbering, Selector, decode_cell, iter_path},
+    renumbering::{Renumbering, decode_cell, iter_path},
+    stale_properties::StaleProperties,
 };
+
+/// Is set in the mark of a leaf that may be stale. The other bits identify its field.
+const STALE_BIT: u32 = 1 << 31;
 
 /// The contents of one field before its migration.
 #[derive(Default)]
 pub struct StoredValues {
-    /// Those of its leaves. They differ if the field shares an object with another.
+    /// Those of its leaves, without [`STALE_BIT`]. They differ if the field shares an object with another.
     marks: FxHashSet<u32>,
     /// The containers within its arrays and sets, by identity, with their encodings. Empty without a renumbered enum.
     elements: FxHashMap<usize, (Value, CellValue)>,
+}
+
+impl StoredValues {
+    fn contains_leaf(&self, value: &Value) -> bool {
+        self.marks.contains(&(value.get_mark() & !STALE_BIT))
+    }
+}
+
+/// The state of [`Runner::mark_leaves`] for one field.
+struct Marking<'a> {
+    stored: StoredValues,
+    saves_elements: bool,
+    /// The [path](iter_path) to the current value.
+    indexes: Vec<usize>,
+    is_stale_path: &'a dyn Fn(&[usize]) -> bool,
 }
 
 /// Gets a value, and the [path](iter_path) from the field to it.
@@ -47,44 +66,71 @@ impl Runner<'_> {
         for field in fields.iter().filter(|field| is_renumbered(field) || is_stale(field)) {
             let key = self.get_field_key(instance, field.name.as_bytes())?;
             let Some(value) = self.get_field(instance, key.as_atom())? else { continue };
-            let mut stored = StoredValues::default();
+            let (is_stale, properties) = (is_stale(field), self.get_stale_properties(instance, upgrade, &field.name));
+            let root =
+                properties.filter(|_| is_container(&value)).and_then(|_| decode_cell(&self.encode_if_valid(&value)?));
+            let is_stale_path = &|indexes: &[usize]| {
+                is_stale
+                    && properties
+                        .zip(root.as_ref())
+                        .is_none_or(|(stale, root)| stale.contains_path(root, indexes, true))
+            };
+            let (stored, saves_elements) = (StoredValues::default(), is_renumbered(field));
+            let mut marking = Marking { stored, saves_elements, indexes: Vec::new(), is_stale_path };
             self.last_mark.update(|mark| mark + 1);
-            self.run_unrecorded(|| self.mark_leaves(value, is_renumbered(field), &mut stored))?;
-            state.stored_values.borrow_mut().insert(field.name.clone(), stored);
+            self.run_unrecorded(|| self.mark_leaves(value, &mut marking))?;
+            state.stored_values.borrow_mut().insert(field.name.clone(), marking.stored);
         }
         Ok(())
     }
 
+    /// Returns `None` unless only nested properties of the field `field_name` may be stale.
+    pub(super) fn get_stale_properties<'b>(
+        &'b self,
+        instance: &Instance,
+        upgrade: &'b Upgrade,
+        field_name: &str,
+    ) -> Option<StaleProperties<'b>> {
+        let properties = upgrade.stored_generation.details.stale_properties.get(field_name)?;
+        let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
+        let value_type = fields.iter().find(|field| field.name == field_name)?.content.list_types().pop()?;
+        Some(StaleProperties { value_type, properties })
+    }
+
     /// Returns the marked `value` if it is a leaf. A container is changed in place.
-    fn mark_leaves(&self, value: Value, saves_elements: bool, stored: &mut StoredValues) -> JsResult<Value> {
+    fn mark_leaves(&self, value: Value, marking: &mut Marking) -> JsResult<Value> {
         self.context.check_interrupt()?;
         if !is_container(&value) {
-            let value = if value.get_mark() == 0 { value.with_mark(self.last_mark.get()) } else { value };
-            stored.marks.insert(value.get_mark());
-            return Ok(value);
+            let mark = if value.get_mark() == 0 { self.last_mark.get() } else { value.get_mark() };
+            marking.stored.marks.insert(mark & !STALE_BIT);
+            let is_stale = (marking.is_stale_path)(&marking.indexes);
+            return Ok(value.with_mark(if is_stale { mark | STALE_BIT } else { mark }));
         }
         let (helpers, kind) = (&self.application.helpers, value.get_kind());
-        let mut mark_child = |child: Value| {
-            if saves_elements
+        let mut mark_child = |index: usize, child: Value| {
+            if marking.saves_elements
                 && matches!(kind, Kind::Array | Kind::Set)
                 && is_container(&child)
                 && let Some((identity, cell)) = child.get_identity().zip(self.encode_if_valid(&child))
             {
-                stored.elements.insert(identity, (child.clone(), cell));
+                marking.stored.elements.insert(identity, (child.clone(), cell));
             }
-            self.mark_leaves(child, saves_elements, stored)
+            marking.indexes.push(index);
+            let child = self.mark_leaves(child, marking);
+            marking.indexes.pop();
+            child
         };
         if matches!(kind, Kind::Map | Kind::Set) {
             let contents = helpers.list_contents.apply(std::slice::from_ref(&value))?;
             // The write of an entry does not replace its key.
             let is_key = |index: usize| kind == Kind::Map && index.is_multiple_of(2);
             let contents = (contents.elements()?.enumerate())
-                .map(|(index, child)| if is_key(index) { child } else { mark_child(child?) })
+                .map(|(index, child)| if is_key(index) { child } else { mark_child(index, child?) })
                 .collect::<JsResult<Vec<_>>>()?;
             helpers.replace_contents.apply(&[value.clone(), self.context.new_array(contents)?])?;
         } else {
-            for key in value.list_keys()? {
-                value.define(key.as_atom(), mark_child(value.get(key.as_atom())?)?)?;
+            for (index, key) in value.list_keys()?.iter().enumerate() {
+                value.define(key.as_atom(), mark_child(index, value.get(key.as_atom())?)?)?;
             }
         }
         Ok(value)
@@ -101,30 +147,28 @@ impl Runner<'_> {
         self.search_value(value, &mut Vec::new(), &mut |indexes, part| {
             let before = match part.get_identity().and_then(|identity| stored.elements.get(&identity)) {
                 Some((_, cell)) => decode_cell(cell),
-                None if stored.marks.contains(&part.get_mark()) => None,
+                None if stored.contains_leaf(part) => None,
                 None => return None,
             };
             changes.iter().find_map(|change| change.find_at_path(&root, indexes, before.as_ref()))
         })
     }
 
-    /// Returns the path of a leaf that `value`, whose encoding is `cell`, has retained from `stored`, or without `stored` of
-    /// any leaf. With `property_names`, only the leaves within those properties count.
+    /// Returns the path of a stale leaf that `value`, whose encoding is `cell`, has retained from `stored`, or without `stored` of
+    /// any leaf. With `properties`, only the leaves within those count.
     pub(super) fn find_retained_leaf(
         &self,
         (value, cell): (&Value, &[u8]),
         stored: Option<&StoredValues>,
-        property_names: Option<&Vec<String>>,
+        properties: Option<StaleProperties>,
     ) -> JsResult<Option<String>> {
         let root = decode_cell(cell).ok_or_else(|| self.fail_on_malformed("a value"))?;
         self.search_value(value, &mut Vec::new(), &mut |indexes, part| {
-            let iter_selectors = || iter_path(&root, indexes).map(|(selector, _)| selector);
-            let has_property =
-                |name: &String| iter_selectors().any(|other| other == Selector::Property(name.as_bytes()));
+            let is_stale = |stored: &StoredValues| stored.contains_leaf(part) && part.get_mark() & STALE_BIT != 0;
             let is_retained = !is_container(part)
-                && stored.is_none_or(|stored| indexes.is_empty() || stored.marks.contains(&part.get_mark()))
-                && property_names.is_none_or(|names| names.iter().any(has_property));
-            is_retained.then(|| iter_selectors().map(|selector| selector.to_string()).collect())
+                && stored.is_none_or(|stored| indexes.is_empty() || is_stale(stored))
+                && properties.is_none_or(|properties| properties.contains_path(&root, indexes, false));
+            is_retained.then(|| iter_path(&root, indexes).map(|(selector, _)| selector.to_string()).collect())
         })
     }
 

@@ -402,6 +402,60 @@ fn a_step_must_write_a_stale_property_in_each_element_and_no_other_property() {
 }
 
 #[test]
+fn a_step_can_recompute_a_stale_property_from_any_other_property() {
+    for (annotation, initializer, source, target) in [
+        ("{ cents: number; @ }", "{ cents: 5 }", "$.cents", "$.net"),
+        ("{ net: number; tax: { rate?: number; @ } }", "{ net: 5, tax: {} }", "$.net", "$.tax.net"),
+        ("Record<string, { cents: number; @ }>", "{ net: { cents: 5 } }", "$.net.cents", "$.net.net"),
+        ("{ cents: number; notes: any; @ }", "{ cents: 5, notes: { net: 1 } }", "$.cents", "$.net"),
+    ] {
+        let format_source = |version, property, members: &str| {
+            let declaration = format!("invoice: {} = {initializer};", annotation.replace('@', property));
+            format_item(&format!("static version = {version}; {declaration} {members}")).replace('$', "this.invoice")
+        };
+        let write = format!("{target} = {source};");
+        let mut cluster = Cluster::new(&format_source(1, "net?: number", &format!("computeNet() {{ {write} }}")));
+        let item = cluster.create_item();
+        cluster.harness.call_on(item, "computeNet", &[]).unwrap();
+        cluster.deploy(&format_source(1, "", &format!("pay() {{ {source}++; }}")));
+        cluster.harness.call_on(item, "pay", &[]).unwrap();
+        let mut run_step = |step: &str| {
+            let members = format!("getNet() {{ return {target}; }} migrate() {{ {step} }}");
+            cluster.deploy(&format_source(2, "net?: number", &members));
+            cluster.harness.call_on(item, "getNet", &[])
+        };
+        expect_failure(run_step(&format!("{target} ??= {source};")), ErrorCode::InvalidValue, "net may be stale");
+        expect_json(run_step(&write), "6");
+    }
+}
+
+#[test]
+fn a_converted_enum_member_can_move_to_another_part_of_its_field() {
+    for (declaration, step, list) in [
+        (
+            "({ kind: 'a'; state: State } | { kind: 'b'; state: State })[] = [{ kind: 'a', state: 1 }, { kind: 'a', state: 2 }]",
+            "for (const element of $) element.state++; $[1].kind = 'b';",
+            "$.map(({ state }) => state)",
+        ),
+        (
+            "{ open: State[]; closed: State[] } = { open: [1, 2], closed: [] }",
+            "$.open[0]++; $.closed.push($.open.pop()! + 1);",
+            "[...$.open, ...$.closed]",
+        ),
+    ] {
+        let format_source = |members, migration: &str| {
+            let item = format_item(&format!("states: {declaration}; list() {{ return {list}; }} {migration}"));
+            format!("enum State {{ {members} }} {}", item.replace('$', "this.states"))
+        };
+        let mut cluster = Cluster::new(&format_source("Free, Sold, Void", ""));
+        let item = cluster.create_item();
+        let migration = format!("static version = 2; migrate() {{ {step} }}");
+        cluster.deploy(&format_source("Free, Reserved, Sold, Void", &migration));
+        expect_json(cluster.harness.call_on(item, "list", &[]), "[2, 3]");
+    }
+}
+
+#[test]
 fn a_moved_enum_member_does_not_pass_for_a_converted_one() {
     for (declaration, list, moving_step, conversions) in [
         (
