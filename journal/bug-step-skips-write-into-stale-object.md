@@ -35,3 +35,9 @@ the results of its parsers. The tests fail if another release of QuickJS drops t
 
 **Costs:** a step needs `this.totals = this.totals` if it keeps a part on purpose, adds an element that a `Set` has already, or changes a `Date` or a `Uint8Array` in place.
 The unreleased bundle format 3 gained the names of stale properties.
+
+## What remains
+
+Keys have no marks, as the `deploys4` tester, a model, has shown. A stale key of a `Map` stays if its value is an empty container (`applications/step_leaves_stale_key`).
+A correct step that empties and refills the values of fixed keys performs the same writes, so an abort would also refuse that step.
+Likewise, an old enum number stays as a key if the `Map` equals the result of a conversion.

@@ -216,3 +216,14 @@ The assertion and its limit of 30 s are unchanged, and the script still fails wi
 Its bound is now [in requests instead of time](bug-quiet-vats-refused-in-burst.md#three-more-causes), so three tests have the new exact counts.
 `new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones` and its counterpart in TypeScript expect three free requests of a vat instead of two.
 `warmup_ends_for_a_client_that_repeats_no_vat` expects the end after 8,192 requests instead of 250 ms, and has a new counterpart.
+
+## Second reading of b85a05d and 7a45594
+
+By the `deploys4` tester, a model, which wrote neither.
+
+| Test | Verdict |
+|---|---|
+| `format_3_is_stable` | As strict: it compares the exact bytes in both directions, with values in both new parts. No release has that format |
+| `a_failed_installation_is_reported` | As strict: it checks the same node, version and cause, and a new test of the server checks what the client returns. The other tests of the directory no longer fail on an installation error, which only this test's bundle causes |
+
+That tester then added the holder of a stale property to `format-3.bin` and its bundle, for [a fix](bug-recomputed-property-aborts.md). The assertions are unchanged.
