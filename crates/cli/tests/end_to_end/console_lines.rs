@@ -4,7 +4,7 @@ use std::{fs, thread};
 
 use serde_json::json;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, wait_until};
 
 const SOURCE: &str = r#"
 import { Persistent, PersistentMap, create, type Ref } from "vatline";
@@ -26,12 +26,17 @@ export class Position extends Persistent {
 export default class Root extends Persistent { createPosition() { return create(Position, [], { newVat: true }); } }
 "#;
 
-/// Runs `worker_count` concurrent loops over `modes` on each of three pairs of vats.
-fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
+fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start(3);
     let path = cluster.path.join("positions.ts");
     fs::write(&path, SOURCE).unwrap();
     cluster.run(&["deploy", path.to_str().unwrap()]);
+    cluster
+}
+
+/// Runs `worker_count` concurrent loops over `modes` on each of three pairs of vats.
+fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
+    let cluster = start_cluster();
     let positions = [(); 6].map(|()| cluster.run(&["call", "root", "createPosition"]));
     let send_request = |pair: &[String], label: String, mode: &str| {
         let request = json!({"ref": pair[0], "method": "logPair", "args": [{"$ref": pair[1]}, label, mode]});
@@ -88,4 +93,31 @@ fn every_kind_of_verdict_publishes_only_its_own_lines() {
 #[test]
 fn calls_on_hot_objects_publish_only_the_lines_of_their_commits() {
     check_lines(16, 40, &["write"]);
+}
+
+#[test]
+fn call_has_no_line_until_a_majority_has_logged_it() {
+    let cluster = start_cluster();
+    let position = cluster.run(&["call", "root", "createPosition"]);
+    let send_call = |node, label: &str| {
+        let arguments = json!([{"$ref": position}, label, "write"]);
+        cluster
+            .post(
+                node,
+                "/v1/call",
+                json!({"ref": position, "method": "logPair", "args": arguments, "timeout_ms": 2000}),
+            )
+            .0
+    };
+    let mut leader = 0;
+    wait_until(|| {
+        leader = cluster.find_leader(&position);
+        send_call(leader, "committed");
+        cluster.run(&["logs", "--node", &leader.to_string()]).contains("committed")
+    });
+
+    (1..=3).filter(|&node| node != leader).for_each(|node| cluster.pause_node(node));
+    assert_ne!(send_call(leader, "proposed"), 200);
+    let lines = cluster.run(&["logs", "--node", &leader.to_string()]);
+    assert!(lines.contains("committed") && !lines.contains("proposed"), "lines={lines}");
 }

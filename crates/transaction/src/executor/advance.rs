@@ -284,6 +284,8 @@ impl Executor {
             ) {
                 Ok(()) => {
                     leader.commit_directly(context.services, context.host, &footprint);
+                    let console_lines = std::mem::take(&mut transaction.console_lines);
+                    leader.publish_after_commit(context.services, context.host, console_lines);
                     context.services.counters.single_timeline_commits_total += u64::from(verdict.is_ok());
                     self.answer_with_verdict(context, transaction, verdict, Durability::Proposed);
                 }

@@ -52,7 +52,7 @@ use vatline_commit::{
     stream::{Envelope, Participant, SequencerMessage},
 };
 use vatline_model::{
-    Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
+    ConsoleLine, Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
     admin::transaction::DeadLetterCount, client::ResponseBody,
 };
 
@@ -77,6 +77,7 @@ pub(crate) enum Gated {
     RespondJointly(std::sync::Arc<JointResponse>),
     Reply(NodeId, Reply),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
+    Publish(Vec<ConsoleLine>),
 }
 
 /// The latest call of `request_commit` for one entry.
@@ -299,6 +300,13 @@ impl Leader {
         self.after_paced_commit(services, host, Gated::Respond(requester, body));
     }
 
+    /// Publishes the `lines` of a direct commit, unless its entry may be lost.
+    pub fn publish_after_commit(&mut self, services: &mut Services, host: &mut Host, lines: Vec<ConsoleLine>) {
+        if !lines.is_empty() {
+            self.after_paced_commit(services, host, Gated::Publish(lines));
+        }
+    }
+
     /// Returns true if the writes up to `clock` are committed.
     pub fn has_committed_writes(&self, clock: Timestamp) -> bool {
         clock < self.committed_clock
@@ -344,6 +352,7 @@ impl Gated {
             Self::Send { timeline, request, is_deferrable } => {
                 _ = services.router.send_request(host, timeline, request, is_deferrable)
             }
+            Self::Publish(lines) => host.engine.publish_console_lines(lines),
         }
     }
 }

@@ -306,7 +306,7 @@ impl SequencingTimeline {
         host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
         if self.open.pending_count == 0 && executed.iter().all(|executed| executed.amendments.is_empty()) {
             leader.commit_directly(services, host, &footprint);
-            host.engine.publish_console_lines(console_lines);
+            leader.publish_after_commit(services, host, console_lines);
             effects.extend(executed.into_iter().map(|Executed { attempt, is_contended, .. }| {
                 let commit = Commit { attempt, slot: Slot { timestamp, index: 0 }, branches: Vec::new(), is_contended };
                 SequencerEffect::Send(Envelope::Learner(attempt, LearnerMessage::Chosen(commit)), Gate::Commit)
