@@ -48,10 +48,16 @@ Six in `crates/script/tests/engine/reordered_writes.rs`, besides those of sums. 
 ## Costs
 
 A first execution tests one more flag for each property access, which is not measured. In single runs of a debug build, a call with reordered pushes and six million loop iterations
-took 5.4 s instead of 1.2 s. If tracing exceeds a limit, the schedules run again without it, and then only a permutation of the racing arrays commits.
+took 5.4 s instead of 1.2 s. If tracing exceeds a limit, the schedules run again without it, and [local state is not compared](bug-long-call-aborts-reordered-writes.md).
 Tracing made 5,000 jobs under `p-map` exceed the CPU limit, since each comparison of two strands walked their ancestors. With jump pointers, a log of them takes 0.6 s instead of 5.6 s.
 
 ## What remains
 
 State that only a package's async functions write can still give its sequential value (`applications/package_state_gets_sequential_value`). The third option above was the attempt.
 The objects that a package creates while it loads are not traced either.
+
+The `programs4` tester, a model, found two more cases that commit the sequential value. So does a call whose [trace exceeds a limit](bug-long-call-aborts-reordered-writes.md).
+
+- Each function assigns one variable in the same statement (`applications/last_assignment_gets_sequential_value`). The trace has no values, so `last = n` looks like `hasFailed = true`, which must commit.
+  A hash of each assigned value would tell them apart for primitives. It was not tried.
+- The state is a promise that several functions resolve, or a property of a function or an `Error`. Those are not traced.

@@ -8,6 +8,12 @@ async function runAll<T>(isSequential: boolean, functions: (() => Promise<T>)[])
   for (const run of functions) results.push(await run());
   return results;
 }
+function runFinishingInReverse(peer: Ref<Peer>, isSequential: boolean, step: (amount: number) => unknown) {
+  return runAll(isSequential, [1, 2, 3].map((amount) => async () => {
+    for (let index = amount; index < 4; index++) await peer.getBalance();
+    return await step(amount);
+  }));
+}
 export class Peer extends Persistent {
   balance = 0;
   getBalance() { return this.balance; }
@@ -19,13 +25,14 @@ export default class Root extends Persistent {
 }"""
 
 
-def check_sequential_results(members, expected_results):
+def check_sequential_results(members, expected_results, allows_abort=True):
     """Calls each method of expected_results with a new Peer. Returns (has_held, summary)."""
     with Cluster(3) as cluster:
         cluster.deploy_source(SOURCE % members)
         differences = {}
         for method, expected in expected_results.items():
             reply = cluster.call_method(cluster.root, method, cluster.fetch_result(cluster.root, "createPeer"), IS_CONTROL)
-            if reply.result != expected and (IS_CONTROL or reply.code != "unawaited_call"):
+            if reply.result != expected and (IS_CONTROL or not allows_abort or reply.code != "unawaited_call"):
                 differences[method] = reply.code or reply.result
-        return not differences, f"expected {expected_results} or unawaited_call, got differences={differences}"
+        alternative = " or unawaited_call" if allows_abort else ""
+        return not differences, f"expected {expected_results}{alternative}, got differences={differences}"

@@ -23,6 +23,7 @@ unsafe extern "C" {
     fn JS_GetTracedInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_GetLatestInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_IsLibraryJob(runtime: *mut qjs::JSRuntime) -> bool;
+    fn JS_MayTestResult(context: *mut qjs::JSContext) -> bool;
     fn JS_FindSumStore(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
     fn JS_WatchValue(value: qjs::JSValue);
@@ -77,6 +78,12 @@ impl Context {
     pub fn get_latest_instruction(&self) -> Option<Instruction> {
         // SAFETY: the context is live.
         unsafe { JS_GetLatestInstruction(self.as_raw()) }
+    }
+
+    /// Returns whether the first use of the result of the [latest instruction](Self::get_latest_instruction) can be a condition.
+    pub fn may_test_result(&self) -> bool {
+        // SAFETY: the context is live.
+        unsafe { JS_MayTestResult(self.as_raw()) }
     }
 
     /// Returns whether an async function or a job of a package is running, rather than a function that the application called.

@@ -500,21 +500,97 @@ fn library_state_counts_unless_only_its_own_async_functions_write_it() {
     expect_failure(harness.call("run", &[parse_json("5")]), ErrorCode::UnawaitedCall, "race on");
 }
 
-#[test]
-fn log_commits_although_its_trace_exceeds_the_heap_limit() {
+/// Returns a harness whose functions execute `step` out of order, and whose traced executions exceed the heap limit.
+fn create_untraceable_harness(step: &str) -> Harness {
     let limits =
         Limits { heap_bytes: 16 << 20, cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Background) };
     let source = "export default class Root extends Persistent {
-          log = []; touch() {}
+          total = 0; log = []; touch() {}
           async run() {
             await Promise.all([1, 2, 3].map(async (n) => {
               const numbers = [];
               for (let index = n; index < 4; index++) await getRef(this).touch();
               while (numbers.length < 60000) numbers.push(n);
-              this.log.push(n);
+              STEP;
             }));
             return this.log;
           }
         }";
-    Harness::with_engine(ScriptEngine::with_limits(Lane::Background, limits), source).expect_result("run", "[1, 2, 3]");
+    Harness::with_engine(ScriptEngine::with_limits(Lane::Background, limits), &source.replace("STEP", step))
+}
+
+#[test]
+fn log_commits_although_its_trace_exceeds_the_heap_limit() {
+    create_untraceable_harness("this.log.push(n)").expect_result("run", "[1, 2, 3]");
+}
+
+#[test]
+fn ids_and_balances_commit_although_their_trace_exceeds_the_heap_limit() {
+    create_untraceable_harness("this.log.push({ n, id: this.total++ })")
+        .expect_result("run", r#"[{"n": 1, "id": 0}, {"n": 2, "id": 1}, {"n": 3, "id": 2}]"#);
+    create_untraceable_harness("this.log.push(this.total += n)").expect_result("run", "[1, 3, 6]");
+}
+
+/// A declaration, a conditional update, and an expression that is then 3.
+const CONDITIONAL_UPDATES: [(&str, &str, &str); 8] = [
+    ("let rate;", "rate ??= await peer.echo(3);", "rate"),
+    (
+        "const rates = {};",
+        "rates.euro ??= await peer.echo(3); await peer.touch(); console.log(rates.euro);",
+        "rates.euro",
+    ),
+    ("const rates = new Map();", "if (!rates.has(1)) rates.set(1, await peer.echo(3));", "rates.get(1)"),
+    (
+        "const rates = new Map();",
+        "let rate = rates.get('euro'); if (rate === undefined) { rate = await peer.echo(3); rates.set('euro', rate); }",
+        "rates.get('euro')",
+    ),
+    (
+        "const rates = new Map();",
+        "if (!rates.has(peer)) await peer.echo(3).then((rate) => { rates.set(peer, rate); });",
+        "rates.get(peer)",
+    ),
+    ("let maximum = 0;", "if (n > maximum) maximum = n;", "maximum"),
+    ("let best;", "if (!best || n > best.n) best = { n };", "best.n"),
+    ("let hasLarge = false;", "hasLarge ||= n === 3;", "3 * hasLarge"),
+];
+
+#[test]
+fn ids_and_balances_commit_next_to_conditional_updates_of_local_state() {
+    for (declaration, update, result) in CONDITIONAL_UPDATES {
+        for (entry, expected_values) in
+            [("{ n, value: ++this.total }", "1, 2, 3"), ("{ value: this.total += n }", "1, 3, 6")]
+        {
+            let body = format!(
+                "{declaration} await runAll(async (n) => {{ await finishInReverse(n); {update} this.log.push({entry}); }});
+                 return [{result}, ...this.log.map((entry) => entry.value)];"
+            );
+            create_harness(&body, false).expect_result("run", &format!("[3, {expected_values}]"));
+        }
+    }
+}
+
+#[test]
+fn large_numbers_are_separate_keys_of_a_local_map() {
+    let body = "const amounts = new Map();
+        await runAll(async (n) => {
+          await finishInReverse(n); amounts.set(1e12 + n, n); await peer.touch(); this.log.push(this.total += amounts.get(1e12 + n));
+        });
+        return this.log;";
+    create_harness(body, false).expect_result("run", "[1, 3, 6]");
+}
+
+#[test]
+fn local_read_that_guards_no_write_aborts() {
+    for (step, loader) in [
+        ("this.log.push(n + fee); if (n === 3) fee = 5;", ""),
+        ("const old = fee; await peer.touch(); await peer.touch(); fee = old + n; this.log.push(n);", ""),
+        ("this.log.push(fee ? n : -n);", "if (!fee) fee = await peer.echo(5);"),
+    ] {
+        let body = format!(
+            "let fee = 0; const load = async () => {{ {loader} }};
+             await Promise.all([runAll(async (n) => {{ await finishInReverse(n); {step} }}), load()]); return fee;"
+        );
+        create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    }
 }

@@ -2,6 +2,9 @@
 //!
 //! Local state is the captured variables, and the objects that are in no field. Worker pools race on it on purpose, so a race
 //! is no failure. But if another schedule gives an observation other writes, the program means something else under it.
+//!
+//! A **guard** of a write is an instruction at which the writer has tested the location, such as the lookup in a cache or the
+//! comparison with a maximum. A strand that sees the write there makes the same conditional update, which is no observation.
 
 use std::num::Wrapping;
 
@@ -84,12 +87,17 @@ struct History {
     is_deleted: bool,
     /// That of the first write in the newest segment that has one.
     write_instruction: Option<Instruction>,
+    /// Those of that write.
+    guards: SmallVec<[Instruction; 2]>,
+    /// The observations of the newest write.
+    current_read_count: u64,
     segment: u32,
     is_read_in_segment: bool,
     is_written_in_segment: bool,
     /// A read in `segment` that no write has followed.
     unclassified_read: Option<Position>,
     is_library_read: bool,
+    is_guard_read: bool,
     /// Whether an observation may precede the first write. In a cache, none does.
     has_initial_observation: bool,
     /// The observations of an input that have seen a later write.
@@ -109,23 +117,45 @@ impl History {
     /// `creation` is the position at which the owner of the location was created.
     fn classify_read(&mut self, strands: &Strands, creation: Position) {
         let Some((read, write)) = self.unclassified_read.take().zip(self.latest_write) else { return };
+        if self.is_guard_read {
+            return;
+        }
         let [read_branch, write_branch] = strands.find_branches([read, write]);
         let is_write_later = write_branch.time > read_branch.time;
         self.observations.reads.has_race |= is_write_later;
-        self.observations.reads.hash += compute_hash(self.write_count);
+        self.current_read_count += 1;
         // No input is what a strand learns about its descendants, or finds in a queue's node that a later strand has created.
         let is_from_descendant = read_branch == read && !is_write_later;
         if !is_from_descendant && !self.is_library_read && strands.compare(creation, read).is_le() {
             self.observations.inputs.has_race |= is_write_later;
             self.observations.inputs.hash += compute_hash((self.write_count, self.write_instruction));
-            self.overtaken_read_count += u64::from(is_write_later);
+            self.overtaken_read_count += u64::from(is_write_later && !self.is_cache_entry());
         }
         strands.advance(&mut self.latest_observation, read);
         add_strand(&mut self.observers, read);
     }
 
+    /// Adds the observations of the newest write, which `write_number` identifies, to the digest.
+    fn flush_reads(&mut self, write_number: u32) {
+        self.observations.reads.hash +=
+            Wrapping(std::mem::take(&mut self.current_read_count)) * compute_hash(write_number);
+    }
+
+    /// Returns whether `read` is at a guard, or its strand has been at a guard of the only write.
+    fn has_passed_guard(&self, read: &LocalAccess) -> bool {
+        let is_guard = |instruction| self.guards.contains(&instruction);
+        !self.guards.is_empty()
+            && (read.instruction.is_some_and(is_guard)
+                || self.write_count == 1 && read.iter_earlier_tests(self.is_cache_entry()).any(is_guard))
+    }
+
+    /// Returns whether the newest write followed its guard after an `await`.
+    fn is_cache_entry(&self) -> bool {
+        self.is_assigned && !self.guards.is_empty()
+    }
+
     fn add_access(&mut self, access: &LocalAccess, event: LocalEvent, creation: Position) {
-        let &LocalAccess { context, strands, position, segment } = access;
+        let &LocalAccess { context, strands, position, segment, instruction, .. } = access;
         if std::mem::replace(&mut self.segment, segment) != segment {
             self.classify_read(strands, creation);
             (self.is_read_in_segment, self.is_written_in_segment) = (false, false);
@@ -134,6 +164,7 @@ impl History {
             if !std::mem::replace(&mut self.is_read_in_segment, true) && !self.is_written_in_segment {
                 self.unclassified_read = Some(position);
                 self.is_library_read = context.is_library_job();
+                self.is_guard_read = self.has_passed_guard(access);
             }
             return;
         }
@@ -142,8 +173,19 @@ impl History {
         }
         if !std::mem::replace(&mut self.is_written_in_segment, true) {
             self.is_assigned = event == LocalEvent::Write && !self.is_read_in_segment;
-            self.write_count = if self.is_deleted { 1 } else { self.write_count + 1 };
-            let previous = std::mem::replace(&mut self.write_instruction, context.get_latest_instruction());
+            self.guards = access.iter_earlier_tests(false).collect();
+            if self.is_cache_entry() {
+                // Another strand can look up this key where this one has looked up another.
+                self.guards = access.iter_earlier_tests(true).collect();
+            }
+            let previous = std::mem::replace(&mut self.write_instruction, instruction);
+            // The strands that have missed one entry of a cache make one write together.
+            let is_duplicate =
+                self.is_cache_entry() && previous == instruction && self.writers.last() != Some(&position.strand);
+            if !is_duplicate {
+                self.flush_reads(self.write_count);
+                self.write_count = if self.is_deleted { 1 } else { self.write_count + 1 };
+            }
             if self.write_count > 1 && previous != self.write_instruction {
                 self.observations.writes.hash += compute_hash((self.write_count, self.write_instruction));
             }
@@ -160,6 +202,8 @@ impl History {
     }
 
     fn into_observations(mut self) -> Observations {
+        // The number of conditional updates depends on the schedule.
+        self.flush_reads(if self.guards.is_empty() { self.write_count } else { u32::MAX });
         self.writers.sort_unstable();
         if self.writers.iter().chain(&self.observers).all(|strand| Some(strand) == self.writers.first()) {
             (self.observations.reads.hash, self.observations.writes.hash) = Default::default();
@@ -172,12 +216,32 @@ impl History {
     }
 }
 
-/// The running code.
+/// The address and the generation of an owner, and a member of it.
+type LocalLocation = ((usize, u32), usize);
+/// For each strand, the location that each instruction has tested last.
+type LatestTests = FxHashMap<u32, FxHashMap<Instruction, LocalLocation>>;
+
+/// An access of the running code.
 struct LocalAccess<'a> {
     context: &'a Context,
     strands: &'a Strands,
     position: Position,
     segment: u32,
+    instruction: Option<Instruction>,
+    location: LocalLocation,
+    latest_tests: &'a LatestTests,
+}
+
+impl LocalAccess<'_> {
+    /// Iterates over the instructions at which the running strand has tested the location, or any member of its owner.
+    fn iter_earlier_tests(&self, includes_other_members: bool) -> impl Iterator<Item = Instruction> {
+        let (owner, member) = (self.location.0, if includes_other_members { ALL_MEMBERS } else { self.location.1 });
+        let readers = [Some(self.position.strand), self.strands.find_callback_parent(self.position.strand)];
+        let reads = readers.into_iter().filter_map(|strand| self.latest_tests.get(&strand?)).flatten();
+        reads
+            .filter(move |(_, read)| read.0 == owner && [read.1, ALL_MEMBERS].contains(&member))
+            .map(|(&instruction, _)| instruction)
+    }
 }
 
 /// The reads of a member before its first write.
@@ -190,6 +254,8 @@ struct InitialRead {
 /// A variable or an object.
 #[derive(Default)]
 struct Owner {
+    /// Distinguishes the owners that have had one address.
+    generation: u32,
     creation: Position,
     /// Of any member. It stands for the reads of a member before its first write.
     latest_read: Option<Position>,
@@ -280,23 +346,48 @@ pub struct Locals {
     observations: Observations,
     /// Unlike the detector's, it ends at each event of a strand, so that it is the same code under each schedule.
     pub segment: u32,
+    is_test_by_instruction: FxHashMap<Instruction, bool>,
+    latest_tests: LatestTests,
+    test_capacity: usize,
     history_count: usize,
     charged_bytes: usize,
 }
 
 impl Locals {
     /// Returns the number of added bytes.
-    fn add_event(&mut self, access: &LocalAccess, address: usize, member: usize, event: LocalEvent) -> usize {
+    fn add_event(
+        &mut self,
+        context: &Context,
+        strands: &Strands,
+        position: Position,
+        (address, member): (usize, usize),
+        event: LocalEvent,
+    ) -> usize {
         let owner = self.owners.entry(address).or_default();
         let old_history_count = owner.histories.capacity();
         if event == LocalEvent::Creation {
-            let replaced = std::mem::replace(owner, Owner { creation: access.position, ..Owner::default() });
-            self.observations = self.observations.merge(replaced.into_observations(access.strands));
-        } else if owner.creation != access.position {
-            owner.add_access(access, member, event);
+            let generation = owner.generation.wrapping_add(1);
+            let replaced = std::mem::replace(owner, Owner { creation: position, generation, ..Owner::default() });
+            self.observations = self.observations.merge(replaced.into_observations(strands));
+        } else if owner.creation != position {
+            let (segment, instruction, latest_tests) =
+                (self.segment, context.get_latest_instruction(), &self.latest_tests);
+            let location = ((address, owner.generation), member);
+            let access = LocalAccess { context, strands, position, segment, instruction, location, latest_tests };
+            owner.add_access(&access, member, event);
+            if let (LocalEvent::Read, Some(instruction)) = (event, instruction)
+                && *self.is_test_by_instruction.entry(instruction).or_insert_with(|| context.may_test_result())
+            {
+                let reads = self.latest_tests.entry(position.strand).or_default();
+                self.test_capacity -= reads.capacity();
+                reads.insert(instruction, location);
+                self.test_capacity += reads.capacity();
+            }
         }
         self.history_count = self.history_count + owner.histories.capacity() - old_history_count;
-        let byte_count = self.owners.capacity() * size_of::<Owner>() + self.history_count * size_of::<History>();
+        let byte_count = self.owners.capacity() * size_of::<Owner>()
+            + self.history_count * size_of::<History>()
+            + self.test_capacity * size_of::<(Instruction, LocalLocation)>();
         let added_bytes = byte_count.saturating_sub(self.charged_bytes);
         self.charged_bytes += added_bytes;
         added_bytes
@@ -314,13 +405,8 @@ impl Runner<'_> {
         let Some(state) = state.as_deref_mut() else { return };
         for detector in &mut state.detectors {
             let Some(locals) = &mut detector.locals else { continue };
-            let access = LocalAccess {
-                context: self.context,
-                strands: &state.strands,
-                position: detector.position,
-                segment: locals.segment,
-            };
-            let added_bytes = locals.add_event(&access, address, member, event);
+            let added_bytes =
+                locals.add_event(self.context, &state.strands, detector.position, (address, member), event);
             if added_bytes > 0 {
                 self.context.budget().charge_heap(added_bytes);
             }

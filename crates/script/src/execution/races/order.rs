@@ -29,6 +29,11 @@ impl Strands {
         self.0.get((id as usize).checked_sub(1)?)
     }
 
+    /// Returns the parent of a strand within a callback, whose work it may continue.
+    pub fn find_callback_parent(&self, id: u32) -> Option<u32> {
+        self.get(id).filter(|strand| strand.is_within_callback).map(|strand| strand.start.strand)
+    }
+
     fn count_ancestors(&self, id: u32) -> u32 {
         self.get(id).map_or(0, |strand| strand.ancestor_count)
     }

@@ -9,10 +9,11 @@
 //! - It has the records of a valid JavaScript execution. Their scalars suffice unless a strand depends on the later code
 //!   of its parent, and another serial execution has those records.
 //! - Unless it differs from the concurrent execution only in the order of racing writes, it has the same local inputs. Unless it
-//!   has the same scalars, all local observations are the same in it, or in the valid execution that confirms it.
+//!   has the same scalars, all local observations are the same in it, or in the valid execution that confirms it. Neither is
+//!   checked if their trace exceeds a limit.
 //! - The reads of all executions are validated with the one that commits.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use rustc_hash::FxHashMap;
 use vatline_model::{ErrorCode, Execution, Failure, Turn};
@@ -46,6 +47,7 @@ pub fn run_checked(
         return execution;
     }
     let max_event_count = Some(MAX_EVENT_RATIO * (replay.event_count.get() + MAX_EVENT_RATIO));
+    let has_different_locals = Cell::new(false);
     let mut select_execution = |is_traced| {
         let mut trials = Trials {
             execute: &mut |schedule, draw_indexes| {
@@ -57,6 +59,7 @@ pub fn run_checked(
                 )
             },
             is_traced,
+            has_different_locals: &has_different_locals,
             allows_waiting: false,
             by_schedule: FxHashMap::default(),
             latest_execution: None,
@@ -87,8 +90,9 @@ struct Trial {
 /// Executes each schedule when it is first needed.
 struct Trials<'a> {
     execute: &'a mut dyn FnMut(Schedule, DrawIndexes) -> (Execution, Replay),
-    /// Without it, no local observations count as equal.
     is_traced: bool,
+    /// Whether two traced executions have had different local observations. It stands for those of the untraced ones.
+    has_different_locals: &'a Cell<bool>,
     allows_waiting: bool,
     /// `None` if the execution has failed.
     by_schedule: FxHashMap<Schedule, Option<Trial>>,
@@ -191,10 +195,13 @@ impl Trials<'_> {
 
     /// Compares the local observations of `schedule` with those of the concurrent execution.
     fn compare_locals(&self, schedule: Schedule, compare: fn(&Observations, &Observations) -> bool) -> bool {
-        self.is_traced
-            && self
-                .get_trial_pair(schedule, Schedule::Concurrent)
-                .is_some_and(|(trial, concurrent)| compare(&trial.local_observations, &concurrent.local_observations))
+        let Some((trial, concurrent)) = self.get_trial_pair(schedule, Schedule::Concurrent) else { return false };
+        if !self.is_traced {
+            return !self.has_different_locals.get();
+        }
+        let is_equal = compare(&trial.local_observations, &concurrent.local_observations);
+        self.has_different_locals.update(|was_different| was_different || !is_equal);
+        is_equal
     }
 
     /// Returns whether the order of the writes to arrays in fields explains why `schedule` differs from the concurrent execution.
