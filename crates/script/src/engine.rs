@@ -151,7 +151,8 @@ impl Engine for ScriptEngine {
             (shortage.map_or(execution, Execution::Failed), replay)
         });
 
-        let is_complete = matches!(execution, Execution::Returned(_) | Execution::Failed(_));
+        let is_complete =
+            matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_));
         self.console_lines = if is_complete { console_lines } else { Vec::new() };
         if retained_bytes > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
             self.reload_application();

@@ -18,6 +18,7 @@ export class Position extends Persistent {
     const line = `${label} ${await other.addAmount(amount)} ${this.addAmount(amount)}`;
     console.log(line);
     if (mode === "throw") throw new Error(line);
+    if (mode === "missing") await (other as any).missingMethod();
     if (mode === "large") for (let index = 0; index < 5000; index++) this.rows.set(index, index);
     if (mode === "limit") for (let index = 0; index < 126_000; index++) this.rows.set(index, index);
     return line;
@@ -63,8 +64,9 @@ fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
         let actual = Vec::from_iter(lines.iter().filter(|line| line.split(' ').next() == Some(label)));
         let is_thrown = answer["error"]["code"] == "application_error";
         let expected = if is_thrown { &answer["error"]["message"] } else { &answer["result"] };
+        let has_executed = matches!(answer["error"]["code"].as_str(), Some("limit_exceeded" | "method_not_allowed"));
         match actual[..] {
-            [] if expected.is_null() && answer["error"]["code"] != "limit_exceeded" => {}
+            [] if expected.is_null() && !has_executed => {}
             [] => missing_labels.push(label),
             [line] => {
                 let words = Vec::from_iter(line.split(' '));
@@ -88,6 +90,11 @@ fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
 #[test]
 fn every_kind_of_verdict_publishes_only_its_own_lines() {
     check_lines(1, 19, &["write", "read", "write", "query", "write", "throw", "write", "large", "write", "limit"]);
+}
+
+#[test]
+fn call_of_a_missing_method_publishes_the_earlier_lines() {
+    check_lines(1, 2, &["missing"]);
 }
 
 #[test]
