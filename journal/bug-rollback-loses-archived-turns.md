@@ -18,11 +18,4 @@ Uploading both histories was rejected: readers choose objects by index, and woul
 
 **Test.** `a_run_stays_in_the_spool_if_the_archive_has_another_history` failed before the fix.
 
-## Followers
-
-`backup/follower_skips_turns_after_rollback` is open: the follower got 5 of 10 new calls, without an error. No fix was built.
-
-- Refusing a position beyond the end helps only until the timeline has as many turns again, as it has in the script.
-- The nodes cannot reliably choose a new id, because the witness can go back with the data.
-- A fix exists: a digest beside each position, which the node checks against the turn at that index. It changes the cursor's format, the page request
-  and both clients, and needs a rule for a turn that has expired. That was too large to test in this release.
+Followers of the record had [the same mistake](bug-follower-skips-turns-after-rollback.md).

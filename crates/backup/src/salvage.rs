@@ -143,7 +143,8 @@ impl<'a> SurvivorReader<'a> {
     async fn connect(client: &Client, salvaged_runs: &'a SalvagedRuns, describe_run: DescribeRun) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
         let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
-        let request = AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false });
+        let request =
+            AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false, witness: None });
         let replies =
             client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
         let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();

@@ -75,7 +75,7 @@ impl RecordService {
         let (store, class_names) = (self.store.clone(), self.class_names.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
-            RecordRequest::CountTurns { mut timelines, includes_pending } => {
+            RecordRequest::CountTurns { mut timelines, includes_pending, witness } => {
                 timelines.iter_mut().for_each(|timelines| timelines.sort_unstable());
                 let is_listed =
                     |timeline: &_| timelines.as_ref().is_none_or(|listed| listed.binary_search(timeline).is_ok());
@@ -87,8 +87,12 @@ impl RecordService {
                 counts.retain(|(timeline, _)| is_listed(timeline));
                 let last_terms = replicator.iter_last_terms().filter(|(timeline, _)| is_listed(timeline)).collect();
                 let leadership = node.describe_leadership(is_listed, includes_pending);
+                let (cluster_id, earlier_witness, witness) =
+                    (self.cluster_id.clone(), witness, replicator.encode_log_witness());
+                let is_rolled_back =
+                    witness.as_ref().and(earlier_witness).map(|earlier| replicator.is_rolled_back(&earlier));
                 let body =
-                    build_reply(Ok(TurnCounts { cluster_id: self.cluster_id.clone(), counts, last_terms, leadership }));
+                    build_reply(Ok(TurnCounts { cluster_id, counts, last_terms, leadership, witness, is_rolled_back }));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
             }
             RecordRequest::Read(request) => {

@@ -83,6 +83,8 @@ export interface RecordCursor {
   cluster_id?: string | null;
   /** The index of the last turn that was read in each timeline. */
   positions: Record<number, number>;
+  /** The state of each node's log when the turns were counted. Nodes that return to older data use indexes again. */
+  witnesses?: Record<number, string>;
 }
 
 export interface FollowOptions {
@@ -117,6 +119,8 @@ interface TurnCounts {
   cluster_id: string;
   counts: [timeline: number, turnCount: number][];
   last_terms: [timeline: number, term: number][];
+  witness: string | null;
+  is_rolled_back: boolean | null;
   leadership: {
     map_version: number;
     timeline_count: number;
@@ -175,6 +179,16 @@ function removeDeposedLeaders(replies: TurnCounts[]): void {
   }
 }
 
+/** The rollback of a single node loses no replicated turn, so it counts only if no other node confirms its witness. */
+function refuseRollback(replies: TurnCounts[]): void {
+  const countNodes = (verdict: boolean) => replies.filter((reply) => reply.is_rolled_back === verdict).length;
+  if (countNodes(true) <= Math.min(countNodes(false), 1)) return;
+  const message =
+    `node_count=${countNodes(true)} nodes have returned to older data than the cursor has seen, so its positions can cover ` +
+    "other turns; start from the end without the cursor, and rebuild";
+  throw new RefusedError({ code: "invalid_request", message });
+}
+
 export class RecordFollower {
   readonly #router: Router;
   readonly #cursor: RecordCursor;
@@ -185,7 +199,7 @@ export class RecordFollower {
 
   constructor(router: Router, { cursor, timelines }: FollowOptions) {
     this.#router = router;
-    this.#cursor = { cluster_id: cursor?.cluster_id, positions: { ...cursor?.positions } };
+    this.#cursor = { cluster_id: cursor?.cluster_id, positions: { ...cursor?.positions }, witnesses: { ...cursor?.witnesses } };
     this.#timelines = timelines;
   }
 
@@ -254,6 +268,13 @@ export class RecordFollower {
     }
   }
 
+  /** Keeps the witness that shows a node's rollback, since other nodes may report theirs only in a later survey. */
+  #storeWitnesses(replies: TurnCounts[]): void {
+    const witnesses = { ...this.#cursor.witnesses };
+    for (const { node, witness, is_rolled_back } of replies) if (witness && !is_rolled_back) witnesses[node] = witness;
+    this.#cursor.witnesses = witnesses;
+  }
+
   #getPosition(timeline: number): number {
     return this.#cursor.positions[timeline] ?? 0;
   }
@@ -312,7 +333,9 @@ export class RecordFollower {
   async #readPage(backlog: Backlog): Promise<RecordedTurn[]> {
     const { timeline } = backlog;
     const from_index = this.#getPosition(timeline) + 1;
-    const request = { timeline, from_index, limit: PAGE_TURN_COUNT, includes_archive: true };
+    // The cursor's witnesses cover only the turns that were counted.
+    const limit = Math.min(PAGE_TURN_COUNT, backlog.turnCount - this.#getPosition(timeline));
+    const request = { timeline, from_index, limit, includes_archive: true };
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
     const readNode = async (node: number, type = "read") => {
@@ -371,14 +394,15 @@ export class RecordFollower {
 
     const backlogs = new Map<number, Backlog>();
     const replies: TurnCounts[] = [];
-    const request = { record: { count_turns: { timelines: this.#timelines, includes_pending: includesPending } } };
     const countTurns = async ({ id: node }: Member) => {
-      const { cluster_id, counts, last_terms, leadership } = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS);
+      const request = { timelines: this.#timelines, includes_pending: includesPending, witness: this.#cursor.witnesses?.[node] };
+      const reply = await this.#askNode<TurnCounts>(node, { record: { count_turns: request } }, COUNT_TIMEOUT_MS);
+      const { cluster_id, counts } = reply;
       if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
         const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
         throw new RefusedError({ code: "invalid_request", message });
       }
-      replies.push({ node, cluster_id, counts, last_terms, leadership });
+      replies.push({ ...reply, node });
       for (const [timeline, turnCount] of counts) {
         const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
         // The second criterion spreads the reads over the replicas.
@@ -392,6 +416,8 @@ export class RecordFollower {
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
+    refuseRollback(replies);
+    if (backlogs.size > 0) this.#storeWitnesses(replies);
     removeDeposedLeaders(replies);
     const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
     this.#mapNode = newest.node;

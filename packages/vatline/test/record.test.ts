@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { appendFileSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { appendFileSync, cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -11,7 +11,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Persistent } from "vatline";
-import { Client, getToken, loadClientConfig, type Ref } from "vatline/client";
+import { Client, getToken, loadClientConfig, type RecordCursor, type Ref } from "vatline/client";
 
 import { RecordFollower } from "../dist/record.js";
 import { Router } from "../dist/router.js";
@@ -142,6 +142,31 @@ test("the example stops at a truncated turn, and continues after it when its pos
   worker = startWorker();
   await waitUntil(() => readFileSync(statePath, "utf8").includes("latest"));
   assert.equal(worker.exitCode, null);
+});
+
+test("a rollback of all nodes invalidates only later cursors", async () => {
+  const copyDirectories = (sourceName: string, destinationName: string) => {
+    runVatline("cluster", "stop");
+    for (const node of ["1", "2", "3"]) {
+      const getPath = (name: string) => join(clusterDirectory, "nodes", node, name);
+      rmSync(getPath(destinationName), { recursive: true, force: true });
+      cpSync(getPath(sourceName), getPath(destinationName), { recursive: true });
+    }
+    runVatline("cluster", "start");
+  };
+  const followNewTrack = async (title: string, start?: RecordCursor) => {
+    await shop.addTrack(title);
+    for await (const { turns, cursor } of client.followRecord({ cursor: start, signal: AbortSignal.timeout(60_000) })) {
+      if (turns.some((turn) => turn.arguments?.[0] === title)) return cursor;
+    }
+    assert.fail(`the follower has skipped title=${title}`);
+  };
+  const earlyCursor = await followNewTrack("Kept");
+  copyDirectories("data", "copy");
+  const lateCursor = await followNewTrack("Discarded", earlyCursor);
+  copyDirectories("copy", "data");
+  await assert.rejects(followNewTrack("Refused", lateCursor), { code: "invalid_request", message: /older data/ });
+  await followNewTrack("Accepted", earlyCursor);
 });
 
 test("a follower is refused without the credential, with a foreign cursor, and with one older than the record", async () => {

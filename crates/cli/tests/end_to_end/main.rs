@@ -20,6 +20,7 @@ mod membership;
 mod memory;
 mod old_client;
 mod record;
+mod record_rollback;
 mod record_search;
 mod rotation;
 mod salvage;

@@ -12,7 +12,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location},
-        record::{PageRequest, RecordPage, RecordRequest},
+        record::{LogWitness, PageRequest, RecordPage, RecordRequest},
         transaction::{PreparedRange, TransactionRequest},
     },
 };
@@ -57,11 +57,15 @@ impl Client {
 
     /// Returns committed turn counts that cover every transaction of `timelines`, or else of any vat, that was acknowledged
     /// before. It takes a few requests for each node, however many vats there are.
-    pub(super) async fn find_record_end(&self, timelines: Option<&[TimelineId]>) -> Result<TurnSurvey, Error> {
+    pub(super) async fn find_record_end(
+        &self,
+        timelines: Option<&[TimelineId]>,
+        witnesses: &BTreeMap<NodeId, LogWitness>,
+    ) -> Result<TurnSurvey, Error> {
         let (logged_counts, map_node) = self.count_logged_turns(timelines).await?;
         let start_time = Instant::now();
         loop {
-            let survey = self.survey_turns(timelines, false, Some(map_node)).await?;
+            let survey = self.survey_turns(timelines, false, Some(map_node), witnesses).await?;
             let reached =
                 survey.iter_counts().filter(|(timeline, count, _)| Some(count) >= logged_counts.get(timeline));
             let reached: BTreeSet<_> = reached.map(|(timeline, ..)| timeline).collect();
@@ -84,7 +88,7 @@ impl Client {
         let (mut logged_counts, mut latest_starts, mut map_node) = (BTreeMap::new(), BTreeMap::new(), None);
         let start_time = Instant::now();
         loop {
-            let survey = self.survey_turns(timelines, true, map_node).await?;
+            let survey = self.survey_turns(timelines, true, map_node, &BTreeMap::new()).await?;
             // A leader that has not yet noticed its successor reports the timeline too.
             let (mut led_counts, mut undecided) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
             for (_, reply) in &survey.replies {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
-    admin::record::{PageRequest, RecordPage, RecordedTurn, TurnCounts},
+    admin::record::{LogWitness, PageRequest, RecordPage, RecordedTurn, TurnCounts},
 };
 
 use super::{
@@ -32,6 +32,9 @@ pub struct RecordCursor {
     pub cluster_id: Option<String>,
     /// The index of the last turn that was read in each timeline.
     pub positions: BTreeMap<TimelineId, u64>,
+    /// The state of each node's log when the turns were counted. Nodes that return to older data use indexes again.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub witnesses: BTreeMap<NodeId, LogWitness>,
 }
 
 /// A timeline with unread turns, and the node that has reported the most.
@@ -68,13 +71,14 @@ impl RecordFollower {
         if self.timelines.as_ref().is_some_and(Vec::is_empty) {
             return Ok(());
         }
-        let survey = self.client.find_record_end(self.timelines.as_deref()).await?;
+        let survey = self.client.find_record_end(self.timelines.as_deref(), &self.cursor.witnesses).await?;
         self.refuse_unknown_timeline(&survey).await?;
         let backlogs = self.list_backlogs(&survey)?;
-        if let Some((node, error)) = survey.active_node_failure.filter(|_| self.timelines.is_none()) {
+        if let Some((node, error)) = survey.active_node_failure.as_ref().filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
         self.backlogs.clear();
+        self.store_witnesses(&survey);
         self.cursor.positions.extend(backlogs.into_iter().map(|backlog| (backlog.timeline, backlog.turn_count)));
         Ok(())
     }
@@ -101,10 +105,12 @@ impl RecordFollower {
         }
         let (mut led_timelines, mut map_node, start_time) = (BTreeSet::new(), None, Instant::now());
         loop {
-            let survey = self.client.survey_turns(self.timelines.as_deref(), false, map_node).await?;
+            let survey =
+                self.client.survey_turns(self.timelines.as_deref(), false, map_node, &self.cursor.witnesses).await?;
             self.refuse_unknown_timeline(&survey).await?;
             self.backlogs = self.list_backlogs(&survey)?.into();
             if !self.backlogs.is_empty() {
+                self.store_witnesses(&survey);
                 return Ok(());
             }
             let is_first_survey = map_node.replace(survey.get_map_node()).is_none();
@@ -142,6 +148,12 @@ impl RecordFollower {
             led_timelines.insert(timeline);
         }
         Ok(())
+    }
+
+    /// Keeps the witness that shows a node's rollback, since other nodes may report theirs only in a later survey.
+    fn store_witnesses(&mut self, survey: &TurnSurvey) {
+        let current = survey.replies.iter().filter(|(_, reply)| reply.is_rolled_back != Some(true));
+        self.cursor.witnesses.extend(current.filter_map(|(node, reply)| Some((*node, reply.witness.clone()?))));
     }
 
     fn get_position(&self, timeline: TimelineId) -> u64 {
@@ -207,6 +219,7 @@ impl RecordFollower {
                 return Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)));
             }
         }
+        refuse_rollback(survey)?;
         let unread = survey.iter_counts().filter(|&(timeline, turn_count, _)| turn_count > self.get_position(timeline));
         let mut backlogs: Vec<_> =
             unread.map(|(timeline, turn_count, node)| Backlog { timeline, node, turn_count }).collect();
@@ -219,4 +232,19 @@ impl RecordFollower {
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
         Ok(backlogs)
     }
+}
+
+/// The rollback of a single node loses no replicated turn, so it counts only if no other node confirms its witness.
+fn refuse_rollback(survey: &TurnSurvey) -> Result<(), Error> {
+    let count_nodes =
+        |verdict| survey.replies.iter().filter(|(_, reply)| reply.is_rolled_back == Some(verdict)).count();
+    let node_count = count_nodes(true);
+    if node_count <= count_nodes(false).min(1) {
+        return Ok(());
+    }
+    let message = format!(
+        "node_count={node_count} nodes have returned to older data than the cursor has seen, so its positions can cover \
+         other turns; start from the end without the cursor, and rebuild"
+    );
+    Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)))
 }

@@ -232,7 +232,7 @@ impl Client {
 
     /// Also returns [`CallMatches::outage`].
     async fn search_all_vats(&self, id: &str, filter: &TurnFilter) -> Result<(IndexSearch, Option<Error>), Error> {
-        let end = match self.find_record_end(None).await {
+        let end = match self.find_record_end(None, &Default::default()).await {
             Ok(end) => end,
             Err(error) => return Ok((self.search_nodes(id, filter, None, None).await?, Some(error))),
         };

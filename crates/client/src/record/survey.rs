@@ -11,7 +11,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, MemberState},
-        record::{RecordRequest, TurnCounts},
+        record::{LogWitness, RecordRequest, TurnCounts},
     },
 };
 
@@ -50,11 +50,14 @@ impl Client {
         timelines: Option<&[TimelineId]>,
         includes_pending: bool,
         map_node: Option<NodeId>,
+        witnesses: &BTreeMap<NodeId, LogWitness>,
     ) -> Result<TurnSurvey, Error> {
         let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node).await?;
-        let request =
-            AdminRequest::Record(RecordRequest::CountTurns { timelines: timelines.map(Vec::from), includes_pending });
-        let requests: Vec<_> = nodes.keys().map(|&node| (node, request.clone())).collect();
+        let build_request = |node| {
+            let (timelines, witness) = (timelines.map(Vec::from), witnesses.get(&node).cloned());
+            AdminRequest::Record(RecordRequest::CountTurns { timelines, includes_pending, witness })
+        };
+        let requests: Vec<_> = nodes.keys().map(|&node| (node, build_request(node))).collect();
         let (mut replies, mut failure, mut active_node_failure) = (Vec::new(), None, None);
         for (node, reply) in self.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await {
             match reply {

@@ -62,7 +62,7 @@ async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
 async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
     for has_empty_disk in [false, true] {
         let cluster = start_cluster_with_deposed_leader(u32::MAX, has_empty_disk).await;
-        let cursor = RecordCursor { cluster_id: None, positions: [(TimelineId(1), 1)].into() };
+        let cursor = RecordCursor { positions: [(TimelineId(1), 1)].into(), ..RecordCursor::default() };
         let error =
             cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
         assert!(error.is_retryable(), "{error}");

@@ -18,6 +18,9 @@ pub enum RecordRequest {
         /// Also counts the turns of [`ReplicaProgress::pending_turn_count`].
         #[serde(default)]
         includes_pending: bool,
+        /// The [`TurnCounts::witness`] of an earlier reply of the same node.
+        #[serde(default)]
+        witness: Option<LogWitness>,
     },
     /// Answered with a [`RecordPage`] from the node's memory and disk.
     Read(PageRequest),
@@ -106,7 +109,15 @@ pub struct TurnCounts {
     /// The term of the last log entry of each replica that votes. A leader is deposed if another has a higher one.
     pub last_terms: Vec<(TimelineId, u64)>,
     pub leadership: Leadership,
+    /// `None` until peers have checked the node's disk.
+    pub witness: Option<LogWitness>,
+    /// Whether the disk lacks records that the request's `witness` covers. `None` without either witness.
+    pub is_rolled_back: Option<bool>,
 }
+
+/// A start of a node, and the number of log records that it had synced. Only that node decodes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogWitness(#[serde(with = "super::base64_encoding")] pub bytes::Bytes);
 
 /// For which of the requested timelines a node's counts are current. Any other replica can be stale or empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -3,12 +3,16 @@
 
 use std::{mem, sync::Arc};
 
-use vatline_model::{TimelineId, Timestamp, admin::record::ReplicaProgress};
+use vatline_model::{
+    TimelineId, Timestamp,
+    admin::record::{LogWitness, ReplicaProgress},
+};
 
 use super::Replicator;
 use crate::{
     HistoryRun, RecentHistory,
     entry_log::{EntryLog, EntryRun},
+    identity::Witness,
     record::ReplicaImage,
     replica::Replica,
 };
@@ -83,6 +87,18 @@ impl Replicator {
         };
         let hosted_counts = self.replicas.values().map(|replica| count_hosted(replica.log()));
         hosted_counts.chain(self.iter_detached_runs().map(|(_, run)| run.count_turns())).sum()
+    }
+
+    /// Returns `None` until peers have checked the disk, since they replace an old disk without any loss of turns.
+    pub fn encode_log_witness(&self) -> Option<LogWitness> {
+        let (boot, record_count) = (self.boot_history.get_current_boot(), self.context.outbox.durable_record_count);
+        let encoded = postcard::to_stdvec(&Witness { boot, record_count }).expect("integers are serializable");
+        self.context.is_ready.then(|| LogWitness(encoded.into()))
+    }
+
+    /// Returns true if the disk lacks records that `witness` covers, or if `witness` is malformed.
+    pub fn is_rolled_back(&self, witness: &LogWitness) -> bool {
+        postcard::from_bytes(&witness.0).map_or(true, |witness| self.is_refuted_by(&witness))
     }
 
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
