@@ -120,7 +120,7 @@ pub(crate) fn get_tag(turn: &RecordedTurn) -> &str {
 }
 
 /// Iterates over the other timelines that `turn` shows to have a turn of its transaction.
-fn iter_partners(turn: &RecordedTurn) -> impl Iterator<Item = TimelineId> {
+pub(crate) fn iter_partners(turn: &RecordedTurn) -> impl Iterator<Item = TimelineId> {
     turn.participants.iter().copied().chain([turn.root]).filter(|other| *other != turn.timeline && turn.error.is_none())
 }
 

@@ -23,11 +23,13 @@ use vatline_transaction::{CommittedTurns, decide_salvaged_attempts, decode_prepa
 use crate::{
     Manifest,
     latest_map::find_latest_map,
-    partial::{Classifier, PartialTransaction, format_tag, get_tag},
+    partial::{Classifier, PartialTransaction, format_tag, get_tag, iter_partners},
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(300);
+/// Limits the scan of the whole record. It precedes the search, and does not count toward [`SEARCH_TIMEOUT`].
+const FULL_SCAN_TIMEOUT: Duration = Duration::from_secs(60);
 /// A timeline applies a commit this long after one with a later timestamp only if a failure delays the decision.
 const MAX_DECISION_DELAY: Duration = Duration::from_secs(60);
 const MAX_CONCURRENT_TIMELINES: usize = 16;
@@ -44,7 +46,8 @@ pub struct SalvageReport {
     pub uncertain_transactions: Vec<PartialTransaction>,
     /// Transactions from before this time were not searched.
     pub searched_since: Timestamp,
-    /// The timelines of which some turns could not be read. They can have further partial transactions.
+    /// The timelines of which some turns could not be read. They can have further partial transactions. So can the salvaged
+    /// vats without turns, which are listed unless the whole record was read.
     pub unsearched_timelines: Vec<TimelineId>,
 }
 
@@ -77,17 +80,20 @@ pub(crate) async fn resolve_transactions(
     commit_rows: &mut [Vec<(Key, Row)>],
     describe_run: DescribeRun,
 ) -> SalvageReport {
-    let reader = &SurvivorReader::connect(client, salvaged_runs, describe_run).await;
+    let reader = SurvivorReader::connect(client, salvaged_runs, describe_run, FULL_SCAN_TIMEOUT).await;
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
     let count_turns = |timeline: TimelineId| manifest.timelines[timeline.0 as usize].position.turn_count;
-    let find_start = |timeline| async move {
-        let timestamp = reader.read_timestamp(timeline, count_turns(timeline)).await.unwrap_or_default();
-        Timestamp(timestamp.0.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64))
-    };
+    let empty_vats = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) == 0).collect();
+    let (first_use, is_scan_complete) = reader.find_first_use(manifest, &empty_vats).await;
+    let reader = &SurvivorReader { deadline: Instant::now() + SEARCH_TIMEOUT, ..reader };
+    let find_start =
+        |timeline| async move { reader.read_timestamp(timeline, count_turns(timeline)).await.unwrap_or_default() };
     let written = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) > 0);
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
-    let searched_since = starts.collect::<Vec<_>>().await.into_iter().min().unwrap_or_default();
+    let start = starts.collect::<Vec<_>>().await.into_iter().min().unwrap_or_default();
+    let start = first_use.map_or(start, |timestamp| timestamp.min(start));
+    let searched_since = Timestamp(start.0.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64));
 
     let create_classifier = |commit_rows: &[Vec<(Key, Row)>]| {
         let prepared_turns: Vec<_> = commit_rows.iter().map(|rows| decode_prepared_turns(rows)).collect();
@@ -125,7 +131,8 @@ pub(crate) async fn resolve_transactions(
     decide_salvaged_attempts(commit_rows, &result);
     let [partial_transactions, uncertain_transactions] =
         create_classifier(commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
-    let unsearched_timelines = unread_bounds.into_keys().collect();
+    let unsearched = unread_bounds.into_keys().chain(empty_vats.into_iter().filter(|_| !is_scan_complete));
+    let unsearched_timelines = BTreeSet::from_iter(unsearched).into_iter().collect();
     SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }
 }
 
@@ -140,7 +147,12 @@ struct SurvivorReader<'a> {
 }
 
 impl<'a> SurvivorReader<'a> {
-    async fn connect(client: &Client, salvaged_runs: &'a SalvagedRuns, describe_run: DescribeRun) -> Self {
+    async fn connect(
+        client: &Client,
+        salvaged_runs: &'a SalvagedRuns,
+        describe_run: DescribeRun,
+        timeout: Duration,
+    ) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
         let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
         let request =
@@ -149,7 +161,25 @@ impl<'a> SurvivorReader<'a> {
             client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
         let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, list_timelines(reply.ok()?)))).collect();
-        Self { salvaged_runs, describe_run, client, nodes, deadline: Instant::now() + SEARCH_TIMEOUT }
+        Self { salvaged_runs, describe_run, client, nodes, deadline: Instant::now() + timeout }
+    }
+
+    /// Returns the time of the earliest turn that has a partner in `vats`, and whether all turns could be read.
+    async fn find_first_use(&self, manifest: &Manifest, vats: &BTreeSet<TimelineId>) -> (Option<Timestamp>, bool) {
+        let scan_timeline = |timeline: TimelineId| async move {
+            let mut first_use = None;
+            let visit = |turn: RecordedTurn| {
+                let timestamp = iter_partners(&turn).any(|other| vats.contains(&other)).then_some(turn.timestamp);
+                first_use = first_use.into_iter().chain(timestamp).min();
+            };
+            let indexes = (1, manifest.timelines[timeline.0 as usize].position.turn_count);
+            let is_complete = self.visit_turns(timeline, indexes, None, visit).await.is_none();
+            (first_use, is_complete)
+        };
+        let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !vats.is_empty());
+        let scans: Vec<_> =
+            stream::iter(timelines).map(scan_timeline).buffer_unordered(MAX_CONCURRENT_TIMELINES).collect().await;
+        (scans.iter().filter_map(|(first_use, _)| *first_use).min(), scans.iter().all(|(_, is_complete)| *is_complete))
     }
 
     async fn read_timestamp(&self, timeline: TimelineId, index: u64) -> Option<Timestamp> {

@@ -1,6 +1,6 @@
 //! Salvages of clusters that have stale maps, refuted disks or unfinished moves.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -153,6 +153,33 @@ async fn a_salvage_has_a_vat_that_was_moving_to_lost_nodes() {
     kill_nodes(&cluster, &[3]);
     wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
     assert_eq!(query_salvaged_balance(&cluster, &account), "70");
+}
+
+#[test]
+fn a_salvage_names_an_old_transaction_of_a_vat_without_turns() {
+    let cluster = TestCluster::start(6);
+    cluster.run(&["deploy", LEDGER_PATH]);
+    cluster.run(&["timeline", "move", "0", "--to", "1,2,3,4,5"]);
+    cluster.run(&["timeline", "move", &cluster.run_json(&["locate", "root"])["timeline"].to_string(), "--to", "1,2,3"]);
+    let [(payer, timeline), (payee, _), (other, other_timeline)] = ["4,5,6", "1,2,3", "1,4,5"].map(|nodes| {
+        let account = cluster.run(&["call", "root", "openAccount"]);
+        let timeline = parse_token(&account).unwrap().reference.timeline;
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", nodes]);
+        (account, timeline)
+    });
+    cluster.run(&["call", &payer, "transfer", &payee, "10"]);
+    // The search covers one minute before the last turn of a salvaged vat.
+    thread::sleep(Duration::from_secs(62));
+    cluster.run(&["call", &other, "credit", "1"]);
+    kill_nodes(&cluster, &[4, 5, 6]);
+    wait_until(|| {
+        cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&json!(other_timeline))
+    });
+
+    let path = cluster.temporary_directory.path().join("salvage");
+    let report =
+        &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
+    assert_eq!(report["partial_transactions"][0]["missing_timelines"], json!([timeline]), "{report}");
 }
 
 #[test]
