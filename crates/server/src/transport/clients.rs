@@ -36,14 +36,27 @@ pub(super) fn is_backlogged(connection: &Connection) -> bool {
     matches!(connection.role, Role::Client { .. }) && connection.stream.get_output_bytes() >= BACKLOG_BYTES
 }
 
+/// Returns true if `body` is a result that would leave a backlogged client less than [`BACKLOG_BYTES`] below `max_bytes`.
+fn is_result_excessive(connection: &Connection, body: &ResponseBody, max_bytes: usize) -> bool {
+    let (ResponseBody::QueryResult(result) | ResponseBody::Committed { result: Some(result), .. }) = body else {
+        return false;
+    };
+    is_backlogged(connection) && connection.stream.get_buffered_bytes() + result.len() + BACKLOG_BYTES > max_bytes
+}
+
 impl Transport {
     /// Queues `response`, or drops it if the connection is closed.
     pub fn send_response(&mut self, id: ConnectionId, response: &Response) {
         if let Some((relay, _)) = self.forwarding.find_origin(id) {
             return self.send_forwarded_response(relay, response.request_id, response.body.clone());
         }
+        let max_bytes = self.config.max_client_buffer_bytes.min(MAX_OUTPUT_BYTES);
         let Some(connection) = self.find_connection(id) else { return };
-        if let Role::Client { protocol_version: MIN_PROTOCOL_VERSION, .. } = connection.role {
+        if is_result_excessive(connection, &response.body, max_bytes) {
+            // Closing the connection would also discard the queued responses, so none might ever cross a slow link.
+            let body = ResponseBody::Interrupted { leader: None };
+            connection.stream.output.push_message(&Response { request_id: response.request_id, body });
+        } else if let Role::Client { protocol_version: MIN_PROTOCOL_VERSION, .. } = connection.role {
             let mut response = response.clone();
             if let ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) = &mut response.body {
                 failure.thrown = None;

@@ -572,6 +572,35 @@ fn spare_capacity_counts_toward_the_client_buffer_limit() {
 }
 
 #[test]
+fn results_beyond_the_client_buffer_limit_are_interrupted() {
+    let result = bytes::Bytes::from(vec![0; 3 << 20]);
+    for body in
+        [ResponseBody::QueryResult(result.clone()), ResponseBody::Committed { result: Some(result), is_retained: true }]
+    {
+        let (mut endpoint, mut clients) = connect_idle_clients(1);
+        let transport = &mut endpoint.transport;
+        transport.config.max_client_buffer_bytes = 17 << 20;
+        for request_id in 1..=7 {
+            transport.send_response(transport.connections[0].id, &Response { request_id, body: body.clone() });
+        }
+        transport.enforce_client_memory_limit();
+        assert_eq!(transport.connections.len(), 1);
+        thread::scope(|scope| {
+            let client_thread = scope.spawn(|| {
+                for request_id in 1..=7 {
+                    let body = if request_id <= 4 { body.clone() } else { ResponseBody::Interrupted { leader: None } };
+                    assert!(
+                        clients[0].read_message::<Response>() == Response { request_id, body },
+                        "request_id={request_id}"
+                    );
+                }
+            });
+            run_until(&mut [endpoint], |_| client_thread.is_finished());
+        });
+    }
+}
+
+#[test]
 fn ciphertext_for_a_full_socket_counts_as_buffered() {
     let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(1);
     let stream = &mut transport.connections[0].stream;
