@@ -1,7 +1,7 @@
 # An audit of the four rules of durability
 
 Most losses of confirmed data broke one of four rules. A model read the callers in `replication`, `storage`, `directory` and `node` against each.
-"Holds" is a result of reading. Each defect has a test that failed before its fix. The last section covers the other crates in part.
+"Holds" is a result of reading. Each defect has a test that failed before its fix. The last two sections cover the other crates.
 
 ## 1. A disk cannot vouch for itself
 
@@ -48,13 +48,24 @@ chooses is the bundle, which `check_application` limits on the directory's leade
 ## Deletions in the other crates
 
 The `review3` reviewer, a model, checked the deletions of stored turns and backups in `server`, `record`, `backup` and `cli` against rules 2 and 3, by reading.
-The transaction layer has only its models and mutations, and rule 1 was not audited in these crates.
+The transaction layer's deletions have only its models and mutations.
 
 | Caller | Result |
 |---|---|
-| The upload of a spool | It deletes a file after synced uploads and a second check of the marker. **A run that cannot be read is deleted with its file, also after a transient error.** That is logged and counted, and other replicas have the run. Not fixed |
+| The upload of a spool | It deletes a file after synced uploads and a second check of the marker. **[A run that could not be read was deleted with its file](bug-spool-read-error.md)** |
 | The end of an archive | Holds: it needs an empty spool |
-| The end of a drain | Holds: the node is removed after the copy of its record, and silence makes the command say to keep the directory |
+| The end of a drain | **[A brief failure of the copy removed the node](bug-drain-removes-node-without-copy.md).** A silent node is still removed, and keeps its files |
 | An adopted segment | Holds: it is synced before the answer. It then expires like any other |
 | A start of the record | Holds: it deletes only unacknowledged parts and an invalid tail |
 | A failed backup | Holds: it deletes only its own chunks |
+
+## Answers without a leader
+
+The `review4` reviewer, a model, checked against rule 1 what `server`, `node`, `transaction`, `client` and `backup` conclude from a node that leads nothing.
+
+| Caller | Result |
+|---|---|
+| An outcome without a majority | Holds: it is only one that the replica knows to be committed, and an old disk has fewer |
+| The record's end | Holds: a leader's claim needs the terms of a majority of voters, which a node reports only once it is ready |
+| A salvage | It reads old replicas on purpose, and lists their timelines |
+| Operator requests, and final refusals of secrets | **[The map of an old disk made its node a majority](bug-old-disk-confirms-secrets.md)** |

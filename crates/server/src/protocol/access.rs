@@ -234,9 +234,10 @@ impl ProtocolThread {
             if let Some(round_id) = access.confirmations.poll_probe(now) {
                 gossip.send_probes(node.list_quorum_peers(), round_id);
             }
-            let results = access
-                .confirmations
-                .take_results(now, *applied_secrets_version, |nodes| node.has_timeline_majority(nodes));
+            let has_majority = |nodes: &[_]| node.has_timeline_majority(nodes);
+            let is_disk_checked = node.replicator().is_ready();
+            let results =
+                access.confirmations.take_results(now, *applied_secrets_version, is_disk_checked, has_majority);
             if results.is_empty() {
                 return;
             }

@@ -73,16 +73,21 @@ impl<Waiter> Confirmations<Waiter> {
 
     /// Returns the waiters that are done, each with whether it is confirmed. `version` is this node's. `has_majority`
     /// tells whether this node and the given ones are a majority of some timeline.
+    ///
+    /// Nothing is confirmed before `is_disk_checked`, because the map of an old disk can make this node a majority.
     pub fn take_results(
         &mut self,
         now: Instant,
         version: u64,
+        is_disk_checked: bool,
         has_majority: impl FnOnce(&[NodeId]) -> bool,
     ) -> Vec<(Waiter, bool)> {
         let Some(round) = &mut self.round else { return Vec::new() };
         let nodes: Vec<_> =
             round.versions.iter().filter(|(_, other)| **other <= version).map(|(&node, _)| node).collect();
-        let is_confirmed = round.checked_node_count.replace(nodes.len()) != Some(nodes.len()) && has_majority(&nodes);
+        let is_confirmed = is_disk_checked
+            && round.checked_node_count.replace(nodes.len()) != Some(nodes.len())
+            && has_majority(&nodes);
         let count = if is_confirmed {
             round.waiter_count
         } else {
@@ -125,13 +130,14 @@ mod tests {
         assert_eq!(confirmations.poll_probe(now), None);
         assert_eq!(confirmations.poll_probe(now + PROBE_INTERVAL), Some(first_round));
         confirmations.handle_answer(PEER, first_round, 0);
-        assert_eq!(confirmations.take_results(now, 0, has_majority), [("first", true)]);
+        assert_eq!(confirmations.take_results(now, 0, false, has_majority), []);
+        assert_eq!(confirmations.take_results(now, 0, true, has_majority), [("first", true)]);
 
         let second_round = confirmations.poll_probe(now).unwrap();
         confirmations.handle_answer(PEER, first_round, 0);
         confirmations.handle_answer(PEER, second_round, 1);
-        assert_eq!(confirmations.take_results(now, 0, has_majority), []);
-        assert_eq!(confirmations.take_results(now, 1, has_majority), [("second", true)]);
+        assert_eq!(confirmations.take_results(now, 0, true, has_majority), []);
+        assert_eq!(confirmations.take_results(now, 1, true, has_majority), [("second", true)]);
     }
 
     #[test]
@@ -142,12 +148,12 @@ mod tests {
         confirmations.handle_answer(NodeId(3), round, 0);
         confirmations.add_waiter(now + PROBE_INTERVAL, "second");
         let now = now + CONFIRMATION_TIMEOUT;
-        assert_eq!(confirmations.take_results(now, 0, has_majority), [("first", false)]);
+        assert_eq!(confirmations.take_results(now, 0, true, has_majority), [("first", false)]);
         assert!(confirmations.is_isolated(now) && !confirmations.is_isolated(now + ISOLATION_TIME));
 
         let round = confirmations.poll_probe(now).unwrap();
         confirmations.handle_answer(PEER, round, 0);
-        assert_eq!(confirmations.take_results(now, 0, has_majority), [("second", true)]);
+        assert_eq!(confirmations.take_results(now, 0, true, has_majority), [("second", true)]);
         assert!(!confirmations.is_isolated(now));
     }
 }

@@ -13,7 +13,7 @@ use vatline_client::{Client, ClientConfig, Destination, ErrorCode, NodeId};
 
 use super::{create_runtime, restore_backup, send_operator_request, start_market, take_backup};
 use crate::{
-    harness::{BINARY, TestCluster, wait_until},
+    harness::{BINARY, TestCluster, reserve_ports, wait_until},
     lifecycle::Process,
 };
 
@@ -62,6 +62,37 @@ fn an_isolated_node_neither_serves_the_old_credential_nor_denies_the_new_one() {
     resume_nodes(&cluster, &[2, 3]);
     wait_until(|| send_admin_request(&configs[1], &requests[0]).is_none());
     wait_until(|| send_admin_request(&configs[0], &requests[0]) == Some(ErrorCode::PermissionDenied));
+}
+
+#[test]
+fn an_old_disk_that_names_no_other_member_does_not_confirm_its_own_secrets() {
+    let cluster = TestCluster::start(1);
+    let node_path = cluster.path.join("nodes/1");
+    cluster.run(&["cluster", "stop"]);
+    assert!(Command::new("cp").args(["-a", "data", "old-data"]).current_dir(&node_path).status().unwrap().success());
+    cluster.run(&["cluster", "start"]);
+    for _ in 0..2 {
+        cluster.run(&["node", "add", "--port", &reserve_ports(2).to_string()]);
+    }
+    for timeline in 0..cluster.run_json(&["status"])["timeline_count"].as_u64().unwrap() {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "2,3,1"]);
+    }
+    let old_config = ClientConfig::load(&cluster.path).unwrap();
+    cluster.run(&["cluster", "stop", "--node", "1"]);
+    cluster.run(&["rotate", "operator-credential"]);
+    cluster.run(&["cluster", "stop"]);
+    // A node on another host would not have this file.
+    fs::remove_file(node_path.join("secrets-1.json")).unwrap();
+    fs::remove_dir_all(node_path.join("data")).unwrap();
+    fs::rename(node_path.join("old-data"), node_path.join("data")).unwrap();
+    let _node =
+        Process(Command::new(BINARY).args(["node", "--config"]).arg(node_path.join("node.toml")).spawn().unwrap());
+    wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok());
+
+    let request = json!({"server": {"read_console": {"first_sequence": 0}}});
+    let codes =
+        [old_config, ClientConfig::load(&cluster.path).unwrap()].map(|config| send_admin_request(&config, &request));
+    assert_eq!(codes, [Some(ErrorCode::TimelineUnavailable); 2]);
 }
 
 #[test]
