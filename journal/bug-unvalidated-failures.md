@@ -34,4 +34,4 @@ the watchdog abandons. Calls that commit or throw are unaffected.
 ## Tests
 
 Both tests of `scenarios/failures.rs` failed before the fix, with `limit_exceeded` and `timeline_unavailable`. Their step `IfUnequal` does
-something only in a state that was never committed, or is no longer.
+something only in a state that was never committed, or is no longer. The mutation `failure-not-validated` fails them.

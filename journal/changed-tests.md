@@ -227,3 +227,8 @@ By the `deploys4` tester, a model, which wrote neither.
 | `a_failed_installation_is_reported` | As strict: it checks the same node, version and cause, and a new test of the server checks what the client returns. The other tests of the directory no longer fail on an installation error, which only this test's bundle causes |
 
 That tester then added the holder of a stale property to `format-3.bin` and its bundle, for [a fix](bug-recomputed-property-aborts.md). The assertions are unchanged.
+
+## `execution_that_saw_half_a_transaction_gives_no_limit_exceeded`
+
+The `review4` reviewer, a model, found that it passed without [its fix](bug-unvalidated-failures.md). Since ea51bfe its 16,000 equal scans count as one, and a call after the
+transfer's answer no longer read half of it. It now has scans that a further test shows to exceed the limit, and also compares during the transfer. It fails with `failure-not-validated`.

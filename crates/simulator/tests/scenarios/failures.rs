@@ -4,24 +4,74 @@ use std::time::Duration;
 
 use vatline_model::ErrorCode;
 use vatline_simulator::{
+    Simulation,
+    checker::Violation,
     cluster::Crash,
-    workload::{Field, Step},
+    workload::{Field, Set, Step},
 };
 
 use crate::{streams::*, support::*};
 
+/// Inserts rows into `A`, and returns scans of them that together exceed the commit cost. Equal or nested scans would count once.
+fn create_excessive_scans(simulation: &mut Simulation) -> Result<Vec<Step>, Violation> {
+    let insertions = (1000..5000).map(|element| Step::Insert { set: Set::Rows(A), element });
+    let (_, task) = simulation.submit_call(A, insertions.collect());
+    expect_commit(simulation, task)?;
+    let create_scan = |start| Step::Scan {
+        timeline: A,
+        start,
+        end: start + 5000,
+        limit: 5000,
+        is_reverse: false,
+        is_removing: false,
+    };
+    Ok((0..130).map(create_scan).collect())
+}
+
+/// Each transfer appends to both registers that the comparisons read, so no committed state runs `guarded_steps`.
+fn compare_beside_transfers(mut simulation: Simulation, guarded_steps: Vec<Step>) -> TestResult {
+    let comparison = Step::IfUnequal { fields: [get_field(A, 0), get_field(B, 0)], steps: guarded_steps };
+    for delay_us in (0..6000).step_by(500) {
+        let (_, transfer) = submit_transfer(&mut simulation);
+        simulation.run_for(Duration::from_micros(delay_us))?;
+        let mut tasks = vec![transfer];
+        for root in [A, B] {
+            tasks.push(simulation.submit_call(root, vec![comparison.clone()]).1);
+            tasks.push(simulation.submit_call(root, vec![Step::ExceedBudget, comparison.clone()]).1);
+            tasks.push(simulation.submit_query(root, vec![comparison.clone()]));
+        }
+        expect_commit(&mut simulation, transfer)?;
+        tasks.push(simulation.submit_call(A, vec![comparison.clone()]).1);
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, vec![None; tasks.len()], "delay_us={delay_us}");
+    }
+    simulation.verify()
+}
+
+#[test]
+fn excessive_scans_give_a_failure_that_the_checker_rejects() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let steps = create_excessive_scans(&mut simulation)?;
+    let (_, task) = simulation.submit_call(A, steps);
+    let violation = wait_for_errors(&mut simulation, &[task]).unwrap_err();
+    assert!(violation.to_string().contains("commit_cost"), "{violation}");
+    Ok(())
+}
+
 #[test]
 fn execution_that_saw_half_a_transaction_gives_no_limit_exceeded() -> TestResult {
     let mut simulation = start_cluster()?;
-    let scan = Step::Scan { timeline: A, start: 0, end: 1, limit: 1, is_reverse: false, is_removing: false };
-    let check = Step::IfUnequal { fields: [get_field(A, 0), get_field(B, 0)], steps: vec![scan; 16_000] };
-    for _ in 0..10 {
-        let (_, transfer) = submit_transfer(&mut simulation);
-        expect_commit(&mut simulation, transfer)?;
-        let (_, task) = simulation.submit_call(A, vec![check.clone()]);
-        expect_commit(&mut simulation, task)?;
+    let steps = create_excessive_scans(&mut simulation)?;
+    compare_beside_transfers(simulation, steps)
+}
+
+#[test]
+fn execution_that_saw_half_a_transaction_gives_no_timeline_unavailable() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for node in simulation.move_to_exclusive_majority(C)? {
+        simulation.cluster.crash_node(node, Crash::PowerLoss);
     }
-    simulation.verify()
+    simulation.run_for(Duration::from_secs(3))?;
+    compare_beside_transfers(simulation, vec![read(C, 0)])
 }
 
 #[test]
