@@ -11,7 +11,8 @@ archive's spool had the same mistake. A removal is final, so the advice to keep 
 `--discard-record` is the remedy for a record that can never be copied. Without it, a compromised node could prevent its own removal.
 
 **Remains:** a node that is silent for the whole command and those 30 s is removed, and the command says that its turns were not copied. That is the
-documented drain of a machine that is gone, and no timeout tells it from a longer pause.
+documented drain of a machine that is gone, and no timeout tells it from a longer pause. No file is deleted, and the manual says how to give the record to another node.
+`segment_files_of_a_removed_node_are_read_under_the_documented_name` and the script's `--silent` test that.
 
 **Cost:** the drain of a stopped node that is not yet `dead` takes 30 s longer.
 

@@ -196,6 +196,21 @@ fn adopted_segments_are_read_after_a_restart_and_expire_in_order_of_age() {
     assert_eq!(read_page(&recipient, 1, TurnFilter::default()), (vec![], Some(7)));
 }
 
+/// The remedy of `docs/cluster-management.md` for a node that was removed without a copy.
+#[test]
+fn segment_files_of_a_removed_node_are_read_under_the_documented_name() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    append_turns(&mut open_writer(&directories[0]), 1..=3);
+    append_turns(&mut open_writer(&directories[1]), 4..=5);
+    assert_eq!(read_page(&open_writer(&directories[1]), 1, TurnFilter::default()), (vec![], Some(4)));
+    for entry in fs::read_dir(&directories[0]).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap().replace(".turns", "-2.turns");
+        let torn_content = [&fs::read(entry.path()).unwrap()[..], b"torn write"].concat();
+        fs::write(directories[1].path().join(name), torn_content).unwrap();
+    }
+    assert_eq!(read_page(&open_writer(&directories[1]), 1, TurnFilter::default()), ((1..=5).collect(), None));
+}
+
 /// Release 0.2.0 recorded the size of an empty collection when its cell went from 0 to absent.
 #[test]
 fn an_unchanged_count_is_no_change() {
