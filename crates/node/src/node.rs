@@ -322,6 +322,11 @@ impl Node {
         self.replicator.has_stored_replica()
     }
 
+    /// See [`Replicator::request_checkpoint`].
+    pub fn request_checkpoint(&mut self) {
+        self.replicator.request_checkpoint();
+    }
+
     /// Reports that the job of the last [`Effect::ApplyCheckpoint`] has succeeded.
     pub fn handle_checkpoint_done(&mut self, now: Now) {
         self.replicator.handle_checkpoint_done(now);

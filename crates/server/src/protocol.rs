@@ -314,6 +314,10 @@ impl ProtocolThread {
                     let archiver = self.disk.archive.get_archiver().inspect(|archiver| archiver.request_upload());
                     serde_json::json!(archiver.map(|archiver| archiver.get_report()))
                 }
+                AdminRequest::Server(ServerRequest::RequestCheckpoint) => {
+                    self.dispatcher.node.request_checkpoint();
+                    serde_json::Value::Null
+                }
                 AdminRequest::Server(ServerRequest::GetArchiveConfig) => {
                     serde_json::json!(self.disk.archive.get_config())
                 }

@@ -146,12 +146,7 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let request = AdminRequest::Directory(DirectoryRequest::AnnounceNode { id, member });
     if let Err(error) = client.send_admin_request::<Progress>(Destination::AnyNode, &request).await {
         directory.unlist_node(node)?;
-        let description = format!("node={node} with address={}", plan.member.address);
-        let effect = match error.is_retryable() {
-            true => format!("{description} may still become a member; repeat this command to finish adding it"),
-            false => format!("cannot add {description}"),
-        };
-        return Err(explain_error(error).context(effect));
+        return Err(explain_announcement_error(&plan, error));
     }
     if is_started {
         LocalCluster::new(directory).start_nodes(Some(node)).await?;
@@ -170,6 +165,16 @@ async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
             arguments.host
         ))
     }
+}
+
+fn explain_announcement_error(plan: &NodePlan, error: vatline_client::Error) -> anyhow::Error {
+    let description = format!("node={} with address={}", plan.member.id, plan.member.address);
+    // `error` describes only the last copy of the request, and a rotation can retire the credential of an earlier one.
+    let effect = match error.is_retryable() || error.code() == ErrorCode::PermissionDenied {
+        true => format!("{description} may still become a member; repeat this command to finish adding it"),
+        false => format!("cannot add {description}"),
+    };
+    explain_error(error).context(effect)
 }
 
 /// Returns the plan of an earlier command with the same `arguments` that has failed, although its node became a member.
@@ -441,6 +446,18 @@ mod tests {
             members.push(Membership { member: Member::from(&plan.member), state: MemberState::Active });
         }
         members.into_iter().map(|membership| membership.member.failure_domain).collect()
+    }
+
+    #[test]
+    fn retired_credential_does_not_deny_the_announcement() {
+        let plan = NodePlan::new(NodeId(4), "a", 7400, "").unwrap();
+        for (code, expected) in
+            [(ErrorCode::PermissionDenied, "may still become a member"), (ErrorCode::InvalidRequest, "cannot add")]
+        {
+            let error = vatline_client::Error::Refused(vatline_model::Failure::new(code, "refused"));
+            let message = explain_announcement_error(&plan, error).to_string();
+            assert!(message.contains(expected), "{message}");
+        }
     }
 
     #[test]

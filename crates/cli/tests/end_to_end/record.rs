@@ -635,6 +635,19 @@ fn turns_outlast_the_drains_of_all_nodes_that_committed_them() {
     assert_eq!(cluster.run_json(&["record", "--id", "order"]), expected);
 }
 
+#[test]
+fn a_drain_does_not_wait_for_the_checkpoint_interval() {
+    let cluster = start_cluster(2, "");
+    let path = cluster.path.join("nodes/2/node.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("'200ms'", "'1h'")).unwrap();
+    restart_cluster(&cluster);
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["timeline", "move", &get_timeline(&account), "--to", "2"]);
+    cluster.run(&["call", &account, "credit", "1", "--id", "order"]);
+    assert_eq!(cluster.run_json(&["node", "drain", "2"])["is_record_copied"], true);
+    assert_eq!(cluster.run_json(&["record", "--id", "order"])[0]["method"], "credit");
+}
+
 /// Returns a cluster in which only node 2 has the call `order` and node 1 cannot adopt segments, and the cause of that.
 fn start_cluster_with_failing_adoption() -> (TestCluster, Vec<PathBuf>) {
     let cluster = start_cluster(2, "");

@@ -11,6 +11,8 @@ pub enum ServerRequest {
     ReadConsole { first_sequence: u64 },
     /// Starts to upload the spooled turns now. Answered with an `Option` of [`super::backup::ArchiveReport`].
     UploadArchive,
+    /// Starts a checkpoint, which passes the committed turns to the record and the spool. Answered at once with `null`.
+    RequestCheckpoint,
     /// Answered with the `[archive]` section that the node uses, or `null`.
     GetArchiveConfig,
     /// Answered with a [`SecretsReport`].

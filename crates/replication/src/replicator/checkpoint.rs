@@ -74,7 +74,7 @@ pub(super) struct Checkpoints {
     pub detached_runs: DetachedRuns,
     /// The timelines whose unused [`RowSlot`] may have the rows of an earlier replica.
     pub replaced_timelines: BTreeSet<TimelineId>,
-    /// A follower needs a snapshot at a later index, or a backup needs its runs.
+    /// A follower needs a snapshot at a later index, a backup needs its runs, or a drain its turns.
     pub is_requested: bool,
     /// The next job drops them, because that can delete table files.
     pub released_pins: Vec<Pin>,
@@ -107,6 +107,11 @@ impl Checkpoints {
 }
 
 impl Replicator {
+    /// Makes a checkpoint due at the next flush.
+    pub fn request_checkpoint(&mut self) {
+        self.checkpoints.is_requested = true;
+    }
+
     /// Returns a job for the checkpoint thread. Every log record that it depends on is durable.
     pub fn poll_checkpoint_job(&mut self) -> Option<CheckpointJob> {
         let durable_sequence = self.context.outbox.durable_sequence;

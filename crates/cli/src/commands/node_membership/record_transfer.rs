@@ -13,6 +13,7 @@ use vatline_model::{
         AdminRequest,
         directory::{DirectoryRequest, MemberState, Membership},
         record::{RecordRequest, SegmentName, SegmentPart},
+        server::ServerRequest,
     },
 };
 
@@ -37,6 +38,7 @@ pub async fn wait_for_checkpoint(client: &Client, node: NodeId) -> anyhow::Resul
             Instant::now() < deadline,
             "no checkpoint has stored turn_count={turn_count} within {CHECKPOINT_TIMEOUT:?}"
         );
+        ask_nodes::<()>(client, [(node, AdminRequest::Server(ServerRequest::RequestCheckpoint))]).await.remove(0).1?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
