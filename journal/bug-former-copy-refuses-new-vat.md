@@ -8,11 +8,22 @@ Found by a model that tested [the fix of a copy that founded a vat again](bug-co
 
 **Fix.** A copy asks the directory's leader for the current map, and stores its number of timelines. Later vats are exempt. A map from gossip would not do, since the original can have had a newer one.
 
-**Not changed.** In an earlier vat, a former copy that is made a voter without a replica still waits until it has met the other voters
-(`replication/former_copy_refuses_third_vote`, open). The copy has the incarnation of its original, and a membership does not say when a voter was added. So the copy cannot tell this from a
-vat in which its original committed with the failed voter, and its vote would lose those commits. No fix was built. Two were considered:
-
-- Exempting the vats that the directory did not place on the node when the copy was detected is unsafe. The original can have joined and left one, and a stale replica of that time would form a majority with the copy.
-- Storing each vat's generation at the detection would tell the two apart. That is a new stored format and a new exception to a rule of safety, for a vat that has lost two of its three replicas with rows.
-
 **Test.** `former_copy_votes_in_a_later_vat_whose_founder_it_has_never_met` in `crates/directory/tests/cluster/disks.rs` fails without the request.
+
+## The third voter of an earlier vat
+
+The script is `replication/former_copy_refuses_third_vote`. A former copy that was made a voter while it was down waited until it had met the other voters.
+
+**Fix.** From the same map, a copy also stores each timeline's generation. A member records the generation under which it was added, and one with a higher generation is exempt.
+
+**Why that is safe.** The directory commits an entry before it answers, so its map has every generation that existed when the copy started. Leaders take generations only from committed maps.
+So such a member was added after the original had stopped, and since replica ids are never reused, nothing has voted or acknowledged under its id. Like the exemption of later vats,
+this assumes that the original does not run again between two runs of the copy.
+
+**Rejected.** Exempting the vats that the directory did not place on the node is unsafe. The original can have joined and left one, and a stale replica of that time would form a majority with the copy.
+
+**Limit.** A voter of a move that began before the copy started still waits, since the original may have hosted it.
+
+**Cost.** A copy writes about one byte per timeline once, and keeps 8 in memory.
+
+**Tests.** `former_copy_votes_as_a_member_that_a_later_move_has_added` fails without the exemption. `copy_does_not_vote_as_a_member_that_its_original_has_hosted` fails if an equal generation is exempt too.

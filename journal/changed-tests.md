@@ -207,6 +207,13 @@ By the `last3` fixer, a model, which wrote none of them. The new tests pass, and
 Its `repair_delay` is 8 s instead of 1 s. With the fix, the repair ended before the script had seen it blocked in 3 of 4 runs, which is no trigger.
 The assertion and its limit of 30 s are unchanged, and the script still fails without the fix.
 
+The `management4` tester, a model, which did not write the change, finds it as strict: the same 30 s now allow 3 delays instead of 30, and a missing trigger is no pass.
+It showed the bug in 2 of 2 runs on dca55ab, and passed 2 of 2 on 1ac9751.
+
+## The fixture of replication's messages
+
+In `format-1.txt`, the vote request and the snapshot's header gained their voters, for [a fix](bug-copy-votes-after-old-snapshot.md). No release has peer protocol 3. The stored formats are unchanged.
+
 ## The report of a failed installation
 
 `a_failed_installation_is_reported` required a refusal, which was [the bug](bug-stored-deploy-reported-as-refused.md). It now requires the same node, version and cause in the reply.

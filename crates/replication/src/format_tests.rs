@@ -38,6 +38,10 @@ fn build_membership() -> Arc<Membership> {
     })
 }
 
+fn list_voters() -> LoggedVoters {
+    smallvec![NodeId(2), NodeId(1)]
+}
+
 fn get_key(name: &str) -> Key {
     name.as_bytes().into()
 }
@@ -71,7 +75,7 @@ fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
         Append { term: 5, previous: first, commit_index: 6, entries: smallvec![WireEntry { term: 7, data: b"e" }] },
         AppendAccepted { term: 5, index: 7, commit_index: 6 },
         AppendRejected { term: 5, index: 7, commit_index: 6, hint: first },
-        VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second },
+        VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second, voters: list_voters() },
         VoteReply { is_pre_vote: false, term: 5, is_granted: true, commit: second, fence: FENCE },
         TimeoutNow { term: 5 },
         Resigned { term: 5 },
@@ -103,8 +107,12 @@ fn build_messages() -> Vec<NodeMessage> {
         clock: Default::default(),
         health: Default::default(),
     };
-    let header =
-        Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
+    let header = Some(SnapshotHeader {
+        leader_term: 5,
+        recipient: MEMBER,
+        state: AppliedState::new(build_membership()),
+        voters: list_voters(),
+    });
     let mut writes = Vec::new();
     encode_write(&mut writes, WriteKind::Put, b"k", &Row::from_value(b"v").to_bytes());
     let chunk = SnapshotChunk {
@@ -208,7 +216,7 @@ fn raft_messages_survive_conversion() {
         {
             let converted = message.clone().into_raft(1).unwrap();
             assert_eq!(
-                postcard::to_stdvec(&ReplicaMessage::from_raft(&converted, FENCE)),
+                postcard::to_stdvec(&ReplicaMessage::from_raft(&converted, FENCE, list_voters)),
                 postcard::to_stdvec(&message)
             );
             converted_count += 1;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{TimelineId, Timestamp, append_encoded};
+use vatline_model::{NodeId, TimelineId, Timestamp, append_encoded};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -17,6 +17,9 @@ use crate::{
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
+
+/// The nodes that vote in the sender's membership, or in a later one in its log. A copied disk needs to have met them.
+pub(crate) type LoggedVoters = SmallVec<[NodeId; 6]>;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -186,6 +189,7 @@ pub(crate) enum ReplicaMessage<'a> {
         term: u64,
         last: LogPosition,
         commit: LogPosition,
+        voters: LoggedVoters,
     },
     VoteReply {
         is_pre_vote: bool,
@@ -251,8 +255,12 @@ pub(crate) enum ReplicaMessage<'a> {
 }
 
 impl<'a> ReplicaMessage<'a> {
-    /// `fence` is that of the sender.
-    pub fn from_raft(message: &'a eraftpb::Message, fence: Timestamp) -> Self {
+    /// `fence` and the voters are those of the sender.
+    pub fn from_raft(
+        message: &'a eraftpb::Message,
+        fence: Timestamp,
+        list_voters: impl FnOnce() -> LoggedVoters,
+    ) -> Self {
         let (term, index, commit_index) = (message.term, message.index, message.commit);
         let position = LogPosition { term: message.log_term, index };
         let commit = LogPosition { term: message.commit_term, index: commit_index };
@@ -270,7 +278,8 @@ impl<'a> ReplicaMessage<'a> {
             },
             MessageType::MsgAppendResponse => Self::AppendAccepted { term, index, commit_index },
             kind @ (MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
-                Self::VoteRequest { is_pre_vote: kind == MessageType::MsgRequestPreVote, term, last: position, commit }
+                let is_pre_vote = kind == MessageType::MsgRequestPreVote;
+                Self::VoteRequest { is_pre_vote, term, last: position, commit, voters: list_voters() }
             }
             kind @ (MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse) => {
                 let is_pre_vote = kind == MessageType::MsgRequestPreVoteResponse;
@@ -304,7 +313,7 @@ impl<'a> ReplicaMessage<'a> {
                 (message.log_term, message.reject_hint) = (hint.term, hint.index);
                 (MessageType::MsgAppendResponse, term)
             }
-            Self::VoteRequest { is_pre_vote, term, last, commit } => {
+            Self::VoteRequest { is_pre_vote, term, last, commit, .. } => {
                 (message.log_term, message.index) = (last.term, last.index);
                 (message.commit_term, message.commit) = (commit.term, commit.index);
                 (if is_pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }, term)
@@ -374,6 +383,7 @@ pub(crate) struct SnapshotHeader {
     /// `state.membership` can predate the recipient.
     pub recipient: GroupMember,
     pub state: AppliedState,
+    pub voters: LoggedVoters,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

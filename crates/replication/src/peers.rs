@@ -94,8 +94,18 @@ impl Peer {
 pub(crate) struct CopyCheck {
     /// The nodes that have had the chance to object.
     pub met_nodes: BTreeSet<NodeId>,
-    /// See [`crate::Replicator::set_first_vat_after_copy`].
+    /// See [`crate::Replicator::set_generations_at_copy`].
     pub first_later_vat: Option<TimelineId>,
+    /// Indexed by timeline id, and empty without `first_later_vat`. It is stored apart, because `met_nodes` changes often.
+    #[serde(skip)]
+    pub generations: Vec<u64>,
+}
+
+impl CopyCheck {
+    /// Returns true if `member` was added after the copy was detected, so that the original has never hosted it.
+    fn is_later_member(&self, timeline: TimelineId, member: &GroupMember) -> bool {
+        self.generations.get(timeline.0 as usize).is_some_and(|&generation| member.generation > generation)
+    }
 }
 
 pub(crate) struct Peers {
@@ -235,6 +245,17 @@ impl Peers {
     pub fn can_refute_copy(&self, node: NodeId, timeline: TimelineId) -> bool {
         let Some(check) = self.copy_check.as_ref().filter(|_| node != self.own_node) else { return false };
         !check.met_nodes.contains(&node) && check.first_later_vat.is_none_or(|first_vat| timeline < first_vat)
+    }
+
+    /// Starts a handshake with each of `voters` that may know that the original of this disk has acted as `member`.
+    /// Returns true if there is one.
+    pub fn await_unmet_voters(&mut self, timeline: TimelineId, member: &GroupMember, voters: &[NodeId]) -> bool {
+        if self.copy_check.as_ref().is_none_or(|check| check.is_later_member(timeline, member)) {
+            return false;
+        }
+        let unmet_nodes: Vec<_> = voters.iter().copied().filter(|&node| self.can_refute_copy(node, timeline)).collect();
+        unmet_nodes.iter().for_each(|&node| self.start_handshake(node));
+        !unmet_nodes.is_empty()
     }
 
     pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {

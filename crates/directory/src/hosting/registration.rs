@@ -26,7 +26,7 @@ pub struct Registration {
     stored_coverage: (Incarnation, Option<TimelineId>),
     next_recovery_check: Duration,
     call: Option<ExchangeId>,
-    /// Fetches the current map for [`Replicator::set_first_vat_after_copy`].
+    /// Fetches the current map for [`Replicator::set_generations_at_copy`].
     synchronization: Option<ExchangeId>,
 }
 
@@ -61,7 +61,8 @@ impl Registration {
         is_map_verified: bool,
     ) {
         if exchanges.poll_call(context, &mut self.synchronization).is_some_and(|reply| reply.is_ok()) {
-            replicator.set_first_vat_after_copy(TimelineId(context.map.timeline_count()));
+            let generations = context.map.assignments().map(|(_, assignment)| assignment.generation().0);
+            replicator.set_generations_at_copy(generations.collect());
         } else if self.synchronization.is_none() && replicator.needs_first_vat_after_copy() {
             self.synchronization = Some(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
         }

@@ -1,5 +1,6 @@
 //! Disks that are absent, replaced for a while, or old.
 
+use vatline_directory::Settings;
 use vatline_model::{
     admin::directory::{DirectoryRequest, Progress},
     *,
@@ -205,5 +206,81 @@ fn former_copy_votes_in_a_later_vat_whose_founder_it_has_never_met() {
     cluster.run_for(5 * SECOND);
     for vat in vats {
         assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
+    }
+}
+
+fn move_timeline(cluster: &mut Cluster, timeline: TimelineId, nodes: [u32; 3]) {
+    cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline, replicas: nodes.map(NodeId).into() }).unwrap();
+    cluster.run_for(5 * SECOND);
+}
+
+/// Returns a cluster with a vat on nodes 1, 5 and 2. Node 3 has run on a copy, and has been down since before node 5 joined.
+fn start_cluster_with_former_copy(seed: u64) -> (Cluster, TimelineId) {
+    let mut cluster = Cluster::start_with(4, seed, Settings { repair_delay: 3600 * SECOND, ..Settings::default() });
+    let vat = cluster.create_vats(NodeId(1), 1, None)[0];
+    for timeline in [TimelineId::DIRECTORY, vat] {
+        move_timeline(&mut cluster, timeline, [1, 2, 4]);
+    }
+    cluster.crash_node(NodeId(3));
+    cluster.start_node_on_copy(NodeId(3));
+    cluster.run_for(10 * SECOND);
+    cluster.crash_node(NodeId(3));
+    cluster.ask::<Progress>(DirectoryRequest::AddNode(build_member(5))).unwrap();
+    cluster.start_node(NodeId(5));
+    cluster.run_for(5 * SECOND);
+    move_timeline(&mut cluster, vat, [1, 5, 2]);
+    (cluster, vat)
+}
+
+#[test]
+fn former_copy_votes_as_a_member_that_a_later_move_has_added() {
+    for seed in 0..4 {
+        let (mut cluster, vat) = start_cluster_with_former_copy(seed);
+        move_timeline(&mut cluster, vat, [1, 5, 3]);
+        // The loss of a voter makes node 3 the third one.
+        cluster.crash_node(NodeId(2));
+        cluster.erase_disk(NodeId(2));
+        cluster.start_node(NodeId(2));
+        cluster.run_for(5 * SECOND);
+        let (key, row) = (Key::new(KeySpace::Object), Row::from_value(b"committed"));
+        assert!(cluster.write_row(vat, key.clone(), row.clone()));
+        // This includes a checkpoint.
+        cluster.run_for(15 * SECOND);
+
+        crash_nodes(&mut cluster, &[NodeId(1), NodeId(5)]);
+        cluster.start_node(NodeId(1));
+        cluster.start_node(NodeId(3));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.read_row(vat, &key), row, "seed={seed}");
+    }
+}
+
+#[test]
+fn copy_does_not_vote_as_a_member_that_its_original_has_hosted() {
+    for seed in 0..4 {
+        let (mut cluster, vat) = start_cluster_with_former_copy(seed);
+        let old_disk = cluster.save_disk(NodeId(3));
+        // Only node 5 sees the original run again, so no other node can refute the copy.
+        [1, 2, 4].into_iter().for_each(|node| cluster.cut_link(NodeId(3), NodeId(node)));
+        move_timeline(&mut cluster, vat, [5, 1, 2]);
+        cluster.start_node(NodeId(3));
+        move_timeline(&mut cluster, vat, [5, 1, 3]);
+        cluster.wait_until(30 * SECOND, |cluster| cluster.get_replicas(vat).contains(&NodeId(3)));
+        cluster.crash_node(NodeId(1));
+        let (key, row) = (Key::new(KeySpace::Object), Row::from_value(b"committed"));
+        assert!(cluster.write_row(vat, key.clone(), row.clone()));
+        cluster.run_for(SECOND);
+
+        crash_nodes(&mut cluster, &[NodeId(3), NodeId(5)]);
+        cluster.restore_disk(NodeId(3), old_disk);
+        cluster.restore_links();
+        cluster.start_node(NodeId(1));
+        cluster.start_node_on_copy(NodeId(3));
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.get_process(NodeId(3)).replicator.get_replica_status(vat).is_none(), "seed={seed}");
+        assert_eq!(cluster.find_leader(vat), None, "seed={seed}");
+        cluster.start_node(NodeId(5));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(cluster.read_row(vat, &key), row, "seed={seed}");
     }
 }

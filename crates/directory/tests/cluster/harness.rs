@@ -187,6 +187,10 @@ impl Cluster {
         self.machines.get_mut(&second).unwrap().cut_peers.push(first);
     }
 
+    pub fn restore_links(&mut self) {
+        self.machines.values_mut().for_each(|machine| machine.cut_peers.clear());
+    }
+
     pub fn get_process(&mut self, node: NodeId) -> &mut Process {
         let process = self.machines.get_mut(&node).unwrap().process.as_mut().expect("the node is running");
         process.is_touched = true;

@@ -262,9 +262,10 @@ impl Replica {
                 }
                 false
             }
-            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
+            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, ref voters, .. } => {
                 (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
-                    && (term < self.raft.term || self.can_support_log(context, last))
+                    && (term < self.raft.term
+                        || (self.can_support_log(context, last) && !self.await_unmet_voters(context, voters)))
             }
             &ReplicaMessage::VoteReply { fence, .. } => {
                 self.fence = self.fence.max(fence);
@@ -403,7 +404,7 @@ impl Replica {
             self.send_message(
                 context,
                 ReplicaId::from_raft_id(message.to),
-                ReplicaMessage::from_raft(&message, self.fence),
+                ReplicaMessage::from_raft(&message, self.fence, || self.list_logged_voters()),
             );
         }
         self.raft.msgs = messages;

@@ -35,8 +35,12 @@ impl Replica {
 
     /// Returns the first unapplied membership that `is_selected`, with the index of its entry.
     fn find_pending_membership(&self, is_selected: impl Fn(&Membership) -> bool) -> Option<(u64, Membership)> {
-        self.log().unapplied_payloads().find_map(|payload| match Payload::decode(payload.data) {
-            Payload::Membership(next) if is_selected(&next) => Some((payload.last_index, next)),
+        self.iter_pending_memberships().find(|(_, next)| is_selected(next))
+    }
+
+    pub(super) fn iter_pending_memberships(&self) -> impl Iterator<Item = (u64, Membership)> {
+        self.log().unapplied_payloads().filter_map(|payload| match Payload::decode(payload.data) {
+            Payload::Membership(next) => Some((payload.last_index, next)),
             _ => None,
         })
     }

@@ -1,43 +1,52 @@
 //! A copied disk cannot know which replicas its original received after the copy was taken.
 //!
 //! So the absence of a replica from it is no evidence that its incarnation has never voted in that timeline. Before it
-//! hosts a voter anew, every other voter must have had the chance to object since the copy was detected. Vats that were
-//! added after that are exempt, because the original no longer ran.
+//! hosts a voter anew, every other voter must have had the chance to object since the copy was detected. Vats and members
+//! that were added after that are exempt, because the original no longer ran.
 
 use vatline_model::{Key, NodeId, TimelineId};
 
 use super::Replicator;
-use crate::{GroupMember, Membership};
+use crate::GroupMember;
 
 /// Returns the key of the node value that holds [`crate::peers::Peers::copy_check`].
 pub(super) fn get_met_nodes_key() -> Key {
     Key::from(&b"\x7fcopied"[..])
 }
 
+/// Returns the key of the node value that holds [`crate::peers::CopyCheck::generations`].
+pub(super) fn get_generations_key() -> Key {
+    Key::from(&b"\x7fgenerations"[..])
+}
+
 impl Replicator {
-    /// Returns true from the detection of a copy until [`Self::set_first_vat_after_copy`].
+    /// Returns true from the detection of a copy until [`Self::set_generations_at_copy`].
     pub fn needs_first_vat_after_copy(&self) -> bool {
         self.context.peers.copy_check.as_ref().is_some_and(|check| check.first_later_vat.is_none())
     }
 
-    /// Declares that no vat from `first_vat` on existed when this process started.
-    pub fn set_first_vat_after_copy(&mut self, first_vat: TimelineId) {
-        if let Some(check) = &mut self.context.peers.copy_check {
-            check.first_later_vat = Some(first_vat);
-            self.store_met_nodes();
-        }
+    /// Declares that when this process started, there were at most `generations.len()` timelines, and none had a higher
+    /// [`crate::Membership::generation`] than `generations` has at its id.
+    pub fn set_generations_at_copy(&mut self, generations: Vec<u64>) {
+        let Some(check) = &mut self.context.peers.copy_check else { return };
+        let encoded = postcard::to_stdvec(&generations).expect("numbers are serializable");
+        (check.first_later_vat, check.generations) = (Some(TimelineId(generations.len() as u32)), generations);
+        // In this order, a stored `first_later_vat` implies that the generations are not those of an earlier copy.
+        self.put_node_value(get_generations_key(), Some(encoded.into()));
+        self.store_met_nodes();
     }
 
     /// Returns true if the original of this disk may have voted as `member`, unnoticed by the peers that it has met.
+    /// It then starts a handshake with the other `voters`.
     pub(super) fn may_have_lost_voter(
-        &self,
+        &mut self,
         timeline: TimelineId,
         member: &GroupMember,
-        membership: &Membership,
+        voters: &[NodeId],
     ) -> bool {
         member.is_voter
             && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id != member.id)
-            && membership.voters().any(|node| self.context.peers.can_refute_copy(node, timeline))
+            && self.context.peers.await_unmet_voters(timeline, member, voters)
     }
 
     /// Follows a heartbeat in which `node` has not objected to this disk.

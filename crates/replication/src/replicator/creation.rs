@@ -343,13 +343,13 @@ impl Replicator {
     }
 
     /// Returns true if `member` belongs on this disk, and has not been removed from it or superseded on it.
-    pub(super) fn can_host(&self, timeline: TimelineId, member: &GroupMember, membership: &Membership) -> bool {
+    pub(super) fn can_host(&mut self, timeline: TimelineId, member: &GroupMember, membership: &Membership) -> bool {
         member.id.node == self.context.config.node
             && member.incarnation == self.boot_history.get_current_boot().incarnation
             && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)
             && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id.serial <= member.id.serial)
             && !self.context.peers.is_any_awaited(membership)
-            && !self.may_have_lost_voter(timeline, member, membership)
+            && !self.may_have_lost_voter(timeline, member, &membership.voters().collect::<SmallVec<[_; 6]>>())
     }
 
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.

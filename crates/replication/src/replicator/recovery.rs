@@ -12,8 +12,13 @@ use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
 use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 
 use super::{
-    Replicator, checkpoint::Checkpoints, copied_disk::get_met_nodes_key, history::DetachedRuns,
-    refuted::RefutedReplica, returned_disk::ReturnedDisk, snapshot::get_full_range,
+    Replicator,
+    checkpoint::Checkpoints,
+    copied_disk::{get_generations_key, get_met_nodes_key},
+    history::DetachedRuns,
+    refuted::RefutedReplica,
+    returned_disk::ReturnedDisk,
+    snapshot::get_full_range,
 };
 use crate::{
     Config,
@@ -192,12 +197,16 @@ impl Replicator {
         let returned_disk = all_values.remove(&ReturnedDisk::get_key()).unwrap_or_default();
         let returned_disk = returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         let met_nodes = all_values.remove(&get_met_nodes_key()).unwrap_or_default();
+        let generations = all_values.remove(&get_generations_key()).unwrap_or_default();
         let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
         checkpoints.replaced_timelines = replaced_timelines;
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
         let mut peers = Peers::new(config.node, config.suspicion_tick_count, peers);
         peers.copy_check = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
+        if let Some(check) = peers.copy_check.as_mut().filter(|check| check.first_later_vat.is_some()) {
+            check.generations = generations.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        }
         let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {

@@ -305,3 +305,70 @@ fn copy_from_before_a_creation_does_not_found_the_timeline_again() {
         assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, 1);
     }
 }
+
+/// Starts `node`, and lets it commit with `later_nodes` while all others are down. Then those return, with `node` on a copy
+/// from before that start, and `later_nodes` are down. So a vote of `node` would lose the commits.
+fn check_copy_waits_for_later_voters(mut cluster: Cluster, node: NodeId, later_nodes: &[NodeId]) {
+    let old_disk = cluster.get_machine(node).disk.duplicate();
+    let earlier_nodes: Vec<_> =
+        cluster.replicators().map(|(other, _)| other).filter(|other| !later_nodes.contains(other)).collect();
+    earlier_nodes.iter().for_each(|&other| cluster.crash_node(other));
+    cluster.start_node(node);
+    cluster.run_for(ms(3_000));
+    cluster.wait_for_commits(ms(5_000));
+
+    later_nodes.iter().chain([&node]).for_each(|&other| cluster.crash_node(other));
+    (cluster.get_machine(node).disk, cluster.get_machine(node).is_disk_copied) = (old_disk, true);
+    earlier_nodes.iter().chain([&node]).for_each(|&other| cluster.start_node(other));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.find_leader(TIMELINE), None);
+
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert_eq!(cluster.get_replicator(node).get_report().old_disk_detections_total, 1);
+}
+
+#[test]
+fn copied_replica_waits_for_voters_that_joined_after_it_was_copied() {
+    let mut cluster = start_cluster(5, 1, |_| {});
+    cluster.crash_node(NODE_3);
+    start_move(&mut cluster, 1, &[1, 2, 3, 4, 5]);
+    cluster.run_for(ms(5_000));
+    check_copy_waits_for_later_voters(cluster, NODE_3, &get_nodes(&[4, 5]));
+}
+
+/// Returns a cluster without checkpoints, whose voters are nodes 1, 4 and `second_voter`. Node 4 is down and has no replica.
+fn start_cluster_with_absent_voter(second_voter: u32) -> Cluster {
+    let mut cluster = start_cluster(6, 1, |config| config.checkpoint_interval = ms(120_000));
+    // Node 1 thereby learns the incarnation of node 4.
+    for (generation, nodes) in [(1, [1, 2, 4]), (2, [1, 2, 3])] {
+        start_move(&mut cluster, generation, &nodes);
+        cluster.wait_until_settled(ms(5_000));
+    }
+    cluster.run_for(ms(3_000));
+    cluster.crash_node(NodeId(4));
+    for (generation, nodes) in [(3, [1, second_voter, 3]), (4, [1, second_voter, 4])] {
+        start_move(&mut cluster, generation, &nodes);
+        cluster.run_for(ms(3_000));
+    }
+    cluster.crash_node(NODE_3);
+    cluster.get_machine(NODE_3).disk = Disk::new(0);
+    cluster.start_node(NODE_3);
+    cluster.run_for(ms(3_000));
+    cluster
+}
+
+#[test]
+fn copy_without_a_replica_waits_for_voters_that_its_snapshot_predates() {
+    check_copy_waits_for_later_voters(start_cluster_with_absent_voter(5), NodeId(4), &[NodeId(5)]);
+}
+
+#[test]
+fn copy_waits_for_later_voters_also_if_its_snapshot_names_it_as_a_voter() {
+    let mut cluster = start_cluster_with_absent_voter(2);
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.get_replicator(node).request_checkpoint());
+    cluster.run_for(ms(1_000));
+    start_move(&mut cluster, 5, &[1, 2, 4, 5, 6]);
+    cluster.run_for(ms(5_000));
+    check_copy_waits_for_later_voters(cluster, NodeId(4), &get_nodes(&[5, 6]));
+}

@@ -135,8 +135,9 @@ impl Replicator {
         session_id: u64,
         header: SnapshotHeader,
     ) -> Result<(), SnapshotReply> {
-        let SnapshotHeader { leader_term, recipient: member, state } = header;
-        if !self.can_host(timeline, &member, &state.membership) {
+        let SnapshotHeader { leader_term, recipient: member, state, voters } = header;
+        if !self.can_host(timeline, &member, &state.membership) || self.may_have_lost_voter(timeline, &member, &voters)
+        {
             return Err(SnapshotReply::Refused);
         }
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
