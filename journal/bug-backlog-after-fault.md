@@ -1,0 +1,27 @@
+# Near the capacity, a backlog of conflicts outlasts a short fault (open)
+
+Known bug K13, reproduced by a model. Script: `scale/backlog_outlasts_short_fault`.
+
+**Symptom.** Seven nodes on two cores, on a release build, at a load average near 70 on 32 cores. Each share is that of the requests that were refused or took over 1 s.
+
+| Operations/s | Before the faults | 4 to 9 s after a pause | The same period without a fault |
+|---|---|---|---|
+| 200, 300, 400 | 0 | 0 | Not run |
+| 450, 480 | 0 | 9 to 36%, in five runs | 0, 0, 15% and 15% |
+| 550 | 5 to 21% | 37% and 45% | 34% |
+
+So it needs a load near the capacity, and these runs do not fully separate a fault from the machine's own stalls.
+Above the capacity, the slowest call took up to 25 s at its client, and the slowest in a node's log 6 s.
+
+**Likely cause.** A call that waits holds reservations, and its retry costs as much as a new call, so a backlog lowers the capacity. See [backlogs.md](backlogs.md).
+
+**Failed attempt.** After its first refusal for contention, a node lowered that limit from 750 ms to 150, 50 or 0 ms, for 0.5 to 2 s. No variant had clearly fewer refusals
+around a lost majority, in two runs each. The load average was 160 to 470, so they say little about a load near the capacity.
+
+**Test.** `backlog_of_wide_conflicting_calls_ends_within_2_s_of_a_pause` holds in the simulator, which charges nothing for an execution.
+
+## The strict fault tests
+
+Two runs of `history/strict_fault_tests` on a debug build, at a load average near 80, passed `mixed-rate` and failed the form `availability`: without the directory,
+only 36 and 41% of the calls on hot objects were served in time. Four more runs of that form passed, and each shed 9 to 12% of its calls, also those of dca55ab.
+In the two that we examined, refusals for contended objects began when the lost vat of the previous fault returned, and lasted 10 s.
