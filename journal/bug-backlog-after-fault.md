@@ -12,6 +12,7 @@ Known bug K13, reproduced by a model. Script: `scale/backlog_outlasts_short_faul
 
 So it needs a load near the capacity, and these runs do not fully separate a fault from the machine's own stalls.
 Above the capacity, the slowest call took up to 25 s at its client, and the slowest in a node's log 6 s.
+Those runs preceded the [windows of queries](bug-queries-starve-calls.md). Three later ones at 450 passed, which may be due to that fix or to a less busy machine.
 
 **Likely cause.** A call that waits holds reservations, and its retry costs as much as a new call, so a backlog lowers the capacity. See [backlogs.md](backlogs.md).
 
