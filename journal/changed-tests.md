@@ -235,6 +235,14 @@ By the `deploys4` tester, a model, which wrote neither.
 
 That tester then added the holder of a stale property to `format-3.bin` and its bundle, for [a fix](bug-recomputed-property-aborts.md). The assertions are unchanged.
 
+The `leads4` tester, a model, checked that fixture. It is as strict: the only difference from its predecessor is the four inserted bytes of the string `tax`,
+the test compares the exact bytes in both directions, and no release has that format.
+
+## The overhead of rows
+
+`row_overhead_is_not_the_usage_of_other_work` expected three results for one execution, depending on other work, which was [the bug](bug-other-work-decides-row-limit.md).
+It keeps all five inputs, has a sixth, and expects `limit_exceeded` for those three.
+
 ## `execution_that_saw_half_a_transaction_gives_no_limit_exceeded`
 
 The `review4` reviewer, a model, found that it passed without [its fix](bug-unvalidated-failures.md). Since ea51bfe its 16,000 equal scans count as one, and a call after the

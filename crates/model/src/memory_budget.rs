@@ -66,8 +66,8 @@ impl LargeExecutions {
         size
     }
 
-    fn sum_parts(&self, execution: ExecutionId, kinds: &[PartKind]) -> usize {
-        let parts = self.parts.iter().filter(|(id, kind, _)| *id == execution && kinds.contains(kind));
+    fn sum_parts(&self, execution: ExecutionId) -> usize {
+        let parts = self.parts.iter().filter(|(id, ..)| *id == execution);
         parts.filter_map(|(.., size)| size.upgrade()).map(|size| size.load(Ordering::Relaxed)).sum()
     }
 
@@ -140,7 +140,7 @@ impl MemoryBudget {
     }
 
     /// Records that `part` of `execution` now takes `byte_count`.
-    pub fn record_size(&self, execution: ExecutionId, byte_count: usize, part: &mut Exemption) {
+    fn record_size(&self, execution: ExecutionId, byte_count: usize, part: &mut Exemption) {
         if let Some(size) = &part.size {
             size.store(byte_count, Ordering::Relaxed);
         } else if byte_count > MAX_SMALL_EXECUTION_BYTES {
@@ -154,8 +154,7 @@ impl MemoryBudget {
     /// end together. It may exhaust the budget: that stops new work, which would otherwise end each of its repeats. It fits
     /// while all other usage is below 3/8 of the limit.
     ///
-    /// The result is `limit_exceeded` only for an execution above half of the limit. Its row overhead counts only in a shortage,
-    /// so that the estimate fails no execution that fits.
+    /// The result is `limit_exceeded` only for the execution's own size, and `overloaded` whenever other usage matters.
     pub fn admit_growth(
         &self,
         execution: ExecutionId,
@@ -163,17 +162,21 @@ impl MemoryBudget {
         added_bytes: usize,
         part: &mut Exemption,
     ) -> Result<(), Failure> {
+        let previous_bytes = part.size.as_ref().map_or(0, |size| size.load(Ordering::Relaxed));
         self.record_size(execution, byte_count, part);
         if byte_count <= MAX_SMALL_EXECUTION_BYTES {
             return Ok(());
         }
         let max_bytes = self.0.limit_bytes / 2;
-        // The first condition spares most allocations the lock.
-        if byte_count + self.get_max_execution_bytes() > max_bytes
-            && let total_bytes = self.lock_executions().sum_parts(execution, &[PartKind::Heap, PartKind::Rows])
+        // The first condition spares most allocations the lock. A smaller part is checked once per MiB.
+        if (byte_count + self.get_max_execution_bytes() > max_bytes || byte_count >> 20 != previous_bytes >> 20)
+            && let total_bytes = self.lock_executions().sum_parts(execution)
             && total_bytes > max_bytes
         {
-            return Err(describe_excess(total_bytes, max_bytes));
+            let message = format!(
+                "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, half of memory_limit_bytes"
+            );
+            return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }
         if self.predict_pressure(added_bytes) == MemoryPressure::Low {
             return Ok(());
@@ -181,19 +184,9 @@ impl MemoryBudget {
         part.holder = part.holder.take().or_else(|| self.lock_executions().request_exemption(execution));
         part.holder.as_ref().ok_or_else(|| self.describe_shortage())?;
         let used_bytes = self.get_used_bytes().saturating_add(added_bytes);
-        if used_bytes < self.0.limit_bytes / 4 * 3 {
-            return Ok(());
-        }
-        let measured_bytes = self.lock_executions().sum_parts(execution, &[PartKind::Heap, PartKind::Rows]);
-        let total_bytes = measured_bytes + self.lock_executions().sum_parts(execution, &[PartKind::RowOverhead]);
-        let max_other_bytes = self.0.limit_bytes / 8 * 3;
-        if used_bytes >= total_bytes + max_other_bytes {
-            Err(self.describe_shortage())
-        } else if total_bytes > max_bytes && used_bytes >= measured_bytes + max_other_bytes {
-            Err(describe_excess(total_bytes, max_bytes))
-        } else {
-            Ok(())
-        }
+        let has_room = used_bytes < self.0.limit_bytes / 4 * 3
+            || used_bytes.saturating_sub(self.lock_executions().sum_parts(execution)) < self.0.limit_bytes / 8 * 3;
+        if has_room { Ok(()) } else { Err(self.describe_shortage()) }
     }
 
     fn lock_executions(&self) -> MutexGuard<'_, LargeExecutions> {
@@ -206,13 +199,6 @@ impl MemoryBudget {
         let message = format!("the node is short of memory: used_bytes={used_bytes}, limit_bytes={limit_bytes}");
         Failure::new(ErrorCode::Overloaded, message)
     }
-}
-
-fn describe_excess(total_bytes: usize, max_bytes: usize) -> Failure {
-    let message = format!(
-        "heap_and_fetched_bytes={total_bytes} exceeds max_heap_and_fetched_bytes={max_bytes}, half of memory_limit_bytes"
-    );
-    Failure::new(ErrorCode::LimitExceeded, message)
 }
 
 impl Default for MemoryBudget {
@@ -276,17 +262,27 @@ mod tests {
     #[test]
     fn row_overhead_is_not_the_usage_of_other_work() {
         for (overhead_eighths, other_eighths, expected) in [
+            (2, 0, None),
             (2, 2, None),
-            (3, 0, None),
-            (3, 1, Some(ErrorCode::LimitExceeded)),
             (2, 3, Some(ErrorCode::Overloaded)),
-            (3, 3, Some(ErrorCode::Overloaded)),
+            (3, 0, Some(ErrorCode::LimitExceeded)),
+            (3, 1, Some(ErrorCode::LimitExceeded)),
+            (3, 3, Some(ErrorCode::LimitExceeded)),
         ] {
             let budget =
                 MemoryBudget::new(LIMIT_BYTES, move || LIMIT_BYTES / 8 * (2 + overhead_eighths + other_eighths));
             let mut overhead = Exemption::for_row_overhead();
             budget.record_size([1; 16], LIMIT_BYTES / 8 * overhead_eighths, &mut overhead);
             assert_eq!(get_refusal(&budget, 1, LIMIT_BYTES / 4, &mut Exemption::for_heap()), expected);
+        }
+    }
+
+    #[test]
+    fn a_small_part_counts_toward_the_limit_beside_a_large_row_overhead() {
+        let (budget, mut overhead) = (MemoryBudget::new(LIMIT_BYTES, || 0), Exemption::for_row_overhead());
+        budget.record_size([1; 16], LIMIT_BYTES / 2, &mut overhead);
+        for mut part in [Exemption::default(), Exemption::for_heap()] {
+            assert_eq!(get_refusal(&budget, 1, LARGE_BYTES, &mut part), Some(ErrorCode::LimitExceeded));
         }
     }
 

@@ -60,7 +60,7 @@ impl FetchAccount {
         check_limit("fetched_bytes", self.byte_count, memory.get_max_execution_bytes())?;
         if self.overhead.is_some() || self.overhead_bytes > MAX_UNRECORDED_OVERHEAD_BYTES {
             let overhead = self.overhead.get_or_insert_with(|| Box::new(Exemption::for_row_overhead()));
-            memory.record_size(invocation.seed, self.overhead_bytes, overhead);
+            memory.admit_growth(invocation.seed, self.overhead_bytes, 0, overhead)?;
         }
         memory.admit_growth(invocation.seed, self.byte_count, 0, &mut self.exemption)
     }
