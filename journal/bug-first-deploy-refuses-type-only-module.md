@@ -12,8 +12,4 @@ A first attempt followed every import, and failed on a real bundle, whose entry 
 
 **Test:** `earlier_histories::the_first_deploy_can_omit_a_module_that_only_supplies_types`. It failed without the fix.
 
-## What remains
-
-The comparison does not see an edit of such a module (`applications/first_deploy_edits_type_only_module`). The stored shapes still reveal a renumbered enum of a field,
-but no renumbered constant object, and for 0.1.0 no enum that is also renamed. 0.2.0 stored neither the module nor the names of that object, so nothing can be compared.
-For 0.1.0 the new bundle would have to carry the module. Before this fix those applications needed `--accept-changed-source`, which skips the whole comparison.
+[Another check](bug-first-deploy-edits-type-only-module.md) finds an edited enum in such a module.

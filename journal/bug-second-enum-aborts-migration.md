@@ -8,7 +8,7 @@
 **Cause:** the engine inferred the enum of a path from its literals, and both enums had the same ones.
 
 **Fix:** the compiler records which enums supply the literals of each guard (`ValueType::enum_names`). Only the deployed declaration needs that, so the shapes that 0.2.0 stored
-suffice. A string discriminant selects the member of a union. Where the compiler has no names, as after an intersection, the literals still decide, which errs toward an abort.
+suffice. A string discriminant selects the member of a union. Where the compiler has no names, the literals still decide, which errs toward an abort.
 
 **Test:** `conversions::another_type_with_the_numbers_of_a_renumbered_enum_needs_no_conversion`. It failed without the fix.
 

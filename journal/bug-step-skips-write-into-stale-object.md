@@ -16,7 +16,7 @@ only some properties, elements or entries had the same bug.
 | A collection | That each remaining entry was written |
 | A `Counter` | An `add` or a `set` |
 
-An empty container has no stored part, so a loop over no sales is correct.
+An empty container has no stored part, so a loop over no sales is correct. Later fixes cover [its key](bug-step-leaves-stale-key.md) and [copies](bug-step-copies-stale-element.md).
 
 ## Marks
 
@@ -38,6 +38,4 @@ The unreleased bundle format 3 gained the names of stale properties.
 
 ## What remains
 
-Keys have no marks, as the `deploys4` tester, a model, has shown. A stale key of a `Map` stays if its value is an empty container (`applications/step_leaves_stale_key`).
-A correct step that empties and refills the values of fixed keys performs the same writes, so an abort would also refuse that step.
-Likewise, an old enum number stays as a key if the `Map` equals the result of a conversion.
+Keys have no marks, so an old enum number stays as a key if the `Map` equals the result of a conversion.

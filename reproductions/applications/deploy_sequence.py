@@ -1,6 +1,7 @@
 """Runs a sequence of deploys and calls on one object of the class Item."""
 import os
 import sys
+import time
 
 import harness
 from harness import Cluster, run_script
@@ -23,7 +24,7 @@ def run_sequence(first_source, steps, expected, allows_refusal=True, release_var
     """Creates an Item under first_source, performs steps (sources and method names), and compares getValue() of the latest Item with expected.
 
     The node runs the binary in the environment variable release_variable, if that is given, until the step "upgradeNode".
-    files has the other modules by path. A step that is a dictionary replaces some of them.
+    files has the other modules by path. A step that is a dictionary replaces some of them, and a number is a delay in seconds.
     """
     def check_promise():
         current_binary = harness.BINARY
@@ -36,6 +37,8 @@ def run_sequence(first_source, steps, expected, allows_refusal=True, release_var
             for step in steps:
                 if isinstance(step, dict):
                     write_files(cluster, step)
+                elif isinstance(step, int):
+                    time.sleep(step)
                 elif step == "createItem":
                     item = cluster.fetch_result(cluster.root, step)
                 elif step == "upgradeNode":

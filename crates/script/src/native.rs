@@ -48,6 +48,8 @@ define_natives! {
     ListSlice = "listSlice",
     RefuseConversion = "refuseConversion",
     StructuredClone = "structuredClone",
+    MarkJsonText = "markJsonText",
+    MarkParsedJson = "markParsedJson",
     GetTime = "getTime",
     GetRandom = "getRandom",
     HasConsole = "hasConsole",

@@ -26,6 +26,7 @@ pub fn call_pure_native(context: &Context, native: Native, arguments: &[Value]) 
     match (native, arguments) {
         (Native::FreezePrivateMembers, [object]) => object.freeze_private_members(),
         (Native::ListCapturedConstants, [object]) => object.list_captured_constants(),
+        (Native::MarkJsonText | Native::MarkParsedJson, [result, _]) => Ok(result.clone()),
         (Native::PinMapEntries, [map]) => map.pin_map_entries(),
         (Native::RestoreMapEntry, [pin, key, value]) => {
             pin.restore_map_entry(key, value);

@@ -87,7 +87,10 @@ impl<'a> Renumbering<'a> {
         let has_stable_strings = self.member_names.iter().all(is_number);
         [(self.stored, 0), (self.deployed, 1)].map(|(value_type, index)| {
             let mut guards = list_alternatives(value_type, ids[index]);
-            let is_possible = |guard: &&Guard| !has_other_discriminant(value_type, guard, values[index]);
+            let is_possible = |guard: &&Guard| {
+                !has_other_discriminant(value_type, guard, values[index])
+                    && (index == 0 || !self.is_excluded_by_properties(guard, values[index]))
+            };
             if guards.len() > 1
                 && has_stable_strings
                 && guards.iter().any(|guard| matches!(guard, Guard::Object { .. }) && is_possible(guard))
@@ -95,6 +98,23 @@ impl<'a> Renumbering<'a> {
                 guards.retain(is_possible);
             }
             guards
+        })
+    }
+
+    /// Returns whether `value` lacks a property that the deployed `guard` requires, or has another boolean or number in it.
+    fn is_excluded_by_properties(&self, guard: &Guard, value: &Value) -> bool {
+        let (Guard::Object { properties, .. }, Value::Object(values)) = (guard, value) else { return false };
+        properties.iter().any(|(name, id)| {
+            let mut guards = self.deployed.iter_members(*id).map(|(_, guard)| guard);
+            match values.iter().find(|(other, _)| other.as_wtf8() == name.as_bytes()) {
+                None => !self.deployed.accepts_undefined(*id),
+                Some((_, Value::Bool(value))) => guards.all(|guard| *guard == Guard::BooleanLiteral(!value)),
+                Some((_, value @ Value::Number(_))) => {
+                    self.member_names.iter().all(|name| self.deployed.has_only_other_enums(&[*id], name, self.stored))
+                        && guards.all(|guard| matches!(guard, Guard::NumberLiteral(_)) && !is_literal(value, guard))
+                }
+                Some(_) => false,
+            }
         })
     }
 
@@ -312,7 +332,7 @@ fn is_property_name(name: &[u8], guard: &Guard) -> bool {
     }
 }
 
-fn list_alternatives<'a>(value_type: &'a ValueType, ids: &[GuardId]) -> Vec<&'a Guard> {
+pub fn list_alternatives<'a>(value_type: &'a ValueType, ids: &[GuardId]) -> Vec<&'a Guard> {
     ids.iter().flat_map(|&id| value_type.iter_members(id)).map(|(_, guard)| guard).collect()
 }
 

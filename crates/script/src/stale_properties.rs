@@ -3,7 +3,7 @@
 use vatline_bundle::{Guard, ValueType};
 use vatline_value::Value;
 
-use crate::renumbering::{Selector, iter_path, select_guards};
+use crate::renumbering::{Selector, iter_path, list_alternatives, select_guards};
 
 #[derive(Clone, Copy)]
 pub struct StaleProperties<'a> {
@@ -13,7 +13,29 @@ pub struct StaleProperties<'a> {
     pub properties: &'a [(String, String)],
 }
 
-impl StaleProperties<'_> {
+/// Returns whether `value_type` requires the last property or element of the [path](iter_path) `indexes`.
+pub fn is_required_path(value_type: &ValueType, root: &Value, indexes: &[usize]) -> bool {
+    let (mut ids, mut is_required) = (vec![ValueType::ROOT], true);
+    for (selector, _) in iter_path(root, indexes) {
+        let guards = list_alternatives(value_type, &ids);
+        let mut declared_ids = guards.iter().filter_map(|guard| match (guard, selector) {
+            (Guard::Tuple { elements, .. }, Selector::Index(index)) => elements.get(index),
+            (Guard::Object { properties, .. }, Selector::Property(name)) => {
+                properties.iter().find(|(other, _)| other.as_bytes() == name).map(|(_, id)| id)
+            }
+            _ => None,
+        });
+        is_required = declared_ids.any(|id| !value_type.has_member(*id, &Guard::Undefined));
+        ids = select_guards(&guards, selector);
+    }
+    is_required
+}
+
+impl<'a> StaleProperties<'a> {
+    pub fn new(value_type: Option<&'a ValueType>, properties: Option<&'a [(String, String)]>) -> Option<Self> {
+        Some(Self { value_type: value_type?, properties: properties? })
+    }
+
     /// Returns whether the [path](iter_path) `indexes` leads through a stale property. With `includes_untyped`, the name
     /// alone decides where the type has no guard, as in a value that has yet to be converted.
     pub fn contains_path(&self, root: &Value, indexes: &[usize], includes_untyped: bool) -> bool {

@@ -100,7 +100,7 @@ fn split_member_name(name: &str) -> (&str, &str) {
 }
 
 /// See [`super::describe_tuple_labels`].
-fn is_tuple_name(name: &str) -> bool {
+pub(super) fn is_tuple_name(name: &str) -> bool {
     name.starts_with('[')
 }
 

@@ -148,7 +148,7 @@ fn find_signature(bundle: &Bundle, class: ClassId, method: &str) -> Option<Signa
 }
 
 impl Signature {
-    fn new(bundle: &Bundle, class: &Class, method: &Method) -> Self {
+    pub(super) fn new(bundle: &Bundle, class: &Class, method: &Method) -> Self {
         let mut elements: Vec<_> = method.parameters.iter().map(|parameter| parameter.guard).collect();
         let (mut rest, mut unlisted_rest) = (None, None);
         match method.rest.as_ref().map(|rest| (rest.guard, bundle.get_guard(rest.guard))) {

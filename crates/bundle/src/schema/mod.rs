@@ -20,6 +20,7 @@ mod refinement;
 mod rewrites;
 mod skipped_versions;
 mod source_changes;
+mod type_only_modules;
 
 use std::collections::{BTreeMap, BTreeSet};
 

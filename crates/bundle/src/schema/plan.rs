@@ -13,6 +13,7 @@ use super::{
     initializers::InitializerChange,
     ownership::{VersionOrigin, transfer_versions},
     source_changes::find_changed_definition,
+    type_only_modules::find_changed_enum,
 };
 use crate::{Bundle, DecodeError};
 
@@ -113,7 +114,8 @@ impl DeployPlan {
         {
             super::refinement::refine_histories(&mut histories, deployed, bundle, &class_ids)?;
             if !bundle.schema.accepts_changed_source
-                && let Some(definition) = find_changed_definition(deployed, bundle)
+                && let Some(definition) =
+                    find_changed_definition(deployed, bundle).or_else(|| find_changed_enum(deployed, bundle))
             {
                 return Err(PlanError::ChangedSource { definition });
             }

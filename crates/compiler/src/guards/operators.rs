@@ -206,12 +206,20 @@ impl GuardBuilder<'_, '_> {
         }
         let (left_members, right_members) = (self.list_members(left)?, self.list_members(right)?);
         let mut members = Vec::new();
-        for (_, left) in &left_members {
-            for (_, right) in &right_members {
+        for (left_id, left) in &left_members {
+            for (right_id, right) in &right_members {
                 self.evaluation_depth += 1;
                 let guard = self.intersect_guards(left, right);
                 self.evaluation_depth -= 1;
-                members.extend(guard?.map(|guard| self.add_guard(guard)));
+                let Some(guard) = guard? else { continue };
+                // A literal belongs to the enums of each operand that has it.
+                let sources = [(left_id, left), (right_id, right)].into_iter().filter(|source| *source.1 == guard);
+                let names: Option<Vec<_>> = sources.map(|(id, _)| self.find_enum_names(*id)).collect();
+                let id = self.add_guard(guard);
+                if let Some(names) = names.filter(|names| !names.is_empty()) {
+                    self.enum_slots.insert(id, names.into_iter().flatten().collect());
+                }
+                members.push(id);
             }
         }
         Ok(self.add_guard(Guard::Union(members)))

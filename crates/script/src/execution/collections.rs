@@ -101,6 +101,7 @@ impl Runner<'_> {
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
         self.report_entry_write(&collection, &key);
+        self.record_stale_part(&collection, &key, value.zip(cell.as_deref()))?;
         self.record_write(value, || Location::Entry(collection.index, key.clone()));
         self.record_access(Access::Addition, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
@@ -311,7 +312,7 @@ impl Runner<'_> {
     }
 
     fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
-        let value = self.decode_value(cell)?;
+        let value = self.mark_entry(collection, key, self.decode_value(cell)?)?;
         self.verify_entry(collection, key, &value)?;
         self.track_entry_copy(collection, key, &value, cell).map(|()| value)
     }

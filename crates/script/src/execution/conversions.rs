@@ -11,7 +11,13 @@ use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_fiel
 use vatline_model::{CellValue, ErrorCode, Execution, Key, KeyRange, Scan};
 use vatline_value::MAX_VALUE_BYTES;
 
-use super::{Runner, Step, counters::Attachment, objects::Instance, upgrades::UpgradeState};
+use super::{
+    Runner, Step,
+    counters::Attachment,
+    objects::Instance,
+    stored_values::{get_value_type, is_container},
+    upgrades::UpgradeState,
+};
 use crate::{
     layout::Descriptor,
     migrations::Upgrade,
@@ -95,9 +101,14 @@ impl Runner<'_> {
         if state.is_migrating.get() {
             self.verify_required_steps(instance, upgrade, state, stored_version)?;
             let mut stale_names = upgrade.stored_generation.details.stale_fields.iter();
-            stale_names.try_for_each(|name| self.verify_recomputation(instance, upgrade, state, name))?;
+            stale_names.try_for_each(|name| self.verify_recomputation(instance, state, name))?;
         }
         converted_fields.into_iter().try_for_each(|field| self.verify_renumbering(instance, upgrade, state, field))
+    }
+
+    pub(super) fn find_field_shape(&self, instance: &Instance, column: &[u8]) -> Option<&FieldShape> {
+        let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
+        fields.iter().find(|field| field.name.as_bytes() == column)
     }
 
     /// Returns the value of the field `name`, unless the migration has assigned it.
@@ -114,30 +125,27 @@ impl Runner<'_> {
     }
 
     /// Fails if the migration has neither assigned the field `field_name` nor written each stale part of it.
-    fn verify_recomputation(
-        &self,
-        instance: &Rc<Instance>,
-        upgrade: &Upgrade,
-        state: &UpgradeState,
-        field_name: &str,
-    ) -> Step<()> {
+    fn verify_recomputation(&self, instance: &Rc<Instance>, state: &UpgradeState, field_name: &str) -> Step<()> {
         let stored_values = state.stored_values.borrow();
         let Some(stored) = stored_values.get(field_name) else { return Ok(()) };
         let Some(value) = self.get_unassigned_field(instance, state, field_name)? else { return Ok(()) };
-        let properties = self.get_stale_properties(instance, upgrade, field_name);
+        let value_type = self.find_field_shape(instance, field_name.as_bytes()).and_then(get_value_type);
         let name = format_field_name(field_name);
         let describe_field = || format!("{}.{name}", self.get_class(instance).name);
         let retained = match self.tables.get_attachment(&value) {
             Some(counter) if counter.descriptor.get_collection_id().is_none() => {
                 Some((describe_field(), String::new()))
             }
-            Some(collection) => self.find_unwritten_entry(&collection, state, |_, cell| match properties {
-                Some(_) => self.find_retained_leaf((&self.decode_value(cell)?, cell), None, properties),
-                None => Ok(Some(String::new())),
-            })?,
+            Some(collection) => match self.find_partly_written_entry(&collection, state)? {
+                None => self.find_unwritten_entry(&collection, state, |_, cell| match stored.stale_properties {
+                    Some(_) => self.find_stale_part((&self.decode_value(cell)?, cell), value_type, stored, true),
+                    None => Ok(Some(String::new())),
+                })?,
+                retained => retained,
+            },
             None => {
                 let cell = self.encode_value(&value, MAX_VALUE_BYTES, &describe_field)?;
-                let path = self.find_retained_leaf((&value, &cell), Some(stored), properties)?;
+                let path = self.find_stale_part((&value, &cell), value_type, stored, !is_container(&value))?;
                 path.map(|path| (describe_field(), path))
             }
         };
@@ -170,7 +178,7 @@ impl Runner<'_> {
             })?,
             None => {
                 let Some(after) = self.encode_if_valid(&value) else { return Ok(()) };
-                // A copy, such as that of `structuredClone`, has no marks, so the cells are compared too.
+                // A computed copy has no marks, so the cells are compared too.
                 self.find_retained_member((&value, &after), stored, &changes)?
                     .or_else(|| changes.iter().find_map(|change| change.find_in_cell(before, &after)))
                     .map(|member| (format!("{}.{name}", self.get_class(instance).name), member))

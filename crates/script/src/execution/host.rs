@@ -67,7 +67,9 @@ impl Host for Runner<'_> {
                 self.create_collection(Descriptor::List)
             }
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
-            Native::StructuredClone => self.clone_value(first),
+            Native::StructuredClone => self.copy_marks(first, self.clone_value(first)?),
+            Native::MarkJsonText => self.mark_json_text(first, second),
+            Native::MarkParsedJson => self.mark_parsed_json(first, second),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
             Native::GetRandom => Ok(context.new_number(self.draw_fraction()?)),
             Native::HasConsole => {

@@ -32,6 +32,7 @@ mod races;
 mod revisions;
 mod scheduler;
 mod speculation;
+mod stored_copies;
 mod stored_values;
 mod tables;
 mod thrown;
@@ -111,8 +112,10 @@ pub struct Runner<'a> {
     upgraded_objects: RefCell<Vec<Reference>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
-    /// That of the latest field in [`stored_values`].
+    /// That of the latest field in [`stored_values`], or of the latest text in `json_sources`.
     last_mark: Cell<u32>,
+    /// Copies of the values that a migration has converted to JSON, by the mark of the text.
+    json_sources: RefCell<BTreeMap<u32, Value>>,
     has_copied_stateful_constant: Cell<bool>,
     /// By the identity of a changed value, the object whose flushed fields have it.
     changed_value_owners: RefCell<BTreeMap<usize, ObjectId>>,
@@ -172,6 +175,7 @@ impl<'a> Runner<'a> {
             upgraded_objects: RefCell::default(),
             early_observer: Cell::new(None),
             last_mark: Cell::new(0),
+            json_sources: RefCell::default(),
             has_copied_stateful_constant: Cell::new(false),
             changed_value_owners: RefCell::default(),
             written_bytes: Cell::new(0),

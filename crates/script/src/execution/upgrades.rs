@@ -42,6 +42,8 @@ pub struct UpgradeState {
     pub stored_values: RefCell<BTreeMap<String, StoredValues>>,
     /// The keys of the entry rows that have been written. Empty without `stored_values`.
     pub written_entries: Rc<RefCell<BTreeSet<Key>>>,
+    /// Those of them that still have a stale part.
+    pub partly_written_entries: Rc<RefCell<BTreeMap<Key, super::stored_copies::PartlyWrittenEntry>>>,
     /// By column.
     pub observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
 }

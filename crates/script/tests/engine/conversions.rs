@@ -1,6 +1,7 @@
 //! A deploy that relies on a migration is refused, or its objects abort, unless the migration does that work.
 
-use vatline_model::{ErrorCode, Reference};
+use vatline_model::{ErrorCode, Failure, Reference};
+use vatline_value::Value;
 
 use crate::{cluster::*, harness::*};
 
@@ -518,6 +519,12 @@ fn another_type_with_the_numbers_of_a_renumbered_enum_needs_no_conversion() {
         ("Use | null", "1"),
         ("Use[]", "[1]"),
         ("({ kind: 'use'; value: Use } | { kind: 'state'; value: State })[]", "[{ kind: 'use', value: 1 }]"),
+        ("{ value: Use } & { value: number }", "{ value: 1 }"),
+        ("Use & { brand?: 'use' }", "1"),
+        ("{ value: Use } | { state: State }", "{ value: 1 }"),
+        ("{ value: Use; user: string } | { value: State; owner: string }", "{ value: 1, user: '' }"),
+        ("{ value: Use; isUse: true } | { value: State; isUse: false }", "{ value: 1, isUse: true }"),
+        ("{ value: Use; kind: 7 } | { value: State; kind: 8 }", "{ value: 1, kind: 7 }"),
         ("Map<Use, number>", "new Map([[1, 5]])"),
         ("Partial<Record<Use, number>>", "{ 1: 5 }"),
     ] {
@@ -544,5 +551,90 @@ fn another_type_with_the_numbers_of_a_renumbered_enum_needs_no_conversion() {
             cluster.deploy(&format_source("Free, Reserved, Sold", deployed_use, 2, "this.terms.state = State.Sold;"));
             expect_json(cluster.harness.call_on(item, "getState", &[]), "2");
         }
+    }
+}
+
+/// Makes the field `mills` of an object stale. The result runs a step on that object, and evaluates `read`.
+fn prepare_stale_field(
+    initializer: &str,
+    first_step: &str,
+    read: &str,
+) -> impl FnMut(&str) -> Result<Value, Failure> + use<> {
+    let members = format!(
+        "cents = 5; mills = {initializer}; async getMills() {{ return {read}; }}
+         async rewriteAndFail() {{ {first_step} throw new Error(); }}
+         async migrate(from: number) {{ if (from < 2) {{ {first_step} }} STEP }}"
+    );
+    let format_source = move |version, step: &str| {
+        let members = members.replace("STEP", step).replace('$', "this.mills").replace('@', "10 * this.cents");
+        format_item(&format!("static version = {version}; {members}")).replace("{ ...this }", "this.cents")
+    };
+    let (mut cluster, item) = roll_back_item("cents = 5; pay() { this.cents++; }", &format_source(2, ""));
+    move |step| {
+        cluster.deploy(&format_source(3, step));
+        cluster.harness.call_on(item, "getMills", &[])
+    }
+}
+
+#[test]
+fn a_copy_of_a_stale_element_does_not_replace_it() {
+    for class in ["Map", "PersistentMap"] {
+        for copy in ["~", "({ ...~ })", "structuredClone(~)", "JSON.parse(JSON.stringify([~], null, 2))[0]"] {
+            let format_step = |write: &str| {
+                format!("{{ const copy = {}; {write} $.set(0, copy); }}", copy.replace('~', "(await $.get(0))"))
+            };
+            // The unit gets the value that is stored.
+            let [unit_step, sum_step] = ["copy.unit = 1;", "copy.sum = @;"].map(format_step);
+            for (step, expected) in [
+                (format!("{unit_step} {sum_step}"), "60"),
+                (format!("{unit_step} $.set(0, {});", copy.replace('~', "{ sum: @, unit: 1 }")), "60"),
+                (format!("{unit_step} $ = $;"), "50"),
+            ] {
+                let mut run_step = prepare_stale_field(
+                    &format!("new {class}<number, {{ sum: number; unit: number }}>()"),
+                    "$.set(0, { sum: @, unit: 1 });",
+                    "(await $.get(0)).sum",
+                );
+                for suffix in ["", "await tryCall(getRef(this)).rewriteAndFail();"] {
+                    let result = run_step(&format!("{unit_step} {suffix}"));
+                    expect_failure(result, ErrorCode::InvalidValue, ".sum may be stale");
+                }
+                expect_json(run_step(&step), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stale_key_does_not_remain_with_an_emptied_value() {
+    for (initializer, fill, lists, empty, clear) in [
+        ("new Map<number, number[]>()", "$.set(@, [1]);", "[...$.values()]", "list.length = 0;", "$.clear();"),
+        (
+            "{} as Record<number, Set<number>>",
+            "$[@] = new Set([1]);",
+            "Object.values($)",
+            "list.clear();",
+            "delete $[50];",
+        ),
+        ("[] as { sums: number[] }[]", "$.push({ sums: [@] });", "$", "list.sums.length = 0;", "$.length = 0;"),
+    ] {
+        let partial_step = format!("for (const list of {lists}) {empty} {fill}");
+        for (step, expected) in [(format!("{clear} {fill}"), "1"), (format!("{partial_step} $ = $;"), "2")] {
+            let mut run_step = prepare_stale_field(initializer, fill, &format!("{lists}.length"));
+            expect_failure(run_step(&partial_step), ErrorCode::InvalidValue, "`this.mills = this.mills`");
+            expect_json(run_step(&step), expected);
+        }
+    }
+}
+
+#[test]
+fn a_step_can_empty_a_value_whose_key_is_declared_or_written() {
+    for (initializer, list, step, expected) in [
+        ("{ sums: [] as number[] }", "$.sums", "$.sums.length = 0;", "[]"),
+        ("[[]] as [number[]]", "$[0]", "$[0].length = 0;", "[]"),
+        ("[[]] as number[][]", "$[0]", "$[0].length = 0; $[0].push(@);", "[60]"),
+        ("new Map<number, number[]>([[0, []]])", "$.get(0)", "$.set(0, []);", "[]"),
+    ] {
+        expect_json(prepare_stale_field(initializer, &format!("{list}.push(@);"), list)(step), expected);
     }
 }

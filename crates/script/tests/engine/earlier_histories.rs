@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_bundle::{Bundle, DeployPlan, Module};
+use vatline_bundle::{Bundle, Content, DeployPlan, Module};
 use vatline_model::{DeployNumber, ErrorCode, Reference};
 
 use crate::{
@@ -216,6 +216,59 @@ fn the_first_deploy_can_omit_a_module_that_only_supplies_types() {
     {
         let message = plan_first_deploy(compile_with_import(import), &later).unwrap_err();
         assert!(message.contains("the deploy changes") && message.contains(expected), "{message}");
+    }
+}
+
+/// Compiles a root with `members`, whose type `State` is in the module `types`.
+fn compile_with_state(import: &str, members: &str, types: &str) -> Bundle {
+    let root = format!(
+        "import {{ Persistent }} from 'vatline'; import type {{ State }} from './types.ts'; {import}
+         export default class Root extends Persistent {{ {members} }}"
+    );
+    vatline_compiler::compile_sources(&[("app.ts", &root), ("types.ts", types)]).unwrap()
+}
+
+fn format_constant_object(properties: &str) -> String {
+    format!(
+        "export const States = {{ {properties} }} as const; export type State = (typeof States)[keyof typeof States];"
+    )
+}
+
+#[test]
+fn the_first_deploy_needs_the_unchanged_literals_of_a_type_only_module() {
+    for members in ["state?: State;", "setStates(states: State[]) {}"] {
+        for [unchanged, edited] in [
+            ["Free: 0, Sold: 1", "Free: 1, Sold: 0"].map(format_constant_object),
+            ["Free: 'a', Sold: 'b'", "Free: 'b', Sold: 'a'"].map(format_constant_object),
+            ["Free, Sold", "Free, Reserved, Sold"].map(|names| format!("export enum State {{ {names} }}")),
+        ] {
+            let [unchanged, edited] = [unchanged, edited].map(|types| compile_with_state("", members, &types));
+            let mut earlier = unchanged.clone();
+            earlier.schema.members.clear();
+            for field in &mut earlier.schema.declarations[0].fields {
+                let Content::Value(value_type) = &mut field.content else { continue };
+                value_type.enum_members.clear();
+            }
+            plan_first_deploy(earlier.clone(), &unchanged).unwrap();
+            let message = plan_first_deploy(earlier, &edited).unwrap_err();
+            assert!(message.contains("changes the literals in the type of Root."), "{message}");
+        }
+    }
+}
+
+#[test]
+fn the_first_deploy_over_format_1_needs_the_unchanged_values_of_a_type_only_module() {
+    for [unchanged, edited] in [
+        ["Free: 0, Sold: 1", "Sold: 0, Free: 1"].map(format_constant_object),
+        ["Free: 'a', Sold: 'b'", "Sold: 'a', Free: 'b'"].map(format_constant_object),
+        ["export enum State { Free, Sold }", "enum Sale { Sold, Free } export type State = Sale;"].map(String::from),
+    ] {
+        let mut earlier = compile_with_state("import './types.ts';", "state?: unknown;", &unchanged);
+        earlier.schema.members.clear();
+        let [unchanged, edited] = [unchanged, edited].map(|types| compile_with_state("", "state?: State;", &types));
+        plan_first_deploy(earlier.clone(), &unchanged).unwrap();
+        let message = plan_first_deploy(earlier, &edited).unwrap_err();
+        assert!(message.contains("changes the value of") && message.contains(".Free"), "{message}");
     }
 }
 
