@@ -237,6 +237,7 @@ That tester then added the holder of a stale property to `format-3.bin` and its 
 
 The `leads4` tester, a model, checked that fixture. It is as strict: the only difference from its predecessor is the four inserted bytes of the string `tax`,
 the test compares the exact bytes in both directions, and no release has that format.
+It then inserted one byte, the guard of that property, for [a fix](bug-namesake-hides-stale-property.md). The assertions are unchanged.
 
 ## The overhead of rows
 

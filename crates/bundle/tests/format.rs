@@ -150,7 +150,7 @@ fn add_upgrade_details(schema: &mut Schema) {
         }],
         reinitialized_fields: [("rate".into(), GenerationId(7))].into(),
         stale_fields: ["stale".into()].into(),
-        stale_properties: [("stale".into(), vec![("tax".into(), "sum".into())])].into(),
+        stale_properties: [("stale".into(), vec![("tax".into(), GuardId(9), "sum".into())])].into(),
         filled_fields: ["filled".into()].into(),
     };
 }

@@ -301,7 +301,7 @@ pub fn iter_path<'v>(root: &'v Value, indexes: &[usize]) -> impl Iterator<Item =
 }
 
 /// Returns whether `value` has a string in a property for which `guard` allows only other strings.
-fn has_other_discriminant(value_type: &ValueType, guard: &Guard, value: &Value) -> bool {
+pub fn has_other_discriminant(value_type: &ValueType, guard: &Guard, value: &Value) -> bool {
     let (Guard::Object { properties, .. }, Value::Object(values)) = (guard, value) else { return false };
     properties.iter().any(|(name, id)| {
         let value = values.iter().find(|(other, _)| other.as_wtf8() == name.as_bytes());

@@ -1,16 +1,16 @@
 //! Locates the nested properties of a field that may be stale. Another property or a key can have the same name.
 
-use vatline_bundle::{Guard, ValueType};
+use vatline_bundle::{Guard, GuardId, ValueType};
 use vatline_value::Value;
 
-use crate::renumbering::{Selector, iter_path, list_alternatives, select_guards};
+use crate::renumbering::{Selector, has_other_discriminant, iter_path, list_alternatives, select_guards};
 
 #[derive(Clone, Copy)]
 pub struct StaleProperties<'a> {
     /// The deployed type of the field, or of the values of its collection.
     pub value_type: &'a ValueType,
     /// An entry of [`vatline_bundle::GenerationDetails::stale_properties`].
-    pub properties: &'a [(String, String)],
+    pub properties: &'a [(String, GuardId, String)],
 }
 
 /// Returns whether `value_type` requires the last property or element of the [path](iter_path) `indexes`.
@@ -32,7 +32,7 @@ pub fn is_required_path(value_type: &ValueType, root: &Value, indexes: &[usize])
 }
 
 impl<'a> StaleProperties<'a> {
-    pub fn new(value_type: Option<&'a ValueType>, properties: Option<&'a [(String, String)]>) -> Option<Self> {
+    pub fn new(value_type: Option<&'a ValueType>, properties: Option<&'a [(String, GuardId, String)]>) -> Option<Self> {
         Some(Self { value_type: value_type?, properties: properties? })
     }
 
@@ -41,16 +41,20 @@ impl<'a> StaleProperties<'a> {
     pub fn contains_path(&self, root: &Value, indexes: &[usize], includes_untyped: bool) -> bool {
         // Each guard of the path so far, with the property that holds it.
         let mut candidates = vec![("", ValueType::ROOT)];
-        for (selector, _) in iter_path(root, indexes) {
+        let mut parent = root;
+        for (selector, child) in iter_path(root, indexes) {
             let is_selected = |name: &str| selector == Selector::Property(name.as_bytes());
-            let namesakes = self.properties.iter().filter(|(_, name)| is_selected(name));
+            let namesakes = self.properties.iter().filter(|(.., name)| is_selected(name));
             for (holder, id) in std::mem::take(&mut candidates) {
-                for (_, guard) in self.value_type.iter_members(id) {
+                for (id, guard) in self.value_type.iter_members(id) {
                     let declaration = match guard {
                         Guard::Object { properties, .. } => properties.iter().find(|(name, _)| is_selected(name)),
                         _ => None,
                     };
-                    if declaration.is_some() && namesakes.clone().any(|(other, _)| other == holder) {
+                    if declaration.is_some()
+                        && !has_other_discriminant(self.value_type, guard, parent)
+                        && namesakes.clone().any(|(other, other_id, _)| other == holder && *other_id == id)
+                    {
                         return true;
                     }
                     let holder = declaration.map_or(holder, |(name, _)| name);
@@ -58,6 +62,7 @@ impl<'a> StaleProperties<'a> {
                 }
             }
             candidates.retain(|(_, id)| self.value_type.iter_members(*id).any(|(_, guard)| *guard != Guard::Any));
+            parent = child;
             candidates.sort_unstable();
             candidates.dedup();
             if includes_untyped && candidates.is_empty() && namesakes.count() > 0 {

@@ -14,7 +14,7 @@ use super::{
     format_field_name,
     initializers::InitializerChange,
     ownership::AmbiguousMove,
-    paths::{list_extra_properties, list_extra_properties_with_holders},
+    paths::{NestedProperty, list_extra_properties, locate_extra_properties},
     skipped_versions::{Divergence, SkippedVersion},
 };
 use crate::{Guard, describe_guard};
@@ -372,12 +372,13 @@ impl Comparison<'_> {
             {
                 (!is_written).then(|| self.describe_field(field))
             } else if let properties @ [_, ..] = &*self.list_restored_properties(field, (current, deployed)) {
-                let names = properties.iter().map(|&(holder, name)| (holder.to_owned(), name.to_owned())).collect();
+                let names =
+                    properties.iter().map(|&(holder, id, name)| (holder.to_owned(), id, name.to_owned())).collect();
                 self.differences.details.stale_properties.insert(field.name.clone(), names);
                 let is_recomputed =
                     |property: &str| is_written && (self.path.uses_name(property) || self.path.may_assign(&field.name));
-                let stale_property = properties.iter().find(|(_, property)| !is_recomputed(property));
-                stale_property.map(|(_, property)| format!("{}.{property}", self.describe_field(field)))
+                let stale_property = properties.iter().find(|(.., property)| !is_recomputed(property));
+                stale_property.map(|(.., property)| format!("{}.{property}", self.describe_field(field)))
             } else {
                 continue;
             };
@@ -390,12 +391,12 @@ impl Comparison<'_> {
         }
     }
 
-    /// Returns the holder and name of each nested property of `field` that objects may have kept while code without it was deployed.
+    /// Returns each nested property of `field` that objects may have kept while code without it was deployed.
     fn list_restored_properties<'a>(
         &self,
         field: &'a FieldShape,
         (current, deployed): (&Generation, &Shape),
-    ) -> Vec<(&'a str, &'a str)> {
+    ) -> Vec<NestedProperty<'a>> {
         let stored = self.stored;
         let generations = self.reader.history.generations.iter().filter(|other| !other.is_ahead_of(stored));
         let shapes: Vec<_> = generations.clone().flat_map(|generation| &generation.shapes).collect();
@@ -405,12 +406,14 @@ impl Comparison<'_> {
         };
         let mut properties = Vec::new();
         for written in writers.into_iter().filter_map(|writer| writer.get_field(&field.name)) {
-            let extra_properties = list_extra_properties_with_holders(&field.content, &written.content);
-            properties.extend(extra_properties.into_iter().filter(|(_, property)| {
+            let extra_properties = locate_extra_properties(&field.content, &written.content);
+            properties.extend(extra_properties.into_iter().filter(|(.., property)| {
                 let has_property = |shape: &Shape| {
                     let earlier = shape.get_field(&field.name);
                     earlier.is_some_and(|earlier| {
-                        list_extra_properties(&earlier.content, &written.content).contains(property)
+                        locate_extra_properties(&earlier.content, &written.content)
+                            .iter()
+                            .any(|(.., name)| name == property)
                     })
                 };
                 // A migration that names a property that its own code lacks has converted or deleted it.

@@ -9,6 +9,7 @@ use super::{
     Content, EarlierInitializer, FieldShape, Migration,
     assignability::{Unchecked, can_read_field},
 };
+use crate::GuardId;
 
 /// The number of the deploy that started a generation, or 0 for the first generation of a class.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +55,9 @@ pub struct GenerationDetails {
     pub reinitialized_fields: BTreeMap<String, GenerationId>,
     /// The fields whose stored value may be stale. The engine verifies that the migration has written them.
     pub stale_fields: BTreeSet<String>,
-    /// For each of them in which only nested properties may be stale, the holder and the name of those. The holder is
-    /// the nearest declared property that contains it, or is empty.
-    pub stale_properties: BTreeMap<String, Vec<(String, String)>>,
+    /// For each of them in which only nested properties may be stale, the holder, the object's guard in the deployed
+    /// type, and the name of those. The holder is the nearest declared property that contains it, or is empty.
+    pub stale_properties: BTreeMap<String, Vec<(String, GuardId, String)>>,
     /// The new fields whose steps the objects may miss as they skip a version. The engine verifies that they have run.
     pub filled_fields: BTreeSet<String>,
 }

@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::{Content, ValueType};
-use crate::Guard;
+use crate::{Guard, GuardId};
+
+/// The [holder](Objects) and the guard of an object type, and the name of one of its properties.
+pub(super) type NestedProperty<'a> = (&'a str, GuardId, &'a str);
 
 /// The object types within a type. Each is identified by the property that holds it, which is empty at the top. Whole
 /// paths would be infinite in a recursive type.
@@ -12,6 +15,7 @@ struct Objects<'a> {
     holders: BTreeSet<&'a str>,
     /// By holder and name.
     properties: BTreeSet<(&'a str, &'a str)>,
+    declarations: BTreeSet<NestedProperty<'a>>,
 }
 
 fn list_objects(content: &Content) -> Objects<'_> {
@@ -25,6 +29,7 @@ fn list_objects(content: &Content) -> Objects<'_> {
             if let Guard::Object { properties, rest } = guard {
                 objects.holders.insert(holder);
                 objects.properties.extend(properties.iter().map(|(name, _)| (holder, name.as_str())));
+                objects.declarations.extend(properties.iter().map(|(name, _)| (holder, id, name.as_str())));
                 pending.extend(properties.iter().map(|(name, id)| (name.as_str(), *id)));
                 pending.extend(rest.map(|id| (holder, id)));
             } else {
@@ -37,12 +42,70 @@ fn list_objects(content: &Content) -> Objects<'_> {
 
 /// Returns the names of the properties in `content` that the corresponding object types in `other` lack.
 pub(super) fn list_extra_properties<'a>(content: &'a Content, other: &Content) -> Vec<&'a str> {
-    list_extra_properties_with_holders(content, other).into_iter().map(|(_, name)| name).collect()
+    let other = list_objects(other);
+    let properties = list_objects(content).properties.into_iter();
+    properties.filter(|&(holder, name)| other.lacks_property(holder, name)).map(|(_, name)| name).collect()
 }
 
-/// Like [`list_extra_properties`], with the [holder](Objects) before each name.
-pub(super) fn list_extra_properties_with_holders<'a>(content: &'a Content, other: &Content) -> Vec<(&'a str, &'a str)> {
-    let other = list_objects(other);
-    let is_extra = |property: &(&str, &str)| other.holders.contains(property.0) && !other.properties.contains(property);
-    list_objects(content).properties.into_iter().filter(is_extra).collect()
+impl Objects<'_> {
+    fn lacks_property(&self, holder: &str, name: &str) -> bool {
+        self.holders.contains(holder) && !self.properties.contains(&(holder, name))
+    }
+}
+
+/// Like [`list_extra_properties`], and also finds a property that another object type with the same holder has in `other`.
+pub(super) fn locate_extra_properties<'a>(content: &'a Content, other: &Content) -> BTreeSet<NestedProperty<'a>> {
+    let (mut properties, other_objects) = (list_objects(content).declarations, list_objects(other));
+    properties.retain(|&(holder, _, name)| other_objects.lacks_property(holder, name));
+    let Some((value_type, other)) = content.list_types().pop().zip(other.list_types().pop()) else { return properties };
+    // Each guard has the guards of `other` that are at its path.
+    let (mut pending, mut visited) = (vec![("", ValueType::ROOT, BTreeSet::from([ValueType::ROOT]))], BTreeSet::new());
+    while let Some((holder, id, other_ids)) = pending.pop() {
+        if other_ids.is_empty() || !visited.insert((holder, id, other_ids.clone())) {
+            continue;
+        }
+        for (id, guard) in value_type.iter_members(id) {
+            let mut counterparts =
+                Vec::from_iter(other_ids.iter().flat_map(|id| other.iter_members(*id)).map(|member| member.1));
+            counterparts.retain(|counterpart| can_correspond((value_type, guard), (other, counterpart)));
+            let select_ids = |select: &dyn Fn(&Guard) -> Option<GuardId>| {
+                BTreeSet::from_iter(counterparts.iter().filter_map(|counterpart| select(counterpart)))
+            };
+            let Guard::Object { properties: declared, rest } = guard else {
+                for (index, child) in guard.list_children().into_iter().enumerate() {
+                    pending.push((holder, child, select_ids(&|other| other.list_children().get(index).copied())));
+                }
+                continue;
+            };
+            for (name, child) in declared.iter().filter(|_| !counterparts.is_empty()) {
+                let other_ids = select_ids(&|other| find_property(other, name));
+                properties.extend(other_ids.is_empty().then_some((holder, id, name.as_str())));
+                pending.push((name, *child, other_ids));
+            }
+            let get_rest = |other: &Guard| if let Guard::Object { rest, .. } = other { *rest } else { None };
+            pending.extend(rest.map(|child| (holder, child, select_ids(&get_rest))));
+        }
+    }
+    properties
+}
+
+/// Returns whether both guards are of one kind, and no property has only different literals in them.
+fn can_correspond((value_type, guard): (&ValueType, &Guard), (other_type, other): (&ValueType, &Guard)) -> bool {
+    let is_literal =
+        |guard: &Guard| matches!(guard, Guard::BooleanLiteral(_) | Guard::NumberLiteral(_) | Guard::StringLiteral(_));
+    let is_discriminant = |(name, id): &(String, GuardId)| {
+        find_property(other, name).is_some_and(|other_id| {
+            value_type.iter_members(*id).all(|(_, first)| {
+                is_literal(first)
+                    && other_type.iter_members(other_id).all(|(_, second)| is_literal(second) && first != second)
+            })
+        })
+    };
+    std::mem::discriminant(guard) == std::mem::discriminant(other)
+        && !matches!(guard, Guard::Object { properties, .. } if properties.iter().any(is_discriminant))
+}
+
+fn find_property(guard: &Guard, name: &str) -> Option<GuardId> {
+    let Guard::Object { properties, .. } = guard else { return None };
+    properties.iter().find(|(other, _)| other == name).map(|(_, id)| *id)
 }

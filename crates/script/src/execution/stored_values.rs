@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use vatline_bundle::{FieldShape, ValueType};
+use vatline_bundle::{FieldShape, GuardId, ValueType};
 use vatline_model::CellValue;
 
 use super::{Runner, objects::Instance, upgrades::UpgradeState};
@@ -28,7 +28,7 @@ pub struct StoredValues {
     elements: FxHashMap<usize, (Value, CellValue)>,
     pub is_stale: bool,
     /// See [`StaleProperties::properties`]. `None` unless only nested properties may be stale.
-    pub stale_properties: Option<Vec<(String, String)>>,
+    pub stale_properties: Option<Vec<(String, GuardId, String)>>,
 }
 
 impl StoredValues {
@@ -139,7 +139,7 @@ impl Runner<'_> {
     pub(super) fn replace_children(
         &self,
         value: &Value,
-        replace: &mut dyn FnMut(usize, Option<Atom>, Value) -> JsResult<Value>,
+        replace: &mut impl FnMut(usize, Option<Atom>, Value) -> JsResult<Value>,
     ) -> JsResult<()> {
         self.context.check_interrupt()?;
         let (helpers, kind) = (&self.application.helpers, value.get_kind());

@@ -638,3 +638,40 @@ fn a_step_can_empty_a_value_whose_key_is_declared_or_written() {
         expect_json(prepare_stale_field(initializer, &format!("{list}.push(@);"), list)(step), expected);
     }
 }
+
+#[test]
+fn a_property_with_the_same_name_does_not_hide_a_stale_one() {
+    for (declaration, price) in [
+        (
+            "({ kind: 'a'; net: number } | { kind: 'b'; cents: number; @ })[] = [{ kind: 'a', net: 1 }, { kind: 'b', cents: 5 }]",
+            "this.deals[1]",
+        ),
+        (
+            "{ a: { price: { net: number } }; b: { price: { cents: number; @ } } } = { a: { price: { net: 1 } }, b: { price: { cents: 5 } } }",
+            "this.deals.b.price",
+        ),
+        ("[{ net: number }, { cents: number; @ }] = [{ net: 1 }, { cents: 5 }]", "this.deals[1]"),
+    ] {
+        let format_source = |version, property, members: &str| {
+            let declaration = declaration.replace('@', property);
+            format_item(&format!("static version = {version}; deals: {declaration}; {members}")).replace('$', price)
+        };
+        let mut cluster = Cluster::new(&format_source(1, "", ""));
+        let item = cluster.create_item();
+        for (property, members) in [("net?: number", "pay() { $.net = $.cents; }"), ("", "pay() { $.cents++; }")] {
+            cluster.deploy(&format_source(1, property, members));
+            cluster.harness.call_on(item, "pay", &[]).unwrap();
+        }
+        cluster.expect_refusal(&format_source(1, "net?: number", ""), "Item.deals.net may be stale");
+        let mut run_step = |step: &str| {
+            cluster.deploy(&format_source(
+                2,
+                "net?: number",
+                &format!("getNet() {{ return $.net; }} migrate() {{ {step} }}"),
+            ));
+            cluster.harness.call_on(item, "getNet", &[])
+        };
+        expect_failure(run_step("$.net ??= $.cents;"), ErrorCode::InvalidValue, "net may be stale");
+        expect_json(run_step("$.net = $.cents;"), "6");
+    }
+}
