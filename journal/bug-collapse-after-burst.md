@@ -84,6 +84,15 @@ Seeds 1302 and 1303 already refused calls before their first bursts.
 **One collapse outlasted its burst:** the first run of seed 1302, with 0.6 to 1.3 cores for all nodes. It committed 1 to 16 calls a second until its end, beside 1,500 to 3,000
 executions a second. It has 500 queries a second on four hot objects, and no window bounded queries. That [was a bug](bug-queries-starve-calls.md).
 
+After that fix, the `review4` reviewer, a model, ran seeds 224, 301, 1302 and 1401 to 1410 once each, on a release build of 57478b3 with six shared cores for the nodes, at a load average near 55.
+All were verified. The script failed five of them:
+
+| Seeds | Result |
+|---|---|
+| 224, 301, 1302, 1401, 1406 to 1408, 1410 | The p99 was back after 1.0 to 3.2 s |
+| 1402 to 1405 | The p99, which had been 7 to 21 ms, was not back within the run. The commit rate was, and refusals had ended, about 1 s after the burst |
+| 1409 | Only 30% of the capacity committed in the burst, and 14 calls over several vats in its worst second. The p99 was back after 3.5 s |
+
 ## Calls in flight when a burst begins (open)
 
 `known_issue_calls_before_a_burst_end_within_250_ms` fails on 9 of seeds 1 to 20, by up to 366 ms. Without a burst, the slowest call of a seed takes 121 to 216 ms.
