@@ -10,6 +10,7 @@
 mod confirmation;
 mod election;
 mod leader;
+mod leader_check;
 mod proposals;
 mod reconfiguration;
 mod replay;
@@ -88,6 +89,8 @@ pub(crate) struct Replica {
     survey: Option<Box<survey::Survey>>,
     /// A committed membership that another replica has reported. It only decides which members are awaited.
     reported_membership: Option<Arc<Membership>>,
+    /// The Raft id of the last replica that has passed the check in `leader_check.rs`.
+    checked_leader_id: u64,
 }
 
 impl Replica {
@@ -129,6 +132,7 @@ impl Replica {
             election: ElectionTimer::default(),
             survey: None,
             reported_membership: None,
+            checked_leader_id: raft::INVALID_ID,
         })
     }
 
@@ -223,6 +227,9 @@ impl Replica {
         {
             return;
         }
+        if self.await_leader_check(context, sender, &message) {
+            return;
+        }
         let is_for_raft = match &message {
             &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
                 // The leader retransmits what a backlogged follower drops. Transactions hold their memory until
@@ -282,7 +289,10 @@ impl Replica {
             ReplicaMessage::MembershipRequest => {
                 return self.send_message(context, sender, ReplicaMessage::MembershipReply(self.membership().clone()));
             }
-            ReplicaMessage::MembershipReply(membership) => return self.handle_membership_reply(membership),
+            ReplicaMessage::MembershipReply(membership) => {
+                self.handle_membership_reply(membership);
+                return self.check_leader(context, sender, membership);
+            }
             &ReplicaMessage::SurveyRequest { boot_id } => {
                 self.send_message(
                     context,

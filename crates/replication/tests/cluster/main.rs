@@ -3,6 +3,7 @@
 mod backups;
 mod checkpoints;
 mod confirmations;
+mod deposed_leader;
 mod disks;
 mod failover;
 mod followers;
