@@ -161,6 +161,33 @@ fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() -> Result<
     simulation.verify()
 }
 
+#[test]
+#[ignore = "fails for a known issue"]
+fn known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Violation> {
+    let mut simulation =
+        Simulation::new(1, ClusterOptions { network_latency: Duration::from_millis(15), ..ClusterOptions::new(24) });
+    simulation.deploy(u32::MAX)?;
+    simulation.run_for(3 * SECOND)?;
+    simulation.clients.are_refused_queries_abandoned = true;
+    let timelines = simulation.generator.list_all_timelines();
+    let create_step = |&timeline| Step::Read(Field { object: ObjectAddress { timeline, index: 0 }, index: 0 });
+    let (program, mut tasks) =
+        (simulation.generator.create_program(timelines[..12].iter().map(create_step).collect()), Vec::new());
+    let leader = simulation.find_leader(timelines[0])?;
+    for index in 0..1600 {
+        simulation.cluster.set_paused(leader, (200..320).contains(&index));
+        let Simulation { clients, cluster, .. } = &mut simulation;
+        tasks.push(clients.submit_query(cluster, cluster.time(), timelines[0], &program));
+        simulation.run_for(SECOND / 200)?;
+    }
+    simulation.run_for(SECOND)?;
+    let has_result =
+        |&&task: &&TaskId| matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::QueryResult(_))));
+    let result_counts = Vec::from_iter(tasks.chunks(200).map(|tasks| tasks.iter().filter(has_result).count()));
+    assert!(result_counts[0] == 200 && result_counts[5..] == [200; 3], "result_counts={result_counts:?}");
+    simulation.verify()
+}
+
 /// For one second, sends 400 calls. One in five reads all `accounts`, and the others write two.
 fn submit_wide_calls(simulation: &mut Simulation, accounts: &[Field]) -> Vec<TaskId> {
     let Simulation { rng, generator, clients, cluster, .. } = simulation;

@@ -1,0 +1,27 @@
+# A few slow queries get most quick ones refused (open)
+
+**Found by** the `admission4` tester, a model. Script: `history/slow_queries_throttle_quick_queries`.
+
+**Symptom.** One of nine nodes answered 200 queries a second over 24 vats, across a round trip of 120 ms. Beside four slow queries a second,
+56% of them got `overloaded`. Before [queries had windows](bug-queries-starve-calls.md), none did.
+A stall has the same effect, because refusals keep the windows in force. In `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause`,
+21 to 74 of 200 queries have a result in each of the six seconds after a pause of 0.6 s.
+
+**Cause.** `Executor::finish` does not count a query's result as a completion. So late queries shrink the windows, and quick ones never grow them.
+With nine nodes, that of a vat holds 3 to 12 such queries.
+
+## Failed fixes
+
+`scale/query_burst_stops_calls` passes only because the windows stay small. It needs a median call of at most 5 s. These are debug builds,
+in concurrent runs on a shared machine whose load changed between the rows.
+
+| A result grows the windows | Median call with; without it | This bug |
+|---|---|---|
+| Always, as a commit does | 6.7 to 9.6 s; 0.4 to 3.0 s, in six runs each | The test passes, and 99.5 to 100% of the script's queries |
+| Only under 200 ms, or only without a restart, or both | 3.2 to 10.0 s in ten runs; 1.2 and 7.0 s | Not run |
+| Only within twice the lowest latency of its method | 7.8 to 18.2 s; 4.3 to 7.8 s, in six runs each | The test still fails |
+
+Under 4% of the finished queries of that burst had restarted, so restarts do not reveal it. A fix must tell the latency of a link from that of a queue.
+The transport's round-trip time could do that, and is untried.
+
+The windows stay, since the earlier bug was worse: it stopped calls, on any network. This one refuses only queries, and ends when none has been slow or refused for 1 s.
