@@ -25,6 +25,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | A `timeline move` of 0.2.0 has no id | [Reproduced, and a known issue](bug-late-copy-reverts-deploy.md) |
 | A former copy of a disk refuses to be a third voter | [Reproduced and fixed](bug-former-copy-refuses-new-vat.md) |
 | Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
+| The end of an upgrade overwrites the phase of a fetching query | [Reproduced and fixed](bug-query-hangs-after-failed-upgrade.md) |
 
 ## Gaps without a script
 

@@ -62,6 +62,7 @@ impl Engine for ProgramEngine {
             Ok(()) => Execution::Returned(encode_payload(&interpreter.observations)),
             Err(Stop::Incomplete) => Execution::Incomplete,
             Err(Stop::OverBudget) => Execution::OverBudget,
+            Err(Stop::UpgradesRequired(arguments)) => Execution::UpgradesRequired(arguments),
             Err(Stop::Failed(code)) => {
                 let message = serde_json::to_string(&interpreter.observations).expect("observations are serializable");
                 let failure = Failure::new(code, message);
@@ -88,6 +89,7 @@ pub fn get_target(timeline: TimelineId) -> Reference {
 enum Stop {
     Incomplete,
     OverBudget,
+    UpgradesRequired(Vec<Bytes>),
     Failed(ErrorCode),
 }
 
@@ -273,6 +275,9 @@ impl Interpreter<'_> {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
             Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
+            Step::RequireUpgrades(ref upgrades) => {
+                return Err(Stop::UpgradesRequired(upgrades.iter().map(encode_payload).collect()));
+            }
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }
         Ok(())

@@ -161,6 +161,8 @@ pub enum Step {
     ScanUntilNow(TimelineId),
     /// Prefetches an object without using it.
     Prefetch(Field),
+    /// Ends the execution of a query, which must first commit these programs as upgrades.
+    RequireUpgrades(Vec<Program>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

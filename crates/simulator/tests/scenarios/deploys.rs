@@ -1,9 +1,14 @@
-//! Nodes that run different deploys.
+//! Nodes that run different deploys, and the upgrades that follow a deploy.
 
 use std::time::Duration;
 
-use vatline_model::DeployNumber;
-use vatline_simulator::{clients::Route, get_deploy_request, workload::Step};
+use vatline_model::{DeployNumber, ErrorCode, client::RequestBody};
+use vatline_simulator::{
+    Simulation,
+    clients::Route,
+    get_deploy_request,
+    workload::{METHOD, Step, encode_payload, get_target},
+};
 
 use crate::support::*;
 
@@ -33,5 +38,36 @@ fn new_method_works_on_a_node_that_the_deploy_has_not_reached() -> TestResult {
         simulation.submit_call(stale_timeline, vec![new_method]).1,
     ];
     assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None; 2]);
+    simulation.verify()
+}
+
+/// The query validates its reads before it reports the first failure, and the other upgrades end meanwhile.
+#[test]
+fn query_reports_a_failed_upgrade_while_its_other_upgrades_end() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for _ in 0..50 {
+        let upgrades = [
+            vec![Step::Throw],
+            vec![Step::ExceedBudget, Step::Throw],
+            vec![read(B, 0), Step::Throw],
+            vec![read(C, 0), Step::Throw],
+        ];
+        let upgrades = upgrades.map(|steps| simulation.generator.create_program(steps));
+        let steps = vec![read(A, 0), read(B, 0), read(C, 0), Step::RequireUpgrades(upgrades.into())];
+        let Simulation { generator, clients, cluster, .. } = &mut simulation;
+        // Only a query that overlaps with writes needs a validation.
+        for (index, timeline) in (0..30).zip([A, B, C].into_iter().cycle()) {
+            let program = generator.create_program(vec![append(timeline, 0)]);
+            clients.submit_call(cluster, cluster.time() + Duration::from_micros(100 * index), timeline, &program);
+        }
+        let (target, arguments) =
+            (cluster.key.issue_token(get_target(A)), encode_payload(&generator.create_program(steps)));
+        let body = RequestBody::Query { target, method: METHOD.into(), arguments, timeout_ms: 5000 };
+        let query = clients.submit_request(cluster.time() + Duration::from_millis(1), Route::Leader(A), body);
+        assert_eq!(wait_for_errors(&mut simulation, &[query])?, [Some(ErrorCode::ApplicationError)]);
+    }
+    // The client repeats a query without an answer, so only this count shows every one that hangs.
+    simulation.run_for(TIMEOUT)?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.running_transaction_count), 0);
     simulation.verify()
 }

@@ -49,8 +49,11 @@ impl Executor {
         let Some(mut query) = self.waiting.remove(&query) else { return };
         let mut upgrades = match std::mem::replace(&mut query.phase, Phase::Ready) {
             Phase::Upgrading(upgrades) => upgrades,
-            // An earlier upgrade has failed, and the query is about to report that.
-            _ => return drop(self.waiting.insert(query.id, query)),
+            // An earlier upgrade has failed, and the query may be validating or repeating its reads.
+            phase => {
+                query.phase = phase;
+                return drop(self.waiting.insert(query.id, query));
+            }
         };
         upgrades.running_count -= 1;
         match answer {
