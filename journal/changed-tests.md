@@ -248,3 +248,17 @@ It keeps all five inputs, has a sixth, and expects `limit_exceeded` for those th
 
 The `review4` reviewer, a model, found that it passed without [its fix](bug-unvalidated-failures.md). Since ea51bfe its 16,000 equal scans count as one, and a call after the
 transfer's answer no longer read half of it. It now has scans that a further test shows to exceed the limit, and also compares during the transfer. It fails with `failure-not-validated`.
+
+## Second reading of 089af90 and 357ae2b
+
+By the `availability4` fixer, a model, which wrote neither.
+
+| Test | Verdict |
+|---|---|
+| `new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones` | As exact, but the bound is weaker: 3,002 requests of busy vats instead of 2,002. The check of quiet vats is unchanged |
+| Its counterpart in TypeScript | As exact. A busy vat still gets no request. A new one gets 3 instead of 2, also after 250 ms, and 13 instead of 3 after a load that is four times longer |
+| `warmup_ends_for_a_client_that_repeats_no_vat` | As exact, but the bound after 250 ms is weaker: 8,201 requests instead of 9. Before that time the old rule had no bound on the total |
+| `format-1.txt` | As strict. Two `message` lines gained the bytes `020201`, and one its new length. No stored format changed, and 0.2.0 has peer protocol 2 |
+
+So the three tests of the budget allow more than before. That is the cost of the fix, which `docs/overload.md` states, and they have no tolerance beyond it.
+The tests in TypeScript failed for each of seven mutations: a total of 8,191, 8,193 or none, 2 or 4 requests per vat, a divisor of 7, and a request count that is never halved. Those in Rust were only read.
