@@ -8,7 +8,7 @@
 
 **Fix.** The follower does what a peer does to detect an old disk. With its turn counts, each node reports its boot and its number of synced log records.
 The cursor keeps these witnesses, and each node checks its own against its boot history in every later survey. A node does neither before its peers have checked its disk.
-The follower fails with `invalid_request` if two nodes report a rollback, or if one does and none confirms its witness.
+The follower fails with `invalid_request` if two nodes report a rollback, or if one does and [none can confirm its witness](bug-cursor-witnesses-of-absent-nodes.md).
 
 **Rejected.** A digest for each position misses a timeline with equally many new turns unless every poll reads that turn, has no answer once the turn has expired,
 and makes `skip_to_end` read a turn of each vat. Refusing a position beyond the end helps only until the timeline has as many turns again.

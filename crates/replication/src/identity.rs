@@ -73,6 +73,10 @@ impl BootHistory {
         self.0[self.0.len() - 1].boot
     }
 
+    pub fn contains_boot(&self, boot: Boot) -> bool {
+        self.0.iter().any(|start| start.boot == boot)
+    }
+
     pub fn is_first_boot(&self) -> bool {
         self.get_current_boot().number == 1
     }

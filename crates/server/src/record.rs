@@ -90,7 +90,7 @@ impl RecordService {
                 let (cluster_id, earlier_witness, witness) =
                     (self.cluster_id.clone(), witness, replicator.encode_log_witness());
                 let is_rolled_back =
-                    witness.as_ref().and(earlier_witness).map(|earlier| replicator.is_rolled_back(&earlier));
+                    witness.as_ref().and(earlier_witness).and_then(|earlier| replicator.is_rolled_back(&earlier));
                 let body =
                     build_reply(Ok(TurnCounts { cluster_id, counts, last_terms, leadership, witness, is_rolled_back }));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));

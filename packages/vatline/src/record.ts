@@ -179,12 +179,22 @@ function removeDeposedLeaders(replies: TurnCounts[]): void {
   }
 }
 
-/** The rollback of a single node loses no replicated turn, so it counts only if no other node confirms its witness. */
-function refuseRollback(replies: TurnCounts[]): void {
-  const countNodes = (verdict: boolean) => replies.filter((reply) => reply.is_rolled_back === verdict).length;
-  if (countNodes(true) <= Math.min(countNodes(false), 1)) return;
+function countVerdicts(replies: TurnCounts[], isRolledBack: boolean): number {
+  return replies.filter((reply) => reply.is_rolled_back === isRolledBack).length;
+}
+
+/** The rollback of a single node loses no replicated turn, so it counts only if no other node can confirm its witness. */
+function refuseRollback(replies: TurnCounts[], areAllDisksChecked: boolean): void {
+  const nodeCount = countVerdicts(replies, true);
+  if (nodeCount <= Math.min(countVerdicts(replies, false), 1)) return;
+  if (nodeCount === 1 && !areAllDisksChecked) {
+    const message =
+      "one node has returned to older data than the cursor has seen, and a node that may confirm the cursor is unavailable; " +
+      "start or drain it";
+    throw new RefusedError({ code: "timeline_unavailable", message });
+  }
   const message =
-    `node_count=${countNodes(true)} nodes have returned to older data than the cursor has seen, so its positions can cover ` +
+    `node_count=${nodeCount} nodes have returned to older data than the cursor has seen, so its positions can cover ` +
     "other turns; start from the end without the cursor, and rebuild";
   throw new RefusedError({ code: "invalid_request", message });
 }
@@ -268,9 +278,14 @@ export class RecordFollower {
     }
   }
 
-  /** Keeps the witness that shows a node's rollback, since other nodes may report theirs only in a later survey. */
-  #storeWitnesses(replies: TurnCounts[]): void {
-    const witnesses = { ...this.#cursor.witnesses };
+  /**
+   * Replaces the witnesses, because an outdated one would be confirmed after a rollback. It keeps the others if a node
+   * reports a rollback, and all if a missing answer may still report one.
+   */
+  #storeWitnesses(replies: TurnCounts[], areAllDisksChecked: boolean): void {
+    const previous = { ...this.#cursor.witnesses };
+    if (Object.keys(previous).length > 0 && countVerdicts(replies, false) === 0 && !areAllDisksChecked) return;
+    const witnesses = countVerdicts(replies, true) === 0 ? {} : previous;
     for (const { node, witness, is_rolled_back } of replies) if (witness && !is_rolled_back) witnesses[node] = witness;
     this.#cursor.witnesses = witnesses;
   }
@@ -416,8 +431,9 @@ export class RecordFollower {
     if (failures.length === this.#members.length) {
       throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     }
-    refuseRollback(replies);
-    if (backlogs.size > 0) this.#storeWitnesses(replies);
+    const areAllDisksChecked = failures.length === 0 && replies.every(({ witness }) => witness);
+    refuseRollback(replies, areAllDisksChecked);
+    if (backlogs.size > 0) this.#storeWitnesses(replies, areAllDisksChecked);
     removeDeposedLeaders(replies);
     const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
     this.#mapNode = newest.node;

@@ -145,14 +145,15 @@ test("the example stops at a truncated turn, and continues after it when its pos
 });
 
 test("a rollback of all nodes invalidates only later cursors", async () => {
-  const copyDirectories = (sourceName: string, destinationName: string) => {
+  const copyDirectories = (sourceName: string, destinationName: string, startedNodes = ["1", "2", "3"]) => {
     runVatline("cluster", "stop");
     for (const node of ["1", "2", "3"]) {
       const getPath = (name: string) => join(clusterDirectory, "nodes", node, name);
       rmSync(getPath(destinationName), { recursive: true, force: true });
       cpSync(getPath(sourceName), getPath(destinationName), { recursive: true });
     }
-    runVatline("cluster", "start");
+    if (startedNodes.length === 3) runVatline("cluster", "start");
+    else for (const node of startedNodes) runVatline("cluster", "start", "--node", node);
   };
   const followNewTrack = async (title: string, start?: RecordCursor) => {
     await shop.addTrack(title);
@@ -166,7 +167,26 @@ test("a rollback of all nodes invalidates only later cursors", async () => {
   const lateCursor = await followNewTrack("Discarded", earlyCursor);
   copyDirectories("copy", "data");
   await assert.rejects(followNewTrack("Refused", lateCursor), { code: "invalid_request", message: /older data/ });
-  await followNewTrack("Accepted", earlyCursor);
+  const acceptedCursor = await followNewTrack("Accepted", earlyCursor);
+
+  // Node 3 misses the later turns, so only node 2 can tell whether node 1 alone has returned to older data.
+  copyDirectories("data", "copy", ["1", "2"]);
+  const cursor = await followNewTrack("Missed", acceptedCursor);
+  copyDirectories("copy", "data");
+  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8");
+  const follower = new Client(await loadClientConfig(clusterDirectory), { operatorCredential, timeoutMs: 2000 });
+  try {
+    await shop.addTrack("First");
+    await shop.addTrack("Second");
+    for (const node of ["2", "3"]) {
+      runVatline("cluster", "stop", "--node", node);
+      const batches = follower.followRecord({ cursor, signal: AbortSignal.timeout(30_000) });
+      await assert.rejects(batches.next(), { code: "timeline_unavailable" });
+    }
+  } finally {
+    await follower.close();
+    runVatline("cluster", "start");
+  }
 });
 
 test("a follower is refused without the credential, with a foreign cursor, and with one older than the record", async () => {

@@ -26,13 +26,23 @@ fn find_end(cluster: &TestCluster) -> Json {
 
 /// Copies a subdirectory of each of `nodes` while the cluster is stopped.
 fn copy_directories(cluster: &TestCluster, nodes: &[u32], source_name: &str, destination_name: &str) {
+    stop_and_copy_directories(cluster, nodes, source_name, destination_name);
+    cluster.run(&["cluster", "start"]);
+}
+
+fn stop_and_copy_directories(cluster: &TestCluster, nodes: &[u32], source_name: &str, destination_name: &str) {
     cluster.run(&["cluster", "stop"]);
     for node in nodes {
         let paths = [source_name, destination_name].map(|name| cluster.path.join(format!("nodes/{node}/{name}")));
         _ = fs::remove_dir_all(&paths[1]);
         assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
     }
-    cluster.run(&["cluster", "start"]);
+}
+
+/// Starts `node` without its peers, and waits for the end of its disk check.
+fn start_node(cluster: &TestCluster, node: u64) {
+    cluster.run(&["cluster", "start", "--node", &node.to_string()]);
+    wait_until(|| cluster.send_http(node, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
 }
 
 /// Follows the record from `cursor` up to a call with the argument `amount`, and returns the cursor after it.
@@ -88,4 +98,62 @@ fn a_cursor_survives_one_old_disk_and_no_restore() {
     cluster.run(&["backup", path]);
     let restored = restore_cluster(path, 1, &["--cluster-key", key_path.to_str().unwrap()]);
     assert_refusal(&restored, &cursor, "belongs to cluster_id");
+}
+
+#[test]
+fn one_old_disk_refuses_no_cursor_while_its_peers_are_down() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    copy_directories(&cluster, &[1], "data", "copy");
+    wait_until(|| find_end(&cluster)["witnesses"]["1"].is_string());
+    let request = json!({"cursor": find_end(&cluster)}).to_string();
+    stop_and_copy_directories(&cluster, &[1], "copy", "data");
+    start_node(&cluster, 1);
+    let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &request);
+    assert_eq!(status, 503, "{reply}");
+}
+
+#[test]
+fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
+    for has_empty_disk in [false, true] {
+        let cluster = TestCluster::start(3);
+        cluster.deploy_bank();
+        let account = cluster.open_account(70);
+        let early_cursor = find_end(&cluster);
+        stop_and_copy_directories(&cluster, &[1, 2, 3], "data", "copy");
+        (1..=if has_empty_disk { 3 } else { 2 }).for_each(|node| start_node(&cluster, node));
+        wait_until(|| {
+            send_operator_request(&cluster, "POST /v1/record", &json!({"cursor": early_cursor}).to_string()).0 == 200
+        });
+        cluster.run(&["call", &account, "deposit", "1"]);
+        let request = json!({"cursor": follow_to_deposit(&cluster, early_cursor, 1)}).to_string();
+        stop_and_copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+        if has_empty_disk {
+            fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
+        }
+        cluster.run(&["cluster", "start"]);
+        cluster.run(&["cluster", "stop", "--node", "2"]);
+        wait_until(|| {
+            let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &request);
+            assert_eq!(status, 503, "has_empty_disk={has_empty_disk}: {reply}");
+            reply.to_string().contains("older data")
+        });
+    }
+}
+
+#[test]
+fn a_follower_of_one_vat_detects_a_rollback_that_undoes_its_move() {
+    let cluster = TestCluster::start(6);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].take();
+    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1,2,3"]);
+    copy_directories(&cluster, &[1, 2, 3, 4, 5, 6], "data", "copy");
+    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "4,5,6"]);
+    cluster.run(&["call", &account, "deposit", "1"]);
+    let cursor = read_record(&cluster, json!({"timelines": [timeline], "wait_ms": 5000})).1["cursor"].take();
+    copy_directories(&cluster, &[1, 2, 3, 4, 5, 6], "copy", "data");
+    cluster.run(&["call", &account, "deposit", "2"]);
+    let (status, reply) = read_record(&cluster, json!({"timelines": [timeline], "cursor": cursor}));
+    assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
 }

@@ -150,10 +150,22 @@ impl RecordFollower {
         Ok(())
     }
 
-    /// Keeps the witness that shows a node's rollback, since other nodes may report theirs only in a later survey.
+    /// Replaces the witnesses, because an outdated one would be confirmed after a rollback. It keeps the others if a node
+    /// reports a rollback, and all if a missing answer may still report one.
     fn store_witnesses(&mut self, survey: &TurnSurvey) {
-        let current = survey.replies.iter().filter(|(_, reply)| reply.is_rolled_back != Some(true));
-        self.cursor.witnesses.extend(current.filter_map(|(node, reply)| Some((*node, reply.witness.clone()?))));
+        let witnesses = &mut self.cursor.witnesses;
+        if !witnesses.is_empty() && survey.count_verdicts(false) == 0 && !survey.are_all_disks_checked() {
+            return;
+        }
+        let current = survey.replies.iter().filter(|(_, reply)| {
+            let has_followed_replica = !reply.counts.is_empty() || !reply.last_terms.is_empty();
+            has_followed_replica && reply.is_rolled_back != Some(true)
+        });
+        let current: Vec<_> = current.filter_map(|(node, reply)| Some((*node, reply.witness.clone()?))).collect();
+        if !current.is_empty() && survey.count_verdicts(true) == 0 {
+            witnesses.clear();
+        }
+        witnesses.extend(current);
     }
 
     fn get_position(&self, timeline: TimelineId) -> u64 {
@@ -234,13 +246,16 @@ impl RecordFollower {
     }
 }
 
-/// The rollback of a single node loses no replicated turn, so it counts only if no other node confirms its witness.
+/// The rollback of a single node loses no replicated turn, so it counts only if no other node can confirm its witness.
 fn refuse_rollback(survey: &TurnSurvey) -> Result<(), Error> {
-    let count_nodes =
-        |verdict| survey.replies.iter().filter(|(_, reply)| reply.is_rolled_back == Some(verdict)).count();
-    let node_count = count_nodes(true);
-    if node_count <= count_nodes(false).min(1) {
+    let node_count = survey.count_verdicts(true);
+    if node_count <= survey.count_verdicts(false).min(1) {
         return Ok(());
+    }
+    if node_count == 1 && !survey.are_all_disks_checked() {
+        let message = "one node has returned to older data than the cursor has seen, and a node that may confirm the \
+                       cursor is unavailable; start or drain it";
+        return Err(build_outage_error(message.into()));
     }
     let message = format!(
         "node_count={node_count} nodes have returned to older data than the cursor has seen, so its positions can cover \

@@ -37,6 +37,16 @@ impl TurnSurvey {
         self.replies.last().expect("a survey has a reply").0
     }
 
+    /// Returns the number of nodes that have checked a witness with the result `is_rolled_back`.
+    pub fn count_verdicts(&self, is_rolled_back: bool) -> usize {
+        self.replies.iter().filter(|(_, reply)| reply.is_rolled_back == Some(is_rolled_back)).count()
+    }
+
+    /// Returns true if every node has answered after the check of its disk.
+    pub fn are_all_disks_checked(&self) -> bool {
+        self.failure.is_none() && !self.has_dead_nodes && self.replies.iter().all(|(_, reply)| reply.witness.is_some())
+    }
+
     pub fn iter_counts(&self) -> impl Iterator<Item = (TimelineId, u64, NodeId)> {
         let replies = self.replies.iter();
         replies.flat_map(|(node, reply)| reply.counts.iter().map(|&(timeline, count)| (timeline, count, *node)))
@@ -52,7 +62,7 @@ impl Client {
         map_node: Option<NodeId>,
         witnesses: &BTreeMap<NodeId, LogWitness>,
     ) -> Result<TurnSurvey, Error> {
-        let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node).await?;
+        let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node, witnesses).await?;
         let build_request = |node| {
             let (timelines, witness) = (timelines.map(Vec::from), witnesses.get(&node).cloned());
             AdminRequest::Record(RecordRequest::CountTurns { timelines, includes_pending, witness })
@@ -83,6 +93,7 @@ impl Client {
         &self,
         timelines: Option<&[TimelineId]>,
         map_node: Option<NodeId>,
+        witnesses: &BTreeMap<NodeId, LogWitness>,
     ) -> Result<(BTreeMap<NodeId, MemberState>, bool), Error> {
         // A repeated survey asks all nodes, since a vat may have left those that a stale map names.
         if let Some(timelines) =
@@ -90,7 +101,11 @@ impl Client {
         {
             let lists: Vec<_> = timelines.iter().map(|timeline| self.list_replica_nodes(*timeline)).collect();
             let nodes = try_join_all(lists).await?.into_iter().flatten();
-            return Ok((nodes.map(|node| (node, MemberState::Active)).collect(), false));
+            let nodes: BTreeMap<_, _> = nodes.map(|node| (node, MemberState::Active)).collect();
+            // A rollback can undo a move, and only the former replicas can check their witnesses.
+            if witnesses.keys().all(|node| nodes.contains_key(node)) {
+                return Ok((nodes, false));
+            }
         }
         let members = self.list_record_nodes(map_node).await?;
         let nodes: BTreeMap<_, _> = members.iter().copied().filter(|(_, state)| *state != MemberState::Dead).collect();

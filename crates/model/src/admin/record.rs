@@ -111,7 +111,7 @@ pub struct TurnCounts {
     pub leadership: Leadership,
     /// `None` until peers have checked the node's disk.
     pub witness: Option<LogWitness>,
-    /// Whether the disk lacks records that the request's `witness` covers. `None` without either witness.
+    /// Whether the disk lacks records that the request's `witness` covers. `None` without either witness, or if it cannot tell.
     pub is_rolled_back: Option<bool>,
 }
 

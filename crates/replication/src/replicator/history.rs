@@ -96,9 +96,12 @@ impl Replicator {
         self.context.is_ready.then(|| LogWitness(encoded.into()))
     }
 
-    /// Returns true if the disk lacks records that `witness` covers, or if `witness` is malformed.
-    pub fn is_rolled_back(&self, witness: &LogWitness) -> bool {
-        postcard::from_bytes(&witness.0).map_or(true, |witness| self.is_refuted_by(&witness))
+    /// Returns true if the disk lacks records that `witness` covers, or if `witness` is malformed. Returns `None` for the
+    /// witness of another disk or of a forgotten boot.
+    pub fn is_rolled_back(&self, witness: &LogWitness) -> Option<bool> {
+        let Ok(witness) = postcard::from_bytes(&witness.0) else { return Some(true) };
+        let is_refuted = self.is_refuted_by(&witness);
+        (is_refuted || self.boot_history.contains_boot(witness.boot)).then_some(is_refuted)
     }
 
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
