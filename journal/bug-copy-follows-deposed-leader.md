@@ -10,6 +10,7 @@ that it knew as peers, so it accepted the leader's entries and fences.
 
 **Fix.** Until a copied replica has caught up, it answers a leader's entries and fences with a request for that leader's membership. It follows the leader once it has met
 all voters of the answer, or if it is no voter there. Any election that deposed the leader with the original's vote involved one of those voters, which refutes the copy.
+Catching up [proved too early an end](bug-copy-trusts-stale-replica.md).
 
 **Rejected.** Checking the voters in the copy's own log: a fence can arrive before the entries that add them.
 

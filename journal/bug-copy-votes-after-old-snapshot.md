@@ -18,8 +18,7 @@ The first commit that a candidate lacks was made by a leader among the voters in
 
 **Rejected.** Listing the voters in the answers of the survey is weaker: the copy asks only its old members, which can be as stale as it is.
 
-**Limit.** A copy remembers which nodes it has met, and not which replicas it installed without a leader. So if a stale replica's snapshot names it as a voter, and
-all its other replicas have caught up, it does not check a different candidate. That was found by reading, needs at least four voters, and has no script.
+These checks [ended too early](bug-copy-trusts-stale-replica.md).
 
 **Cost.** The peer protocol changed: about 4 bytes in each vote request and snapshot. A copy withholds its vote in more cases, all within the documented limit. The commit path is unchanged.
 

@@ -24,6 +24,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | The console's count of dead letters confirms no leadership | [Reproduced and fixed](bug-console-miscounts-dead-letters.md) |
 | A `timeline move` of 0.2.0 has no id | [Reproduced, and a known issue](bug-late-copy-reverts-deploy.md) |
 | A former copy of a disk refuses to be a third voter | [Reproduced and fixed](bug-former-copy-refuses-new-vat.md) |
+| A copied disk trusts the snapshot of a stale replica | [Reproduced and fixed](bug-copy-trusts-stale-replica.md) |
 | Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
 | The end of an upgrade overwrites the phase of a fetching query | [Reproduced and fixed](bug-query-hangs-after-failed-upgrade.md) |
 
@@ -31,7 +32,6 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A copied disk that got a voter from one stale replica [does not check the voters of another candidate](bug-copy-votes-after-old-snapshot.md).
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
 
 ## The testers' loads

@@ -102,9 +102,10 @@ pub(crate) struct CopyCheck {
 }
 
 impl CopyCheck {
-    /// Returns true if `member` was added after the copy was detected, so that the original has never hosted it.
-    fn is_later_member(&self, timeline: TimelineId, member: &GroupMember) -> bool {
-        self.generations.get(timeline.0 as usize).is_some_and(|&generation| member.generation > generation)
+    /// Returns true if `generation` of `timeline` began after the copy was detected, when the original no longer ran.
+    fn is_later_generation(&self, timeline: TimelineId, generation: u64) -> bool {
+        self.first_later_vat.is_some_and(|first_vat| timeline >= first_vat)
+            || self.generations.get(timeline.0 as usize).is_some_and(|&at_copy| generation > at_copy)
     }
 }
 
@@ -247,10 +248,15 @@ impl Peers {
         !check.met_nodes.contains(&node) && check.first_later_vat.is_none_or(|first_vat| timeline < first_vat)
     }
 
+    /// Returns true if this node's disk is a copy, and its original can have run during `generation` of `timeline`.
+    pub fn can_original_know(&self, timeline: TimelineId, generation: u64) -> bool {
+        self.copy_check.as_ref().is_some_and(|check| !check.is_later_generation(timeline, generation))
+    }
+
     /// Starts a handshake with each of `voters` that may know that the original of this disk has acted as `member`.
     /// Returns true if there is one.
     pub fn await_unmet_voters(&mut self, timeline: TimelineId, member: &GroupMember, voters: &[NodeId]) -> bool {
-        if self.copy_check.as_ref().is_none_or(|check| check.is_later_member(timeline, member)) {
+        if !self.can_original_know(timeline, member.generation) {
             return false;
         }
         let unmet_nodes: Vec<_> = voters.iter().copied().filter(|&node| self.can_refute_copy(node, timeline)).collect();

@@ -57,6 +57,7 @@ impl Replica {
             && !context.is_stopping
             && !context.is_disk_stalled
             && !self.is_awaiting_member(context)
+            && !self.has_unmet_voter(context)
             && self.has_quorum(context)
             && self.can_support_log(context, self.get_last_position())
     }

@@ -1,9 +1,13 @@
-//! The check that a replica on a copied disk makes before it acknowledges a leader.
+//! The check that a replica on a copied disk makes before it acknowledges a leader, or helps to elect one.
 //!
 //! The original of the disk may have voted in a later term, which a paused leader does not know. One of that leader's voters
 //! has then seen the original. The copy's own membership can predate that voter, so it asks for the leader's.
+//!
+//! A snapshot or a leader's entries do not end the checks, because their sender can be stale. Only a membership of a
+//! generation that began after the copy was detected does: a log that has applied it holds every commit of the original.
 
 use smallvec::SmallVec;
+use vatline_model::NodeId;
 
 use super::Replica;
 use crate::{Membership, ReplicaId, context::Context, message::ReplicaMessage};
@@ -32,10 +36,15 @@ impl Replica {
     /// vote of the original, so the result holds for all of its terms.
     pub(super) fn check_leader(&mut self, context: &mut Context, sender: ReplicaId, membership: &Membership) {
         let voters: SmallVec<[_; 6]> = membership.voters().collect();
+        let is_exempt = !context.peers.can_original_know(self.timeline, membership.generation);
+        if is_exempt && self.may_lack_original_commits(context) && !self.exempt_candidates.contains(&sender) {
+            self.exempt_candidates.push(sender);
+        }
         if self.needs_leader_check(context, sender)
             && !self.is_awaiting_member(context)
-            && !(membership.is_voter(self.member.id)
-                && context.peers.await_unmet_voters(self.timeline, &self.member, &voters))
+            && (is_exempt
+                || !membership.is_voter(self.member.id)
+                || !context.peers.await_unmet_voters(self.timeline, &self.member, &voters))
         {
             self.checked_leader_id = sender.to_raft_id();
             // A leader answers with a probe, without waiting for its next tick.
@@ -44,6 +53,37 @@ impl Replica {
     }
 
     fn needs_leader_check(&self, context: &Context, leader: ReplicaId) -> bool {
-        context.is_disk_copied && self.is_surveying() && self.checked_leader_id != leader.to_raft_id()
+        self.may_lack_original_commits(context) && self.checked_leader_id != leader.to_raft_id()
+    }
+
+    /// Returns true if this replica must first meet one of the `voters` of `candidate`. It then requests the membership of
+    /// `candidate`, which can exempt it.
+    pub(super) fn await_candidate_check(
+        &mut self,
+        context: &mut Context,
+        candidate: ReplicaId,
+        voters: &[NodeId],
+    ) -> bool {
+        let is_awaiting = self.may_lack_original_commits(context)
+            && !self.exempt_candidates.contains(&candidate)
+            && context.peers.await_unmet_voters(self.timeline, &self.member, voters);
+        if is_awaiting {
+            self.send_message(context, candidate, ReplicaMessage::MembershipRequest);
+        } else {
+            // This check includes that of a leader, so the first entries after an election are not delayed.
+            self.checked_leader_id = candidate.to_raft_id();
+        }
+        is_awaiting
+    }
+
+    /// Like [`Self::await_candidate_check`], for this replica's own campaign. Its voters are already watched.
+    pub(super) fn has_unmet_voter(&self, context: &Context) -> bool {
+        self.may_lack_original_commits(context)
+            && self.list_logged_voters().iter().any(|&node| context.peers.can_refute_copy(node, self.timeline))
+    }
+
+    fn may_lack_original_commits(&self, context: &Context) -> bool {
+        context.peers.can_original_know(self.timeline, self.member.generation)
+            && context.peers.can_original_know(self.timeline, self.membership().generation)
     }
 }

@@ -91,6 +91,8 @@ pub(crate) struct Replica {
     reported_membership: Option<Arc<Membership>>,
     /// The Raft id of the last replica that has passed the check in `leader_check.rs`.
     checked_leader_id: u64,
+    /// The replicas that have reported a membership from after this disk was found to be a copy.
+    exempt_candidates: Vec<ReplicaId>,
 }
 
 impl Replica {
@@ -133,6 +135,7 @@ impl Replica {
             survey: None,
             reported_membership: None,
             checked_leader_id: raft::INVALID_ID,
+            exempt_candidates: Vec::new(),
         })
     }
 
@@ -272,7 +275,8 @@ impl Replica {
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, ref voters, .. } => {
                 (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
                     && (term < self.raft.term
-                        || (self.can_support_log(context, last) && !self.await_unmet_voters(context, voters)))
+                        || (self.can_support_log(context, last)
+                            && !self.await_candidate_check(context, sender, voters)))
             }
             &ReplicaMessage::VoteReply { fence, .. } => {
                 self.fence = self.fence.max(fence);

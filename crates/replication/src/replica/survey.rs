@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use smallvec::SmallVec;
-use vatline_model::NodeId;
 
 use super::Replica;
 use crate::{
@@ -73,14 +72,6 @@ impl Replica {
     /// Returns true if this replica may help to elect a log that ends at `last`.
     pub(super) fn can_support_log(&self, context: &Context, last: LogPosition) -> bool {
         self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
-    }
-
-    /// Returns true if a copied disk must first meet one of a candidate's `voters`. This replica's own membership can
-    /// predate them while it is that of the copy, or of a snapshot from before its promotion.
-    pub(super) fn await_unmet_voters(&self, context: &mut Context, voters: &[NodeId]) -> bool {
-        let is_membership_old =
-            (context.is_disk_copied && self.is_surveying()) || !self.membership().is_voter(self.member.id);
-        is_membership_old && context.peers.await_unmet_voters(self.timeline, &self.member, voters)
     }
 
     pub fn list_logged_voters(&self) -> LoggedVoters {

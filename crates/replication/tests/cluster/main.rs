@@ -14,6 +14,7 @@ mod membership;
 mod memory;
 mod random_faults;
 mod snapshots;
+mod stale_source;
 mod stalled_changes;
 mod steady_state;
 mod third_voter;
