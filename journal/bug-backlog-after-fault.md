@@ -26,3 +26,23 @@ around a lost majority, in two runs each. The load average was 160 to 470, so th
 Two runs of `history/strict_fault_tests` on a debug build, at a load average near 80, passed `mixed-rate` and failed the form `availability`: without the directory,
 only 36 and 41% of the calls on hot objects were served in time. Four more runs of that form passed, and each shed 9 to 12% of its calls, also those of dca55ab.
 In the two that we examined, refusals for contended objects began when the lost vat of the previous fault returned, and lasted 10 s.
+
+Both failures had 37fcfa4 and 089af90, so we compared builds without and with them. Each pair ran `availability` side by side on the same cores, with the same seeds,
+at a load average of about 20 to 85. We found no regression, but so few failures cannot exclude a small one.
+
+| Cores of a pair | Build | Runs of each | Failed: dca55ab | Failed: with both | Shed: dca55ab | Shed: with both |
+|---|---|---|---|---|---|---|
+| 4 | Debug | 9 | 0 | 0 | 1 to 10% | 1 to 11% |
+| 4 | Release | 3 | 0 | 0 | 9 to 12% | 9 to 14% |
+| 3 | Release | 8 | 0 | 0 | 4 to 39% | 5 to 38% |
+| 2 | Release | 8 | 1 | 1 | 28 to 47% | 26 to 48% |
+| 1 | Release | 1 | 1 | 1 | 67% | 57% |
+
+On one core, an operator's command timed out in both runs, and dca55ab also failed the strict check. On two cores, both failed runs shed about half of their operations before the first fault:
+
+- dca55ab failed the check that CI runs too. Without the directory, the served share of the calls on hot objects fell from 23 to 7%.
+- 357ae2b failed only the strict check, for two accounts. For the one that we traced, no first request of a transfer committed in the last 3.9 s of the outage. Most were refused for
+  contended objects, with waits of 0.8 to 2.9 s against the limit of 0.75 s. The cluster still committed 106 to 156 first requests a second.
+
+Most runs on three or four cores shed nothing while a vat was lost, and many shed a third both before and after. So the refusals at a vat's return are likely the full load
+returning, and no backlog. No fix was built: admission refuses by a timeline's delay, and reserves no share for an object.
