@@ -244,6 +244,9 @@ It then inserted one byte, the guard of that property, for [a fix](bug-namesake-
 `row_overhead_is_not_the_usage_of_other_work` expected three results for one execution, depending on other work, which was [the bug](bug-other-work-decides-row-limit.md).
 It keeps all five inputs, has a sixth, and expects `limit_exceeded` for those three.
 
+The `engine4` tester, a model, read both changes, and wrote neither. Both tests are as strict. The fixture differs only by the inserted byte 9, and is still compared in both directions.
+The budget's test still expects one exact result for each input. It no longer expects that execution to commit on an idle node, which is a break that the changelog states.
+
 ## `execution_that_saw_half_a_transaction_gives_no_limit_exceeded`
 
 The `review4` reviewer, a model, found that it passed without [its fix](bug-unvalidated-failures.md). Since ea51bfe its 16,000 equal scans count as one, and a call after the
