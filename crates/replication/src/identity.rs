@@ -64,9 +64,11 @@ impl BootHistory {
         let previous = self.get_current_boot();
         let number = (previous.number + 1).max(wall_time.as_millis() as u64);
         self.0.push_back(Witness { boot: Boot { number, id, ..previous }, record_count });
-        if self.0.len() > MAX_REMEMBERED_BOOT_COUNT {
-            self.0.pop_front();
-        }
+    }
+
+    /// A witness from before the remaining boots then refutes nothing, so a copied disk must keep them all.
+    pub fn remove_oldest_boots(&mut self) {
+        self.0.drain(..self.0.len().saturating_sub(MAX_REMEMBERED_BOOT_COUNT));
     }
 
     pub fn get_current_boot(&self) -> Boot {

@@ -263,6 +263,8 @@ impl Replicator {
                 context.peers.set_awaited(node, true);
             }
             replicator.reset_met_nodes(true);
+        } else if !context.is_disk_copied && context.peers.copy_check.is_none() {
+            replicator.boot_history.remove_oldest_boots();
         }
         replicator.liveness.next_tick_time = now.monotonic + replicator.context.config.tick_interval;
         replicator.log_boot();

@@ -372,3 +372,24 @@ fn copy_waits_for_later_voters_also_if_its_snapshot_names_it_as_a_voter() {
     cluster.run_for(ms(5_000));
     check_copy_waits_for_later_voters(cluster, NodeId(4), &get_nodes(&[5, 6]));
 }
+
+#[test]
+fn copy_is_refuted_after_any_number_of_restarts() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+    cluster.start_node(NODE_2);
+    cluster.run_for(ms(3_000));
+
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+    (cluster.get_machine(NODE_2).disk, cluster.get_machine(NODE_2).is_disk_copied) = (old_disk, true);
+    for _ in 0..200 {
+        cluster.start_node(NODE_2);
+        cluster.run_for(ms(50));
+        cluster.crash_node(NODE_2);
+        cluster.get_machine(NODE_2).is_disk_copied = false;
+    }
+    cluster.heal_faults();
+    cluster.run_for(ms(3_000));
+    assert_eq!(cluster.get_replicator(NODE_2).get_report().old_disk_detections_total, 1);
+}
