@@ -24,4 +24,12 @@ in concurrent runs on a shared machine whose load changed between the rows.
 Under 4% of the finished queries of that burst had restarted, so restarts do not reveal it. A fix must tell the latency of a link from that of a queue.
 The transport's round-trip time could do that, and is untried.
 
-The windows stay, since the earlier bug was worse: it stopped calls, on any network. This one refuses only queries, and ends when none has been slow or refused for 1 s.
+The windows stay, since the earlier bug was worse: it stopped calls, on any network. This one refuses only queries, and ends at most 11 s after the last slow one.
+
+## Refusals that never ended (fixed)
+
+After one stall, the windows' own refusals and queueing kept them in force for as long as the load lasted. The wait for a window no longer makes a query slow, and refusals
+count only for 10 s after a slow one. Test: `refusals_of_wide_queries_end_after_a_pause`, which fails without that.
+
+With 1 s instead of 10, the known issue's test passed too, but `scale/query_burst_stops_calls` failed 3 of 6 runs, with medians of 8 to 12 s.
+By reading, a lasting excess of queries can now suspend the windows every 11 s, until queries are slow again.

@@ -164,6 +164,16 @@ fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() -> Result<
 #[test]
 #[ignore = "fails for a known issue"]
 fn known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Violation> {
+    check_wide_queries_after_pause(5)
+}
+
+#[test]
+fn refusals_of_wide_queries_end_after_a_pause() -> Result<(), Violation> {
+    check_wide_queries_after_pause(14)
+}
+
+/// Pauses a leader for 0.6 s in second 1, and expects a result for each query from `recovery_second` on.
+fn check_wide_queries_after_pause(recovery_second: usize) -> Result<(), Violation> {
     let mut simulation =
         Simulation::new(1, ClusterOptions { network_latency: Duration::from_millis(15), ..ClusterOptions::new(24) });
     simulation.deploy(u32::MAX)?;
@@ -174,7 +184,7 @@ fn known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Res
     let (program, mut tasks) =
         (simulation.generator.create_program(timelines[..12].iter().map(create_step).collect()), Vec::new());
     let leader = simulation.find_leader(timelines[0])?;
-    for index in 0..1600 {
+    for index in 0..200 * (recovery_second + 3) {
         simulation.cluster.set_paused(leader, (200..320).contains(&index));
         let Simulation { clients, cluster, .. } = &mut simulation;
         tasks.push(clients.submit_query(cluster, cluster.time(), timelines[0], &program));
@@ -184,7 +194,7 @@ fn known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Res
     let has_result =
         |&&task: &&TaskId| matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::QueryResult(_))));
     let result_counts = Vec::from_iter(tasks.chunks(200).map(|tasks| tasks.iter().filter(has_result).count()));
-    assert!(result_counts[0] == 200 && result_counts[5..] == [200; 3], "result_counts={result_counts:?}");
+    assert!(result_counts[0] == 200 && result_counts[recovery_second..] == [200; 3], "result_counts={result_counts:?}");
     simulation.verify()
 }
 

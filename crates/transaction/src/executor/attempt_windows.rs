@@ -42,6 +42,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Queries enter their windows from this many refusals or turns of slow ones on, until there has been none for [`CONGESTION_TIMEOUT`].
 const MIN_SLOW_QUERY_COUNT: u32 = 8;
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Refusals count for this long after the last turn of a slow query. Later ones may result from the windows alone.
+const MAX_REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 /// A query costs less than a commit, so its windows are this many times larger.
 const QUERY_SIZE_FACTOR: f64 = 4.0;
 
@@ -104,6 +106,7 @@ pub(super) struct AttemptWindows {
     query_windows: WindowSet,
     slow_query_count: u32,
     last_slow_query_at: Duration,
+    last_slow_turn_at: Duration,
     /// The methods that have returned without using a timeline from which they had fetched.
     overfetching_methods: FxHashSet<String>,
     pub timers: Timers<TaskId>,
@@ -116,6 +119,7 @@ impl AttemptWindows {
             query_windows: WindowSet { size_factor: QUERY_SIZE_FACTOR, ..WindowSet::default() },
             slow_query_count: 0,
             last_slow_query_at: Duration::ZERO,
+            last_slow_turn_at: Duration::ZERO,
             overfetching_methods: FxHashSet::default(),
             timers: Timers::new(),
         }
@@ -153,10 +157,14 @@ impl AttemptWindows {
     /// Precedes each turn. A query that waits for a failed node has none, so it is no sign of congestion.
     pub fn record_turn(&mut self, context: &Context, transaction: &Transaction) {
         let now = context.host.now.monotonic;
+        // The wait for a window must not keep that window in force.
+        let started_at =
+            transaction.attempt_share.as_ref().map_or(transaction.started_at, |share| share.started_at.unwrap_or(now));
         if matches!(transaction.origin, Origin::Query { .. })
             && transaction.lane == Lane::Inline
-            && now > transaction.started_at + context.services.timeouts().attempt_latency
+            && now > started_at + context.services.timeouts().attempt_latency
         {
+            self.last_slow_turn_at = now;
             self.record_slow_query(now);
         }
     }
@@ -311,8 +319,9 @@ impl Executor {
         overload: Overload,
     ) {
         let is_query = matches!(transaction.origin, Origin::Query { .. });
-        if is_query {
-            self.attempt_windows.record_slow_query(context.host.now.monotonic);
+        let now = context.host.now.monotonic;
+        if is_query && now < self.attempt_windows.last_slow_turn_at + MAX_REFUSAL_PERIOD {
+            self.attempt_windows.record_slow_query(now);
         }
         let kind = if is_query { "queries" } else { "commits" };
         let cause = key.map_or_else(|| format!("{kind} across timelines"), |id| format!("{kind} in timeline {id}"));
