@@ -37,7 +37,7 @@ const DRAIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long the uploads of a drained node may fail.
 const UPLOAD_FAILURE_TIMEOUT: Duration = Duration::from_secs(5);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// How long the transfer of a drained node's turns is repeated after its first failure.
+/// How long the transfer of a drained node's turns is repeated after its first failure, and how long a silent node is awaited.
 const TRANSFER_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const TRANSFER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -295,7 +295,7 @@ enum Liveness {
     /// The node has answered this command.
     Running,
     /// It has not answered, which a pause or a restart can explain.
-    Unknown,
+    Unknown { silent_since: Instant },
     /// It has not answered, and the directory lists it as dead, removed or never started.
     Down,
 }
@@ -310,6 +310,7 @@ async fn is_node_answering(client: &Client, node: NodeId) -> bool {
 }
 
 async fn check_liveness(client: &Client, node: NodeId) -> anyhow::Result<Liveness> {
+    let silent_since = Instant::now();
     if is_node_answering(client, node).await {
         return Ok(Liveness::Running);
     }
@@ -317,7 +318,7 @@ async fn check_liveness(client: &Client, node: NodeId) -> anyhow::Result<Livenes
     let may_be_running = |listed: &Membership| {
         listed.member.id == node && matches!(listed.state, MemberState::Active | MemberState::Draining)
     };
-    Ok(if members.iter().any(may_be_running) { Liveness::Unknown } else { Liveness::Down })
+    Ok(if members.iter().any(may_be_running) { Liveness::Unknown { silent_since } } else { Liveness::Down })
 }
 
 /// Copies the record of the drained `node` and empties its spool. The result is incomplete only if `node` has never answered.
@@ -348,14 +349,20 @@ async fn transfer_turns(
         if first_failure_time.is_none() {
             eprintln!("cannot copy the turns of node={node} yet, retrying for {TRANSFER_RETRY_TIMEOUT:?}: {cause}");
         }
-        if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= TRANSFER_RETRY_TIMEOUT {
-            ensure!(
-                liveness != Liveness::Running,
-                "node={node} has no replicas left, but stays a member because its turns are not copied: {cause}. Repeat \
-                 this command when that is repaired, or pass --discard-record to lose the turns that no other node has"
-            );
-            return Ok(TransferResult { is_spool_empty, copy_error });
+        while let Liveness::Unknown { silent_since } = liveness {
+            if silent_since.elapsed() >= TRANSFER_RETRY_TIMEOUT {
+                return Ok(TransferResult { is_spool_empty, copy_error });
+            }
+            tokio::time::sleep(TRANSFER_RETRY_INTERVAL).await;
+            if is_node_answering(client, node).await {
+                liveness = Liveness::Running;
+            }
         }
+        ensure!(
+            first_failure_time.get_or_insert_with(Instant::now).elapsed() < TRANSFER_RETRY_TIMEOUT,
+            "node={node} has no replicas left, but stays a member because its turns are not copied: {cause}. Repeat \
+             this command when that is repaired, or pass --discard-record to lose the turns that no other node has"
+        );
         tokio::time::sleep(TRANSFER_RETRY_INTERVAL).await;
     }
 }
