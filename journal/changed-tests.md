@@ -265,3 +265,10 @@ By the `availability4` fixer, a model, which wrote neither.
 
 So the three tests of the budget allow more than before. That is the cost of the fix, which `docs/overload.md` states, and they have no tolerance beyond it.
 The tests in TypeScript failed for each of seven mutations: a total of 8,191, 8,193 or none, 2 or 4 requests per vat, a divisor of 7, and a request count that is never halved. Those in Rust were only read.
+
+## Two scripts whose observation a fix removed
+
+`history/conflicting_call_keeps_old_time` read the time of each execution from its console line, which discarded executions no longer publish. It now requires
+that the returned time is less than one and a half executions old.
+
+`clients/outbound_worker_skips_payouts_after_pause` waits for equal `positions` instead of equal cursors, since two cursors at the end can have different witnesses. Its assertion is unchanged.

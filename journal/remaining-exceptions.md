@@ -32,6 +32,12 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
+- An old copy of a disk, an emptied second node and a stale third replica may serve rolled-back data.
+- `status` may not show a copied disk that waits for a voter that it has not met.
+- Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
+- Queries that fail on a lost vat may count as slow, and so start the limit on queries.
+- A migration may pass its check by copying one stale field into another, or through a union without a discriminant.
+- A migration with stale values keeps a copy for each `JSON.stringify`, so a long loop may reach the heap limit.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
 
 ## The testers' loads

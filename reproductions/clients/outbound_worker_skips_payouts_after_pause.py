@@ -46,7 +46,7 @@ def check_promise():
 
         def has_worker_caught_up():
             status, body = cluster.post_request("record", {"skip_to_end": True}, 1)
-            return status == 200 and state_path.exists() and json.loads(state_path.read_text())["cursor"] == body["cursor"]
+            return status == 200 and state_path.exists() and json.loads(state_path.read_text())["cursor"]["positions"] == body["cursor"]["positions"]
 
         wait_until(has_worker_caught_up, 20, "the worker had read the record")
         timeline = cluster.locate_object(artists[-1])["timeline"]

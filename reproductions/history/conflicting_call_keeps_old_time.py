@@ -2,10 +2,10 @@
 """Date.now() must be the time at which the execution that commits started, also after several conflicts.
 
 Sales add backdated entries to a ledger. A slow report scans them up to Date.now(), so each of its executions conflicts in a new
-range. Each execution logs its time, and no two may have the same. With --control its range is constant.
+range. The time that it returns may precede its answer by only one execution. With --control its range is constant.
 """
 import asyncio
-import re
+import time
 
 from harness import IS_CONTROL, run_script, start_cluster
 
@@ -20,8 +20,8 @@ export default class Root extends Persistent {
   async createLedger() { return await create(Ledger, [], { newVat: true }); }
   async createReport(ledger: Ref<Ledger>, end: number | null) {
     await ledger.countEntries(end ?? Date.now());
-    for (let index = 0; index < 8000000; index++);
-    console.log(`report_time=${Date.now()}`);
+    for (let index = 0; index < 50000000; index++);
+    return Date.now();
   }
 }
 """
@@ -30,15 +30,18 @@ export default class Root extends Persistent {
 async def check_product():
     async with start_cluster(SOURCE, 3) as cluster:
         ledger = await cluster.fetch_result(cluster.root, "createLedger")
+        duration = (await cluster.send_call(cluster.root, "createReport", ledger, None)).latency
         report, sales = asyncio.create_task(cluster.send_call(cluster.root, "createReport", ledger, 10**15 if IS_CONTROL else None)), []
         while not report.done():
             sales.append(asyncio.create_task(cluster.send_call(ledger, "addEntry")))
             await asyncio.sleep(0.02)
+        answer_time, reply = time.time(), report.result()
         await asyncio.gather(*sales)
-        _, logs, _ = await cluster.run_command("logs")
-        times = re.findall(r"report_time=(\d+)", logs)
-        assert len(times) >= (1 if IS_CONTROL else 3), f"the report did not conflict twice: times={times} reply={report.result()}"
-        has_held = report.result().status == 200 and len(set(times)) == len(times)
-        return has_held, f"expected a commit, and a new time in each execution; got {report.result()} times={times}"
+        if reply.status != 200:
+            return False, f"expected a commit; got {reply}"
+        assert IS_CONTROL or reply.latency > 2.5 * duration, f"the report did not conflict twice: duration={duration:.2f} s reply={reply}"
+        age = answer_time - reply.body["result"] / 1000
+        return age < 1.5 * duration, f"expected the age of one execution, which takes duration={duration:.2f} s; got age={age:.2f} s"
+
 
 run_script(check_product)
