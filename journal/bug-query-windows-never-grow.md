@@ -33,3 +33,12 @@ count only for 10 s after a slow one. Test: `refusals_of_wide_queries_end_after_
 
 With 1 s instead of 10, the known issue's test passed too, but `scale/query_burst_stops_calls` failed 3 of 6 runs, with medians of 8 to 12 s.
 By reading, a lasting excess of queries can now suspend the windows every 11 s, until queries are slow again.
+
+## Open: a lasting excess of queries stops calls
+
+The `last4` tester, a model, measured that case with `scale/lasting_query_overload_stops_calls`. It is a regression, by reading of the fix above. No fix was tried.
+
+| Longest time without a commit, on a shared machine | f7b9381 | 49a757f |
+|---|---|---|
+| 30 s of queries, repeated for 20 s | 2.3 s | 13.9 s and 29.3 s |
+| 40 s of queries, repeated for 60 s | 0.4 s | 14.7 s |

@@ -272,3 +272,14 @@ The tests in TypeScript failed for each of seven mutations: a total of 8,191, 8,
 that the returned time is less than one and a half executions old.
 
 `clients/outbound_worker_skips_payouts_after_pause` waits for equal `positions` instead of equal cursors, since two cursors at the end can have different witnesses. Its assertion is unchanged.
+
+## Second reading of d0164a0, 1819f9d and 49a757f
+
+By the `last4` tester, a model, which wrote none of them. It read the tests, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `execution_that_saw_half_a_transaction_gives_no_limit_exceeded` | Stricter for its bug: 84 comparisons instead of 10, most of them during the transfer, with scans that another test shows to exceed the limit. One assertion is weaker: the call after the transfer had to be `Committed`, and `wait_for_errors` accepts any response but `Aborted` |
+| `record_rollback.rs` | As strict. `copy_directories` was split and runs the same commands. No assertion changed |
+| `a rollback of all nodes invalidates only later cursors` | Stricter. It keeps every step and assertion, and adds two refusals |
+| `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause` | As strict. With `recovery_second=5` it has the same 1,600 queries, seed, pause and assertion |
