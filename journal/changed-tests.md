@@ -283,3 +283,12 @@ By the `last4` tester, a model, which wrote none of them. It read the tests, and
 | `record_rollback.rs` | As strict. `copy_directories` was split and runs the same commands. No assertion changed |
 | `a rollback of all nodes invalidates only later cursors` | Stricter. It keeps every step and assertion, and adds two refusals |
 | `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause` | As strict. With `recovery_second=5` it has the same 1,600 queries, seed, pause and assertion |
+
+## Restarts that left no time for a checkpoint
+
+`an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` timed out at d2f89c6 on an idle machine.
+They restarted a node until it retained no turn, but a restart drops only checkpointed turns. A start and the read took 39 to 43 ms, and the node was stopped
+25 ms later, before its checkpoint was due at 75 to 100 ms. In a separate cluster, six such restarts kept the turn, and one pause of 0.5 s dropped it.
+So the tests were wrong. The log stays bounded under such restarts, since replayed bytes count toward `checkpoint_bytes`.
+
+`restart_until` now waits for each node's checkpoint before the next restart. `expire_first_call` of `record.rs` had the same loop. No assertion or timeout changed.

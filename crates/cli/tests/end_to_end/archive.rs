@@ -55,11 +55,7 @@ fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
 
 /// Restarts the cluster until it retains no turn of `timeline`.
 fn drop_retained_turns(cluster: &TestCluster, timeline: &str) {
-    wait_until(|| {
-        cluster.run(&["cluster", "stop"]);
-        cluster.run(&["cluster", "start"]);
-        cluster.run(&["timeline", "turns", timeline]).is_empty()
-    });
+    cluster.restart_until(|| cluster.run(&["timeline", "turns", timeline]).is_empty());
 }
 
 #[test]

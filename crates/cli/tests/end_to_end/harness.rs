@@ -66,6 +66,26 @@ impl TestCluster {
         cluster
     }
 
+    /// Restarts all nodes until `is_done` holds. Each node finishes a checkpoint between two restarts, which can
+    /// otherwise follow each other within `checkpoint_interval`.
+    pub fn restart_until(&self, mut is_done: impl FnMut() -> bool) {
+        let node_count = fs::read_dir(self.path.join("nodes")).unwrap().count() as u64;
+        let get_checkpoint_count = |node| -> u64 {
+            let (_, metrics) = self.send_http(node, "GET", "/metrics", b"").unwrap();
+            let count = metrics.lines().find_map(|line| line.strip_prefix("vatline_server_checkpoints_total "));
+            count.unwrap().parse().unwrap()
+        };
+        wait_until(|| {
+            self.run(&["cluster", "stop"]);
+            self.run(&["cluster", "start"]);
+            if is_done() {
+                return true;
+            }
+            wait_until(|| (1..=node_count).all(|node| get_checkpoint_count(node) > 0));
+            false
+        });
+    }
+
     /// Writes the configuration of a node for each of `data_paths`, which belong to the cluster whose `cluster.key` and
     /// `founding.toml` are in `fixture`.
     pub fn adopt_data_directories(&self, fixture: &Path, data_paths: &[PathBuf], extra_config: &str) {

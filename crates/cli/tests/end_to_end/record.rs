@@ -229,10 +229,7 @@ fn expire_first_call(cluster: &TestCluster) -> String {
     (0..40).for_each(|_| assert_eq!(cluster.call(1, &payer, "fillNotes", json!([1, 50_000])).0, 200));
     wait_until(|| cluster.run_json(&["status"])["record"]["has_expired_turns"] == true);
     let read_first_turn = ["timeline", "turns", &get_timeline(&payer)];
-    wait_until(|| {
-        restart_cluster(cluster);
-        !cluster.run(&read_first_turn).contains("transfer")
-    });
+    cluster.restart_until(|| !cluster.run(&read_first_turn).contains("transfer"));
     let read_metrics = || cluster.send_http(1, "GET", "/metrics", b"").unwrap().1;
     wait_until(|| read_metrics().contains("vatline_replication_uncheckpointed_bytes 0\n"));
     payer
