@@ -36,9 +36,26 @@ By reading, a lasting excess of queries can now suspend the windows every 11 s, 
 
 ## Open: a lasting excess of queries stops calls
 
-The `last4` tester, a model, measured that case with `scale/lasting_query_overload_stops_calls`. It is a regression, by reading of the fix above. No fix was tried.
+The `last4` tester, a model, measured that case with `scale/lasting_query_overload_stops_calls`. By reading, the fix above seemed to be its cause.
 
 | Longest time without a commit, on a shared machine | f7b9381 | 49a757f |
 |---|---|---|
 | 30 s of queries, repeated for 20 s | 2.3 s | 13.9 s and 29.3 s |
 | 40 s of queries, repeated for 60 s | 0.4 s | 14.7 s |
+
+### Failed fix: grow the windows in steps
+
+The windows stayed in force while any query found one full. A node doubled them every 250 ms. When the mean latency of its queued queries, from their admission on,
+exceeded 400 ms or rose by 50 ms, they returned to their original size for a backoff. These are debug builds on a shared machine, whose load changed between the runs.
+
+| Variant | Longest time without a commit | Median call of `scale/query_burst_stops_calls` |
+|---|---|---|
+| Unchanged | 0.5, 12.4 and 28.1 s | 0.1 and 1.5 s |
+| Steps from the start, with a backoff of 4 s | 1.3 and 1.7 s | 2.3 and 2.4 s |
+| Steps after 10 s, with a backoff of 10 s | 1.6, 28.3 and 29.9 s | 0.1, 0.2 and 1.1 s |
+
+The last row ran together with the unchanged build's 28.1 s. A gap of 28 s in a load of 30 s appears to start before the windows can lapse or grow.
+So their lapse is probably not the only cause. An untested lead is the backlog that a node admits before it has seen 8 slow queries.
+
+The first variant passed `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause`. In `history/slow_queries_throttle_quick_queries` it refused 496
+of 3,000 queries instead of 1,687, which still fails. Its two passes above prove little, since the unchanged build also passed once. Neither variant was kept.
