@@ -279,7 +279,7 @@ By the `last4` tester, a model, which wrote none of them. It read the tests, and
 
 | Test | Verdict |
 |---|---|
-| `execution_that_saw_half_a_transaction_gives_no_limit_exceeded` | Stricter for its bug: 84 comparisons instead of 10, most of them during the transfer, with scans that another test shows to exceed the limit. One assertion is weaker: the call after the transfer had to be `Committed`, and `wait_for_errors` accepts any response but `Aborted` |
+| `execution_that_saw_half_a_transaction_gives_no_limit_exceeded` | Stricter for its bug: 84 comparisons instead of 10, most of them during the transfer, with scans that another test shows to exceed the limit. One assertion is weaker: the call after the transfer had to be `Committed`, and `wait_for_errors` accepts any response but `Aborted`. That assertion has been restored |
 | `record_rollback.rs` | As strict. `copy_directories` was split and runs the same commands. No assertion changed |
 | `a rollback of all nodes invalidates only later cursors` | Stricter. It keeps every step and assertion, and adds two refusals |
 | `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause` | As strict. With `recovery_second=5` it has the same 1,600 queries, seed, pause and assertion |

@@ -41,8 +41,9 @@ fn compare_beside_transfers(mut simulation: Simulation, guarded_steps: Vec<Step>
             tasks.push(simulation.submit_query(root, vec![comparison.clone()]));
         }
         expect_commit(&mut simulation, transfer)?;
-        tasks.push(simulation.submit_call(A, vec![comparison.clone()]).1);
+        let (_, later_call) = simulation.submit_call(A, vec![comparison.clone()]);
         assert_eq!(wait_for_errors(&mut simulation, &tasks)?, vec![None; tasks.len()], "delay_us={delay_us}");
+        expect_commit(&mut simulation, later_call)?;
     }
     simulation.verify()
 }
