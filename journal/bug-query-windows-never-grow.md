@@ -58,4 +58,4 @@ The last row ran together with the unchanged build's 28.1 s. A gap of 28 s in a 
 So their lapse is probably not the only cause. An untested lead is the backlog that a node admits before it has seen 8 slow queries.
 
 The first variant passed `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause`. In `history/slow_queries_throttle_quick_queries` it refused 496
-of 3,000 queries instead of 1,687, which still fails. Its two passes above prove little, since the unchanged build also passed once. Neither variant was kept.
+of 3,000 queries instead of 1,687, which still fails. In eight further runs beside the unchanged build it exceeded 3 s three times, with at most 27.5 s, and that build four times, with at most 9.0 s. Neither variant was kept.
