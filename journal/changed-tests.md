@@ -292,3 +292,8 @@ They restarted a node until it retained no turn, but a restart drops only checkp
 So the tests were wrong. The log stays bounded under such restarts, since replayed bytes count toward `checkpoint_bytes`.
 
 `restart_until` now waits for each node's checkpoint before the next restart. `expire_first_call` of `record.rs` had the same loop. No assertion or timeout changed.
+
+## Second reading of the two adapted scripts
+
+By the `clients5` tester, a model, which wrote neither. `clients/outbound_worker_skips_payouts_after_pause` is as strict.
+`history/conflicting_call_keeps_old_time` is weaker: it no longer compares the times of discarded executions, and it takes its threshold from one timing sample.

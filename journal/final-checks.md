@@ -20,3 +20,15 @@ These ran on a release build of 49a757f, on one shared machine with 32 cores. On
 | `transactions/long_call_starves` | No trigger: its calibration gave 11.2 s instead of 14 | Passed once |
 | `access/silent_sockets_exceed_memory_budget` | The node grew by 39 MiB, where 32 are allowed | Passed once, with 26. Not traced |
 | `disks/slow_syncs_prevent_elections` | One timeline waited 23.6 s, where 20 are allowed | Passed once, with 17.8. Not traced |
+
+## Independent checks of the same code
+
+The testers are models.
+
+| Check | Result |
+|---|---|
+| Histories of clients under faults, at 49a757f | No safety violation in 58 runs with 1,518 faults. One violation of availability matches a known issue |
+| The same at 54ea602, seeds 66000 to 66016 | No safety violation. Under `bridge` partitions, seeds 66003 and 66007 had 53 of 416 and 134 of 421 requests refused or slow. Not traced |
+| Furlong on 600 local nodes at 600/s with four leader faults, at 49a757f | No violation |
+| The operator's tools under kills and pauses, with upgrades from 0.1.0 and 0.2.0, at 54ea602 | None in 121,152 calls and 14 restores |
+| Clients, a follower and the outbound worker under 52 faults and 77 deploys, at 54ea602 | None in 33,736 commits |

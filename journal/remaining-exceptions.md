@@ -32,7 +32,9 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- An old copy of a disk, an emptied second node and a stale third replica may serve rolled-back data.
+- Old copies of two disks from one stop, beside a third replica that has been down since, may serve rolled-back data.
+- A copy from before the cluster's founding, beside an empty disk, may found the directory again.
+- `finish_upgrade` does not identify its round, so a late upgrade of a failed round may count for the next one.
 - `status` may not show a copied disk that waits for a voter that it has not met.
 - Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
 - Queries that fail on a lost vat may count as slow, and so start the limit on queries.
