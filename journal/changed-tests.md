@@ -297,3 +297,12 @@ So the tests were wrong. The log stays bounded under such restarts, since replay
 
 By the `clients5` tester, a model, which wrote neither. `clients/outbound_worker_skips_payouts_after_pause` is as strict.
 `history/conflicting_call_keeps_old_time` is weaker: it no longer compares the times of discarded executions, and it takes its threshold from one timing sample.
+
+## Second reading of 9ca7769 and 392bc71
+
+The `disks5` tester, a model, read both and ran neither. The restarts are as strict, although the inner wait has its own timeout of 60 s. The restored assertion is stricter.
+
+## A locator that matched two cells
+
+`the record shows a transaction by its turn, its id and its object` failed when the earlier page was still displayed, because two of its cells contain `created`.
+It now waits until no first match exists, so it still passes only without any such cell. This change has had no second reader.

@@ -184,7 +184,7 @@ test("the record shows a transaction by its turn, its id and its object", async 
   await followLink("History");
   await waitForText("created", "td");
   await followLink("Later");
-  await page.locator("td", { hasText: "created" }).waitFor({ state: "detached" });
+  await page.locator("td", { hasText: "created" }).first().waitFor({ state: "detached" });
   await waitForText(/pay committed/);
 });
 
