@@ -15,6 +15,6 @@ documented drain of a machine that is gone, and no timeout tells it from a longe
 `segment_files_of_a_removed_node_are_read_under_the_documented_name` and the script's `--silent` test that.
 
 **Cost:** the drain of a stopped node that is not yet `dead` takes at least 30 s. A first version counted those from the first failed copy, and exceeded the 40 s of
-`replication/new_vat_needs_both_founders`. That script now passes, and no test in CI checks the duration.
+`replication/new_vat_needs_both_founders`. That script now passes, and no test in CI checks the duration. That change [had a bug](bug-drain-ignores-answers-during-moves.md).
 
 **Tests:** `a_drain_repeats_a_failed_copy_of_the_record` and `a_drain_removes_a_running_node_without_its_record_only_on_request`. Both fail without the fix.

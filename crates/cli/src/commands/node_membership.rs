@@ -4,6 +4,7 @@ mod record_transfer;
 
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     time::{Duration, Instant},
 };
 
@@ -251,9 +252,12 @@ async fn drain_node(DrainArguments { node, is_record_discarded, cluster }: Drain
     other_nodes.retain(|&other| other != node);
     ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
     let id = allocate_request_id(&client).await?;
-    let liveness = check_liveness(&client, node).await?;
+    let mut liveness = check_liveness(&client, node).await?;
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
-    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { id, node }).await?;
+    tokio::select! {
+        result = wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { id, node }) => result?,
+        never = track_liveness(&client, node, &mut liveness) => match never {},
+    }
 
     let TransferResult { is_spool_empty, copy_error } = if is_record_discarded {
         TransferResult { is_spool_empty: false, copy_error: Some(anyhow!("--discard-record was passed")) }
@@ -319,6 +323,15 @@ async fn check_liveness(client: &Client, node: NodeId) -> anyhow::Result<Livenes
         listed.member.id == node && matches!(listed.state, MemberState::Active | MemberState::Draining)
     };
     Ok(if members.iter().any(may_be_running) { Liveness::Unknown { silent_since } } else { Liveness::Down })
+}
+
+/// Probes `node` until it answers. It never returns, so that it can run beside the moves.
+async fn track_liveness(client: &Client, node: NodeId, liveness: &mut Liveness) -> Infallible {
+    while *liveness != Liveness::Running && !is_node_answering(client, node).await {
+        tokio::time::sleep(TRANSFER_RETRY_INTERVAL).await;
+    }
+    *liveness = Liveness::Running;
+    std::future::pending().await
 }
 
 /// Copies the record of the drained `node` and empties its spool. The result is incomplete only if `node` has never answered.

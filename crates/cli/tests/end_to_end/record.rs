@@ -684,6 +684,28 @@ fn a_drain_removes_a_running_node_without_its_record_only_on_request() {
 }
 
 #[test]
+fn a_drain_waits_for_a_node_that_answered_only_during_the_moves() {
+    let cluster = start_cluster(6, "");
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    cluster.run(&["timeline", "move", "0", "--to", "1,2,3"]);
+    cluster.run(&["timeline", "move", &get_timeline(&account), "--to", "4,5,6"]);
+    (4..=6).for_each(|node| cluster.pause_node(node));
+    let mut command = cluster.build_command(&["node", "drain", "4", "--json"]);
+    let mut drain = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(drain.stderr.take().unwrap()).lines();
+    wait_until(|| cluster.run_json(&["status"])["nodes"][3]["state"] == "draining");
+    cluster.signal_node(4, Signal::CONT);
+    // The account's timeline has no majority, so its move outlasts the timeout for a silent node.
+    assert!(lines.any(|line| line.unwrap().contains("still draining")));
+    cluster.pause_node(4);
+    (5..=6).for_each(|node| cluster.signal_node(node, Signal::CONT));
+    assert!(lines.any(|line| line.unwrap().contains("retrying")));
+    cluster.signal_node(4, Signal::CONT);
+    let result: Json = serde_json::from_slice(&drain.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(result["is_record_copied"], true, "{result}");
+}
+
+#[test]
 fn stopped_nodes_that_are_draining_or_joining_do_not_hide_the_end() {
     let cluster = start_cluster(4, "");
     let account = cluster.run(&["call", "root", "openAccount"]);
