@@ -16,12 +16,7 @@ A node confirms only a boot that it remembers. No message or cursor has a new fi
 
 **Cost.** After a move, a follower of single vats asks all nodes until it has read further turns. The commit path is unchanged.
 
-**Limit.** Only the nodes that issued the witnesses can check them, so a rollback goes unnoticed while none of them answers on a copy of the same disk.
+**Limit.** Only the nodes that issued the witnesses can check them. [Digests](bug-cursor-without-witness-nodes.md) cover their absence.
 
 **Tests.** `one_old_disk_refuses_no_cursor_while_its_peers_are_down`, `neither_an_absent_node_nor_an_empty_disk_hides_a_rollback`,
 `a_follower_of_one_vat_detects_a_rollback_that_undoes_its_move` and the extended rollback test of `record.test.ts` failed before the fix.
-
-## What remains
-
-The `last4` tester, a model, reproduced that limit with `clients/rollback_hidden_without_witness_nodes`. The follower got 5 of 10 calls without an error in 3 of 3 runs,
-and `invalid_request` with those nodes running. No fix was tried. Waiting for them would also stop a follower with a valid cursor whose vat has left failed nodes.

@@ -20,6 +20,11 @@ const DECISION_TIMEOUT_MS = 10_000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
+/** Bounds the size of a cursor and the reads of a check. */
+const MAX_DIGEST_COUNT = 16;
+/** How long the search for the end waits for the turns of its digests. */
+const LAST_TURN_TIMEOUT_MS = 5000;
+const NANOSECONDS_PER_MILLISECOND = 1e6;
 
 /** An application's value in the tagged JSON of the HTTP API. A reference is `{ $ref: { timeline, object, facet? } }`. */
 export type RecordedValue = null | boolean | number | string | RecordedValue[] | { [key: string]: RecordedValue };
@@ -58,6 +63,8 @@ export interface RecordedTurn {
   digest: string;
   /** The same in all turns of one transaction, and in no other turn. */
   transaction: string;
+  /** The hybrid clock at the commit. It orders transactions, and is no date. */
+  clock: number;
   /** RFC 3339. */
   time: string;
   root: number;
@@ -85,7 +92,20 @@ export interface RecordCursor {
   positions: Record<number, number>;
   /** The state of each node's log when the turns were counted. Nodes that return to older data use indexes again. */
   witnesses?: Record<number, string>;
+  /** The latest turns that `positions` cover. They reveal a rollback if no node can check its witness. */
+  digests?: TurnDigest[];
 }
+
+/** Identifies a turn and all earlier ones of its timeline. */
+interface TurnDigest {
+  timeline: number;
+  index: number;
+  clock_ms: number;
+  digest: string;
+}
+
+/** It is `unknown` if the turn is in a gap of every source. */
+type DigestVerdict = "confirmed" | "refuted" | "unknown";
 
 export interface FollowOptions {
   /** The default is the start of every timeline. */
@@ -145,6 +165,14 @@ interface Page {
   has_archive: boolean;
 }
 
+interface FoundPage {
+  turns: RecordedTurn[];
+  /** Without `turns`, the failure of a source that may have them. */
+  error?: unknown;
+  /** Without `turns`, the end of the gap in the sources that have answered. */
+  lastMissingIndex?: number;
+}
+
 function isRetryable(error: unknown): boolean {
   return error instanceof VatlineError && error.isRetryable;
 }
@@ -193,10 +221,25 @@ function refuseRollback(replies: TurnCounts[], areAllDisksChecked: boolean): voi
       "start or drain it";
     throw new RefusedError({ code: "timeline_unavailable", message });
   }
+  throw buildRollbackError(`node_count=${nodeCount} nodes`);
+}
+
+function buildRollbackError(nodeDescription: string): RefusedError {
   const message =
-    `node_count=${nodeCount} nodes have returned to older data than the cursor has seen, so its positions can cover ` +
+    `${nodeDescription} have returned to older data than the cursor has seen, so its positions can cover ` +
     "other turns; start from the end without the cursor, and rebuild";
-  throw new RefusedError({ code: "invalid_request", message });
+  return new RefusedError({ code: "invalid_request", message });
+}
+
+/** Keeps the last turn of the `MAX_DIGEST_COUNT` timelines with the highest clocks, since a rollback discards the latest turns. */
+function mergeDigests(digests: TurnDigest[] | undefined, turns: RecordedTurn[]): TurnDigest[] {
+  const merged = new Map<number, TurnDigest>();
+  for (const { timeline, index, clock, digest } of turns) {
+    merged.set(timeline, { timeline, index, clock_ms: Math.floor(clock / NANOSECONDS_PER_MILLISECOND), digest });
+  }
+  // The sort is stable, and a clock that is ahead stays within one millisecond.
+  for (const stored of digests ?? []) if (!merged.has(stored.timeline)) merged.set(stored.timeline, stored);
+  return [...merged.values()].toSorted((first, second) => second.clock_ms - first.clock_ms).slice(0, MAX_DIGEST_COUNT);
 }
 
 export class RecordFollower {
@@ -209,18 +252,39 @@ export class RecordFollower {
 
   constructor(router: Router, { cursor, timelines }: FollowOptions) {
     this.#router = router;
-    this.#cursor = { cluster_id: cursor?.cluster_id, positions: { ...cursor?.positions }, witnesses: { ...cursor?.witnesses } };
+    this.#cursor = {
+      cluster_id: cursor?.cluster_id,
+      positions: { ...cursor?.positions },
+      witnesses: { ...cursor?.witnesses },
+      digests: mergeDigests(cursor?.digests, []),
+    };
     this.#timelines = timelines;
   }
 
   /** Covers every acknowledged transaction. Throws unless each timeline's leader answers, and each node that is not dead. */
   async findEnd(): Promise<RecordCursor> {
+    const backlogs = await this.#findFinalBacklogs();
+    const positions = { ...this.#cursor.positions };
+    for (const { timeline, turnCount } of backlogs) positions[timeline] = turnCount;
+    return { ...this.#cursor, positions, digests: mergeDigests(this.#cursor.digests, await this.#readLastTurns(backlogs)) };
+  }
+
+  /** Returns the last turn of the `MAX_DIGEST_COUNT` longest timelines of `backlogs`, except for those that cannot be read. */
+  async #readLastTurns(backlogs: Backlog[]): Promise<RecordedTurn[]> {
+    const longest = backlogs.toSorted((first, second) => second.turnCount - first.turnCount).slice(0, MAX_DIGEST_COUNT);
+    const reads = longest.map((backlog) => this.#readPage(backlog, backlog.turnCount - 1).catch(() => undefined));
+    const pages = await Promise.all(reads.map((read) => waitAtMost(LAST_TURN_TIMEOUT_MS, read)));
+    return pages.flatMap((page) => page ?? []);
+  }
+
+  /** Returns backlogs that cover every acknowledged transaction. */
+  async #findFinalBacklogs(): Promise<Backlog[]> {
     const loggedCounts = [...(await this.#countLoggedTurns())];
     for (const deadline = performance.now() + COMMIT_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
-      const positions = { ...this.#cursor.positions };
-      for (const { timeline, turnCount } of (await this.#surveyTurns(false)).backlogs) positions[timeline] = turnCount;
-      const pending = loggedCounts.find(([timeline, turnCount]) => (positions[timeline] ?? 0) < turnCount);
-      if (!pending) return { ...this.#cursor, positions };
+      const { backlogs } = await this.#surveyTurns(false);
+      const counts = new Map(backlogs.map(({ timeline, turnCount }) => [timeline, turnCount]));
+      const pending = loggedCounts.find(([timeline, turnCount]) => (counts.get(timeline) ?? this.#getPosition(timeline)) < turnCount);
+      if (!pending) return backlogs;
       if (performance.now() >= deadline) throw describeUnknownEnd(pending[0], "its last ones are not known to be committed");
     }
   }
@@ -278,14 +342,53 @@ export class RecordFollower {
     }
   }
 
+  /** Checks a cursor whose witnesses no node has checked. It is confirmed only if a matching digest covers each position. */
+  async #checkDigests(replies: TurnCounts[]): Promise<void> {
+    const { digests = [], positions } = this.#cursor;
+    const results = await Promise.allSettled(digests.map((expected) => this.#checkDigest(replies, expected)));
+    if (results.some((result) => result.status === "fulfilled" && result.value === "refuted")) throw buildRollbackError("the nodes");
+    const confirmedIndexes: Record<string, number> = {};
+    for (const [index, result] of results.entries()) {
+      if (result.status === "rejected") throw result.reason;
+      if (result.value === "confirmed") confirmedIndexes[digests[index]!.timeline] = digests[index]!.index;
+    }
+    if (Object.entries(positions).every(([timeline, position]) => (confirmedIndexes[timeline] ?? 0) >= position)) return;
+    const checkedNodes = new Set(replies.filter(({ witness }) => witness).map(({ node }) => node));
+    const absent = this.#members.find(({ id }) => this.#cursor.witnesses?.[id] && !checkedNodes.has(id));
+    if (!absent) return;
+    const message = `no node that answers can confirm the cursor, and node=${absent.id}, which may, is unavailable; start or drain it`;
+    throw new RefusedError({ code: "timeline_unavailable", message });
+  }
+
+  async #checkDigest(replies: TurnCounts[], { timeline, index, digest }: TurnDigest): Promise<DigestVerdict> {
+    const replica = replies.find(({ counts }) => counts.some(([counted, turnCount]) => counted === timeline && turnCount >= index));
+    let node = replica?.node;
+    if (node === undefined) {
+      // The log of a leader that a majority follows has every committed turn.
+      const survey = await new RecordFollower(this.#router, { timelines: [timeline] }).#surveyTurns(true).catch((error) => {
+        if (error.code !== "invalid_request" || replies.some(({ leadership }) => timeline < leadership.timeline_count)) throw error;
+      });
+      // The rollback has undone the creation of the timeline.
+      if (!survey) return "refuted";
+      node = survey.backlogs.find(({ turnCount }) => turnCount >= index)?.node;
+      if (node === undefined) {
+        if (survey.replies.some(({ leadership }) => leadership.led_timelines.includes(timeline))) return "refuted";
+        throw describeUnknownEnd(timeline, "no leader has answered");
+      }
+    }
+    const { turns, error, lastMissingIndex } = await this.#findPage({ timeline, node, turnCount: index }, index - 1);
+    if (turns[0]) return turns[0].digest === digest ? "confirmed" : "refuted";
+    if (lastMissingIndex !== undefined && !error) return "unknown";
+    throw error ?? describeUnknownEnd(timeline, `no node has returned the cursor's turn index=${index}`);
+  }
+
   /**
    * Replaces the witnesses, because an outdated one would be confirmed after a rollback. It keeps the others if a node
-   * reports a rollback, and all if a missing answer may still report one.
+   * reports a rollback.
    */
-  #storeWitnesses(replies: TurnCounts[], areAllDisksChecked: boolean): void {
-    const previous = { ...this.#cursor.witnesses };
-    if (Object.keys(previous).length > 0 && countVerdicts(replies, false) === 0 && !areAllDisksChecked) return;
-    const witnesses = countVerdicts(replies, true) === 0 ? {} : previous;
+  #storeWitnesses(replies: TurnCounts[]): void {
+    if (!replies.some(({ witness }) => witness)) return;
+    const witnesses = countVerdicts(replies, true) === 0 ? {} : { ...this.#cursor.witnesses };
     for (const { node, witness, is_rolled_back } of replies) if (witness && !is_rolled_back) witnesses[node] = witness;
     this.#cursor.witnesses = witnesses;
   }
@@ -331,25 +434,52 @@ export class RecordFollower {
   /** Reads a page of each of the first `backlogs`. A timeline that is unavailable does not hold up the others. */
   async #readPages(backlogs: Backlog[]): Promise<RecordedTurn[]> {
     const current = backlogs.splice(0, MAX_CONCURRENT_TIMELINES);
-    const results = await Promise.allSettled(current.map((backlog) => this.#readPage(backlog)));
+    const results = await Promise.allSettled(current.map((backlog) => this.#readPage(backlog, this.#getPosition(backlog.timeline))));
     const pages = results.map((result) => (result.status === "fulfilled" ? result.value : []));
     const errors = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
     const turns = pages.flat();
     const error = errors.find((error) => !isRetryable(error)) ?? (turns.length === 0 ? errors[0] : undefined);
     if (error) throw error;
+    const advanced = current.filter((_, index) => pages[index]!.length > 0);
+    await this.#checkSourceNodes(new Set(advanced.map(({ node }) => node)));
     for (const { timeline, index } of turns) this.#cursor.positions[timeline] = index;
+    this.#cursor.digests = mergeDigests(this.#cursor.digests, turns);
     // These go first, so that busier timelines do not starve them.
     backlogs.unshift(...current.filter((_, index) => isOverloaded((results[index] as PromiseRejectedResult).reason)));
-    const advanced = current.filter((_, index) => pages[index]!.length > 0);
     backlogs.push(...advanced.filter(({ timeline, turnCount }) => this.#getPosition(timeline) < turnCount));
     return turns;
   }
 
-  async #readPage(backlog: Backlog): Promise<RecordedTurn[]> {
+  /** Throws if a rollback since the last survey has invalidated the cursor, which the pages of `nodes` are about to advance. */
+  async #checkSourceNodes(nodes: Set<number>): Promise<void> {
+    const { witnesses = {} } = this.#cursor;
+    const confirmWitness = async (node: number) => {
+      const request = { record: { count_turns: { timelines: [], witness: witnesses[node] } } };
+      const reply = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS).catch(() => undefined);
+      return reply?.is_rolled_back === false;
+    };
+    if (Object.keys(witnesses).length === 0 || (await Promise.all([...nodes].map(confirmWitness))).every(Boolean)) return;
+    // The pages can precede a rollback too, so this follower must keep its witnesses.
+    await new RecordFollower(this.#router, { cursor: this.#cursor, timelines: this.#timelines }).#surveyTurns(false);
+  }
+
+  async #readPage(backlog: Backlog, position: number): Promise<RecordedTurn[]> {
+    const { turns, error, lastMissingIndex } = await this.#findPage(backlog, position);
+    if (error) throw error;
+    if (lastMissingIndex === undefined) return turns;
+    const message =
+      `the cursor is older than the record: the turns from index=${position + 1} to ` +
+      `last_missing_index=${lastMissingIndex} of timeline=${backlog.timeline} are gone; to continue without them, set its ` +
+      "position to last_missing_index";
+    throw new RefusedError({ code: "record_expired", message });
+  }
+
+  /** Asks the node of `backlog` for the turns after `position`, then every node, and then the archive. */
+  async #findPage(backlog: Backlog, position: number): Promise<FoundPage> {
     const { timeline } = backlog;
-    const from_index = this.#getPosition(timeline) + 1;
+    const from_index = position + 1;
     // The cursor's witnesses cover only the turns that were counted.
-    const limit = Math.min(PAGE_TURN_COUNT, backlog.turnCount - this.#getPosition(timeline));
+    const limit = Math.min(PAGE_TURN_COUNT, backlog.turnCount - position);
     const request = { timeline, from_index, limit, includes_archive: true };
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
@@ -357,7 +487,7 @@ export class RecordFollower {
       const page = await this.#askNode<Page>(node, { record: { [type]: request } }, READ_TIMEOUT_MS);
       if (page.turns.length === 0) return Promise.reject(void emptyPages.push({ ...page, node }));
       backlog.node = node;
-      return page.turns;
+      return { turns: page.turns };
     };
     try {
       return await readNode(backlog.node);
@@ -382,14 +512,8 @@ export class RecordFollower {
       }
     }
     errors.push(archiveError);
-    if (errors.some(Boolean)) throw errors.find(Boolean);
     const lastMissingIndex = Math.min(...emptyPages.map((page) => page.resumes_after?.turn_count ?? Infinity));
-    if (lastMissingIndex === Infinity) return [];
-    const message =
-      `the cursor is older than the record: the turns from index=${request.from_index} to ` +
-      `last_missing_index=${lastMissingIndex} of timeline=${timeline} are gone; to continue without them, set its ` +
-      "position to last_missing_index";
-    throw new RefusedError({ code: "record_expired", message });
+    return { turns: [], error: errors.find(Boolean), lastMissingIndex: lastMissingIndex === Infinity ? undefined : lastMissingIndex };
   }
 
   async #surveyTurns(includesPending: boolean): Promise<Survey> {
@@ -433,7 +557,10 @@ export class RecordFollower {
     }
     const areAllDisksChecked = failures.length === 0 && replies.every(({ witness }) => witness);
     refuseRollback(replies, areAllDisksChecked);
-    if (backlogs.size > 0) this.#storeWitnesses(replies, areAllDisksChecked);
+    const hasWitnesses = Object.keys(this.#cursor.witnesses ?? {}).length > 0;
+    const isUnchecked = hasWitnesses && countVerdicts(replies, false) === 0;
+    if (isUnchecked) await this.#checkDigests(replies);
+    if (isUnchecked || backlogs.size > 0) this.#storeWitnesses(replies);
     removeDeposedLeaders(replies);
     const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
     this.#mapNode = newest.node;

@@ -144,17 +144,42 @@ test("the example stops at a truncated turn, and continues after it when its pos
   assert.equal(worker.exitCode, null);
 });
 
-test("a rollback of all nodes invalidates only later cursors", async () => {
-  const copyDirectories = (sourceName: string, destinationName: string, startedNodes = ["1", "2", "3"]) => {
-    runVatline("cluster", "stop");
-    for (const node of ["1", "2", "3"]) {
-      const getPath = (name: string) => join(clusterDirectory, "nodes", node, name);
-      rmSync(getPath(destinationName), { recursive: true, force: true });
-      cpSync(getPath(sourceName), getPath(destinationName), { recursive: true });
-    }
-    if (startedNodes.length === 3) runVatline("cluster", "start");
-    else for (const node of startedNodes) runVatline("cluster", "start", "--node", node);
+function copyDirectories(sourceName: string, destinationName: string, startedNodes = ["1", "2", "3"]): void {
+  runVatline("cluster", "stop");
+  for (const node of ["1", "2", "3"]) {
+    const getPath = (name: string) => join(clusterDirectory, "nodes", node, name);
+    rmSync(getPath(destinationName), { recursive: true, force: true });
+    cpSync(getPath(sourceName), getPath(destinationName), { recursive: true });
+  }
+  if (startedNodes.length === 3) runVatline("cluster", "start");
+  else for (const node of startedNodes) runVatline("cluster", "start", "--node", node);
+}
+
+async function waitForEndCursor(): Promise<RecordCursor> {
+  for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
+    assert.ok(Date.now() < deadline, "findRecordEnd has returned no cursor with digests");
+    const cursor = await client.findRecordEnd().catch(() => undefined);
+    if (cursor?.digests?.length) return cursor;
+  }
+}
+
+test("a follower does not continue its backlog after a rollback", async () => {
+  const track = await shop.addTrack("Original");
+  const renameTrack = async (title: string) => {
+    // A page has at most 1,000 turns.
+    for (let index = 0; index < 1100; index++) await track.rename(title);
   };
+  copyDirectories("data", "copy");
+  const cursor = await waitForEndCursor();
+  await renameTrack("Discarded");
+  const batches = client.followRecord({ cursor });
+  await batches.next();
+  copyDirectories("copy", "data");
+  await renameTrack("Replacement");
+  await assert.rejects(batches.next(), { code: "invalid_request", message: /older data/ });
+});
+
+test("a rollback of all nodes invalidates only later cursors", async () => {
   const followNewTrack = async (title: string, start?: RecordCursor) => {
     await shop.addTrack(title);
     for await (const { turns, cursor } of client.followRecord({ cursor: start, signal: AbortSignal.timeout(60_000) })) {
@@ -165,8 +190,15 @@ test("a rollback of all nodes invalidates only later cursors", async () => {
   const earlyCursor = await followNewTrack("Kept");
   copyDirectories("data", "copy");
   const lateCursor = await followNewTrack("Discarded", earlyCursor);
+  // No member has this id, as after the removal of the nodes that issued the witnesses.
+  const witnesses = { 9: "AA==" };
+  const endCursor = await waitForEndCursor();
   copyDirectories("copy", "data");
-  await assert.rejects(followNewTrack("Refused", lateCursor), { code: "invalid_request", message: /older data/ });
+  const refusal = { code: "invalid_request", message: /older data/ };
+  await assert.rejects(client.followRecord({ cursor: { ...lateCursor, witnesses }, signal: AbortSignal.timeout(60_000) }).next(), refusal);
+  await assert.rejects(followNewTrack("Refused", lateCursor), refusal);
+  for (const cursor of [lateCursor, endCursor]) await assert.rejects(followNewTrack("Refuted", { ...cursor, witnesses }), refusal);
+  await followNewTrack("Confirmed", { ...earlyCursor, witnesses });
   const acceptedCursor = await followNewTrack("Accepted", earlyCursor);
 
   // Node 3 misses the later turns, so only node 2 can tell whether node 1 alone has returned to older data.
@@ -178,10 +210,13 @@ test("a rollback of all nodes invalidates only later cursors", async () => {
   try {
     await shop.addTrack("First");
     await shop.addTrack("Second");
+    const uncoveredCursor = { ...cursor, witnesses: { 2: "AA==" }, digests: acceptedCursor.digests };
     for (const node of ["2", "3"]) {
       runVatline("cluster", "stop", "--node", node);
-      const batches = follower.followRecord({ cursor, signal: AbortSignal.timeout(30_000) });
-      await assert.rejects(batches.next(), { code: "timeline_unavailable" });
+      for (const start of [cursor, uncoveredCursor]) {
+        const batches = follower.followRecord({ cursor: start, signal: AbortSignal.timeout(30_000) });
+        await assert.rejects(batches.next(), { code: "timeline_unavailable" });
+      }
     }
   } finally {
     await follower.close();

@@ -1,8 +1,9 @@
 //! Followers of the record, after nodes have returned to old data.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
 use serde_json::{Value as Json, json};
+use vatline_client::{Client, ClientConfig};
 
 use crate::{
     backup::restore_cluster,
@@ -156,4 +157,101 @@ fn a_follower_of_one_vat_detects_a_rollback_that_undoes_its_move() {
     cluster.run(&["call", &account, "deposit", "2"]);
     let (status, reply) = read_record(&cluster, json!({"timelines": [timeline], "cursor": cursor}));
     assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
+}
+
+/// Returns requests with a cursor that has read `timeline` and one that has skipped it. Only `node` can check their witnesses.
+fn build_requests_with_one_witness(cluster: &TestCluster, timeline: &Json, node: &str) -> [Json; 2] {
+    let mut cursors = [Json::Null, Json::Null];
+    wait_until(|| {
+        cursors = [true, false].map(|skips| {
+            read_record(cluster, json!({"timelines": [timeline], "skip_to_end": skips})).1["cursor"].take()
+        });
+        cursors[0]["positions"] == cursors[1]["positions"]
+            && cursors.iter().all(|cursor| cursor["witnesses"][node].is_string())
+    });
+    cursors.map(|mut cursor| {
+        cursor["witnesses"] = json!({node: cursor["witnesses"][node]});
+        json!({"timelines": [timeline], "cursor": cursor})
+    })
+}
+
+fn assert_next_deposit(cluster: &TestCluster, request: &Json, amount: u64) {
+    wait_until(|| {
+        let (status, reply) = read_record(cluster, request.clone());
+        assert_eq!(status, 200, "{reply}");
+        reply["turns"].get(0).inspect(|turn| assert_eq!(turn["arguments"], json!([amount]))).is_some()
+    });
+}
+
+#[test]
+fn digests_check_a_cursor_without_the_nodes_of_its_witnesses() {
+    let cluster = TestCluster::start(4);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].take();
+    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "2,3,4"]);
+    let early_requests = build_requests_with_one_witness(&cluster, &timeline, "4");
+    copy_directories(&cluster, &[1, 2, 3, 4], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1"]);
+    let mut late_requests = build_requests_with_one_witness(&cluster, &timeline, "4").to_vec();
+    // This stands for a cursor that has read a timeline whose creation is rolled back.
+    late_requests.push(late_requests[0].clone());
+    late_requests[2]["cursor"]["digests"][0]["timeline"] = json!(9000);
+    copy_directories(&cluster, &[1, 2, 3, 4], "copy", "data");
+    cluster.run(&["cluster", "stop", "--node", "4"]);
+    let assert_late_refusals = || {
+        for request in &late_requests {
+            let (status, reply) = read_record(&cluster, request.clone());
+            assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
+        }
+    };
+    // The timeline has fewer turns than the late cursors cover, then as many, and after the loop more.
+    for amount in ["2", "3"] {
+        assert_late_refusals();
+        cluster.run(&["call", &account, "deposit", amount]);
+    }
+    early_requests.iter().for_each(|request| assert_next_deposit(&cluster, request, 2));
+
+    // A cursor of more than 16 timelines has positions without a digest.
+    let mut uncovered_request = early_requests[0].clone();
+    uncovered_request["cursor"]["positions"]["9000"] = json!(1);
+    wait_until(|| {
+        let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &uncovered_request.to_string());
+        assert_eq!(status, 503, "{reply}");
+        reply.to_string().contains("node=4, which may, is unavailable; start or drain it")
+    });
+
+    let assert_verdicts = || {
+        assert_late_refusals();
+        early_requests.iter().chain([&uncovered_request]).for_each(|request| assert_next_deposit(&cluster, request, 2));
+    };
+    fs::remove_dir_all(cluster.path.join("nodes/4/data")).unwrap();
+    start_node(&cluster, 4);
+    assert_verdicts();
+    cluster.run(&["cluster", "stop", "--node", "4"]);
+    cluster.run(&["node", "drain", "4", "--discard-record"]);
+    assert_verdicts();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_does_not_continue_its_backlog_after_a_rollback() {
+    const WAIT_TIME: Duration = Duration::from_secs(60);
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = serde_json::from_value(cluster.run_json(&["locate", &account])["timeline"].take()).unwrap();
+    let cursor = serde_json::from_value(find_end(&cluster)).unwrap();
+    let commit_deposits = |amount| {
+        (0..2).for_each(|_| drop(cluster.run(&["call", &account, "deposit", amount])));
+        find_end(&cluster);
+    };
+    copy_directories(&cluster, &[1, 2, 3], "data", "copy");
+    commit_deposits("1");
+    let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap();
+    let mut follower = client.follow_record(cursor, Some(vec![timeline]));
+    assert_eq!(follower.read_turns(1, WAIT_TIME).await.unwrap().len(), 1);
+    copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+    commit_deposits("2");
+    let error = follower.read_turns(1, WAIT_TIME).await.unwrap_err();
+    assert!(!error.is_retryable() && error.to_string().contains("older data"), "{error}");
 }

@@ -8,14 +8,15 @@ use std::{
 
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::record::{LogWitness, PageRequest, RecordPage, RecordedTurn, TurnCounts},
 };
 
 use super::{
-    FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, build_outage_error,
+    FoundPage, MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error,
+    digests::{DigestVerdict, MAX_DIGEST_COUNT, TurnDigest, update_digests},
     end::RETRY_TIME,
     survey::{COUNT_TIMEOUT, TurnSurvey, describe_unknown_end},
 };
@@ -35,6 +36,9 @@ pub struct RecordCursor {
     /// The state of each node's log when the turns were counted. Nodes that return to older data use indexes again.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub witnesses: BTreeMap<NodeId, LogWitness>,
+    /// The latest turns that `positions` cover. They reveal a rollback if no node can check its witness.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub digests: Vec<TurnDigest>,
 }
 
 /// A timeline with unread turns, and the node that has reported the most.
@@ -73,14 +77,26 @@ impl RecordFollower {
         }
         let survey = self.client.find_record_end(self.timelines.as_deref(), &self.cursor.witnesses).await?;
         self.refuse_unknown_timeline(&survey).await?;
-        let backlogs = self.list_backlogs(&survey)?;
+        self.check_cursor(&survey).await?;
+        let backlogs = self.list_backlogs(&survey);
         if let Some((node, error)) = survey.active_node_failure.as_ref().filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
+        let last_turns = self.read_last_turns(&backlogs).await;
+        update_digests(&mut self.cursor.digests, &last_turns);
         self.backlogs.clear();
         self.store_witnesses(&survey);
         self.cursor.positions.extend(backlogs.into_iter().map(|backlog| (backlog.timeline, backlog.turn_count)));
         Ok(())
+    }
+
+    /// Returns the last turn of the first [`MAX_DIGEST_COUNT`] of `backlogs`, except for those that cannot be read.
+    async fn read_last_turns(&self, backlogs: &[Backlog]) -> Vec<RecordedTurn> {
+        let read_turn = |&Backlog { timeline, node, turn_count }| {
+            timeout(NODE_TIMEOUT, self.client.read_committed_turn(node, timeline, turn_count))
+        };
+        let reads: Vec<_> = backlogs.iter().take(MAX_DIGEST_COUNT).map(read_turn).collect();
+        join_all(reads).await.into_iter().filter_map(|result| result.ok()?.ok()?).collect()
     }
 
     /// Returns at most `limit` further turns, in order per timeline, or none if there is none within `wait_time`. It
@@ -108,9 +124,12 @@ impl RecordFollower {
             let survey =
                 self.client.survey_turns(self.timelines.as_deref(), false, map_node, &self.cursor.witnesses).await?;
             self.refuse_unknown_timeline(&survey).await?;
-            self.backlogs = self.list_backlogs(&survey)?.into();
-            if !self.backlogs.is_empty() {
+            self.check_cursor(&survey).await?;
+            self.backlogs = self.list_backlogs(&survey).into();
+            if !self.backlogs.is_empty() || self.has_unchecked_witnesses(&survey) {
                 self.store_witnesses(&survey);
+            }
+            if !self.backlogs.is_empty() {
                 return Ok(());
             }
             let is_first_survey = map_node.replace(survey.get_map_node()).is_none();
@@ -125,7 +144,7 @@ impl RecordFollower {
     /// The surveyed maps can be stale, so it fails only if the directory confirms the absence.
     async fn refuse_unknown_timeline(&self, survey: &TurnSurvey) -> Result<(), Error> {
         if let Some(&highest) = self.timelines.iter().flatten().max()
-            && survey.replies.iter().all(|(_, reply)| highest.0 >= reply.leadership.timeline_count)
+            && !survey.contains_timeline(highest)
             && let Err(error) = self.client.list_replica_nodes(highest).await
             && !error.is_retryable()
         {
@@ -151,12 +170,9 @@ impl RecordFollower {
     }
 
     /// Replaces the witnesses, because an outdated one would be confirmed after a rollback. It keeps the others if a node
-    /// reports a rollback, and all if a missing answer may still report one.
+    /// reports a rollback.
     fn store_witnesses(&mut self, survey: &TurnSurvey) {
         let witnesses = &mut self.cursor.witnesses;
-        if !witnesses.is_empty() && survey.count_verdicts(false) == 0 && !survey.are_all_disks_checked() {
-            return;
-        }
         let current = survey.replies.iter().filter(|(_, reply)| {
             let has_followed_replica = !reply.counts.is_empty() || !reply.last_terms.is_empty();
             has_followed_replica && reply.is_rolled_back != Some(true)
@@ -178,6 +194,7 @@ impl RecordFollower {
             self.find_backlogs().await?;
         }
         let (mut turns, mut byte_count, mut unfinished, mut last_error) = (Vec::new(), 0, Vec::new(), None);
+        let mut source_nodes = BTreeSet::new();
         while !self.backlogs.is_empty() && turns.len() < limit && byte_count < MAX_READ_BYTES {
             let (mut requests, mut remaining_count) = (Vec::new(), limit - turns.len());
             while remaining_count > 0
@@ -194,6 +211,7 @@ impl RecordFollower {
                         unfinished.extend(
                             (!page.turns.is_empty() && page.next_index <= backlog.turn_count).then_some(backlog),
                         );
+                        source_nodes.extend((!page.turns.is_empty()).then_some(backlog.node));
                         byte_count += page.byte_count;
                         turns.extend(page.turns);
                     }
@@ -202,9 +220,21 @@ impl RecordFollower {
                 }
             }
         }
+        self.check_source_nodes(&source_nodes).await?;
         self.backlogs.extend(unfinished);
         self.cursor.positions.extend(turns.iter().map(|turn| (turn.timeline, turn.index)));
+        update_digests(&mut self.cursor.digests, &turns);
         last_error.filter(|_| turns.is_empty()).map_or(Ok(turns), Err)
+    }
+
+    /// Fails if a rollback since the last survey has invalidated the cursor, which the pages of `nodes` are about to advance.
+    async fn check_source_nodes(&mut self, nodes: &BTreeSet<NodeId>) -> Result<(), Error> {
+        let witnesses = &self.cursor.witnesses;
+        if witnesses.is_empty() || self.client.confirm_witnesses(nodes, witnesses).await {
+            return Ok(());
+        }
+        let survey = self.client.survey_turns(self.timelines.as_deref(), false, None, witnesses).await?;
+        self.check_cursor(&survey).await
     }
 
     async fn read_page(&self, backlog: Backlog, limit: usize) -> Result<(Backlog, RecordPage), Error> {
@@ -222,7 +252,8 @@ impl RecordFollower {
         Ok((Backlog { node, ..backlog }, page))
     }
 
-    fn list_backlogs(&mut self, survey: &TurnSurvey) -> Result<Vec<Backlog>, Error> {
+    /// Fails if the cursor's positions can cover other turns than those that it has read.
+    async fn check_cursor(&mut self, survey: &TurnSurvey) -> Result<(), Error> {
         for (_, TurnCounts { cluster_id, .. }) in &survey.replies {
             let expected = self.cursor.cluster_id.get_or_insert_with(|| cluster_id.clone());
             if expected != cluster_id {
@@ -231,7 +262,24 @@ impl RecordFollower {
                 return Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)));
             }
         }
-        refuse_rollback(survey)?;
+        if !self.has_unchecked_witnesses(survey) {
+            return refuse_rollback(survey);
+        }
+        match (self.client.check_digests(survey, &self.cursor).await?, survey.absent_witness_node) {
+            (DigestVerdict::Refuted, _) => Err(build_rollback_error("the nodes")),
+            (DigestVerdict::Unknown, Some(node)) => Err(build_outage_error(format!(
+                "no node that answers can confirm the cursor, and node={node}, which may, is unavailable; start or drain it"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns true if the cursor has witnesses, and no node of `survey` could check its own.
+    fn has_unchecked_witnesses(&self, survey: &TurnSurvey) -> bool {
+        !self.cursor.witnesses.is_empty() && survey.replies.iter().all(|(_, reply)| reply.is_rolled_back.is_none())
+    }
+
+    fn list_backlogs(&self, survey: &TurnSurvey) -> Vec<Backlog> {
         let unread = survey.iter_counts().filter(|&(timeline, turn_count, _)| turn_count > self.get_position(timeline));
         let mut backlogs: Vec<_> =
             unread.map(|(timeline, turn_count, node)| Backlog { timeline, node, turn_count }).collect();
@@ -242,7 +290,7 @@ impl RecordFollower {
         backlogs.dedup_by_key(|backlog| backlog.timeline);
         // Each HTTP request has a new follower, so an order by id would starve the last timelines.
         backlogs.sort_by_key(|backlog| Reverse(backlog.turn_count - self.get_position(backlog.timeline)));
-        Ok(backlogs)
+        backlogs
     }
 }
 
@@ -257,9 +305,13 @@ fn refuse_rollback(survey: &TurnSurvey) -> Result<(), Error> {
                        cursor is unavailable; start or drain it";
         return Err(build_outage_error(message.into()));
     }
+    Err(build_rollback_error(&format!("node_count={node_count} nodes")))
+}
+
+fn build_rollback_error(node_description: &str) -> Error {
     let message = format!(
-        "node_count={node_count} nodes have returned to older data than the cursor has seen, so its positions can cover \
-         other turns; start from the end without the cursor, and rebuild"
+        "{node_description} have returned to older data than the cursor has seen, so its positions can cover other \
+         turns; start from the end without the cursor, and rebuild"
     );
-    Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)))
+    Error::Refused(Failure::new(ErrorCode::InvalidRequest, message))
 }

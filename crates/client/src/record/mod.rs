@@ -3,6 +3,7 @@
 //! A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
 //! last one, or else from any node, or else from the archive.
 
+mod digests;
 mod end;
 mod follower;
 mod search;
@@ -10,6 +11,7 @@ mod survey;
 
 use std::{collections::BTreeSet, time::Duration};
 
+pub use digests::TurnDigest;
 pub use end::TimelineEnd;
 pub use follower::{RecordCursor, RecordFollower};
 use futures_util::{StreamExt, stream};

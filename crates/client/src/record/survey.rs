@@ -29,6 +29,8 @@ pub(super) struct TurnSurvey {
     /// Like `failure`, among the active members. Only their silence ends by itself, when they are declared dead.
     pub active_node_failure: Option<(NodeId, Error)>,
     has_dead_nodes: bool,
+    /// A member that has issued one of the witnesses, and has not answered after the check of its disk.
+    pub absent_witness_node: Option<NodeId>,
 }
 
 impl TurnSurvey {
@@ -47,6 +49,11 @@ impl TurnSurvey {
         self.failure.is_none() && !self.has_dead_nodes && self.replies.iter().all(|(_, reply)| reply.witness.is_some())
     }
 
+    /// Returns true if the map of a node that has answered has `timeline`.
+    pub fn contains_timeline(&self, timeline: TimelineId) -> bool {
+        self.replies.iter().any(|(_, reply)| timeline.0 < reply.leadership.timeline_count)
+    }
+
     pub fn iter_counts(&self) -> impl Iterator<Item = (TimelineId, u64, NodeId)> {
         let replies = self.replies.iter();
         replies.flat_map(|(node, reply)| reply.counts.iter().map(|&(timeline, count)| (timeline, count, *node)))
@@ -62,12 +69,14 @@ impl Client {
         map_node: Option<NodeId>,
         witnesses: &BTreeMap<NodeId, LogWitness>,
     ) -> Result<TurnSurvey, Error> {
-        let (nodes, has_dead_nodes) = self.list_survey_nodes(timelines, map_node, witnesses).await?;
+        let nodes = self.list_survey_nodes(timelines, map_node, witnesses).await?;
         let build_request = |node| {
             let (timelines, witness) = (timelines.map(Vec::from), witnesses.get(&node).cloned());
             AdminRequest::Record(RecordRequest::CountTurns { timelines, includes_pending, witness })
         };
-        let requests: Vec<_> = nodes.keys().map(|&node| (node, build_request(node))).collect();
+        let live_nodes = nodes.iter().filter(|(_, state)| **state != MemberState::Dead);
+        let requests: Vec<_> = live_nodes.map(|(&node, _)| (node, build_request(node))).collect();
+        let has_dead_nodes = requests.len() < nodes.len();
         let (mut replies, mut failure, mut active_node_failure) = (Vec::new(), None, None);
         for (node, reply) in self.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await {
             match reply {
@@ -85,16 +94,35 @@ impl Client {
         }
         remove_deposed_leaders(&mut replies);
         replies.sort_by_key(|(_, reply)| reply.leadership.map_version);
-        Ok(TurnSurvey { replies, failure, active_node_failure, has_dead_nodes })
+        let checked_nodes: BTreeSet<_> =
+            replies.iter().filter(|(_, reply)| reply.witness.is_some()).map(|(node, _)| *node).collect();
+        let absent_witness_node =
+            witnesses.keys().copied().find(|node| nodes.contains_key(node) && !checked_nodes.contains(node));
+        Ok(TurnSurvey { replies, failure, active_node_failure, has_dead_nodes, absent_witness_node })
     }
 
-    /// Also returns whether the nodes omit dead ones. Nodes that are found as replicas of `timelines` count as active.
+    /// Returns true if each of `nodes` has issued one of `witnesses`, and confirms it.
+    pub(super) async fn confirm_witnesses(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        witnesses: &BTreeMap<NodeId, LogWitness>,
+    ) -> bool {
+        let build_request = |node: &NodeId| {
+            let (timelines, witness) = (Some(Vec::new()), witnesses.get(node).cloned());
+            (*node, AdminRequest::Record(RecordRequest::CountTurns { timelines, includes_pending: false, witness }))
+        };
+        let requests: Vec<_> = nodes.iter().map(build_request).collect();
+        let replies = self.with_timeout(COUNT_TIMEOUT).send_admin_requests::<TurnCounts>(requests).await;
+        replies.into_iter().all(|(_, reply)| reply.is_ok_and(|reply| reply.is_rolled_back == Some(false)))
+    }
+
+    /// Nodes that are found as replicas of `timelines` count as active.
     async fn list_survey_nodes(
         &self,
         timelines: Option<&[TimelineId]>,
         map_node: Option<NodeId>,
         witnesses: &BTreeMap<NodeId, LogWitness>,
-    ) -> Result<(BTreeMap<NodeId, MemberState>, bool), Error> {
+    ) -> Result<BTreeMap<NodeId, MemberState>, Error> {
         // A repeated survey asks all nodes, since a vat may have left those that a stale map names.
         if let Some(timelines) =
             timelines.filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES && map_node.is_none())
@@ -104,13 +132,10 @@ impl Client {
             let nodes: BTreeMap<_, _> = nodes.map(|node| (node, MemberState::Active)).collect();
             // A rollback can undo a move, and only the former replicas can check their witnesses.
             if witnesses.keys().all(|node| nodes.contains_key(node)) {
-                return Ok((nodes, false));
+                return Ok(nodes);
             }
         }
-        let members = self.list_record_nodes(map_node).await?;
-        let nodes: BTreeMap<_, _> = members.iter().copied().filter(|(_, state)| *state != MemberState::Dead).collect();
-        let has_dead_nodes = nodes.len() < members.len();
-        Ok((nodes, has_dead_nodes))
+        Ok(self.list_record_nodes(map_node).await?.into_iter().collect())
     }
 
     /// Fails unless each of `timelines`, or else each vat, has a majority among the nodes that have answered.
