@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ptr};
 
 use oxc::{ast::ast::*, span::Span};
-use vatline_bundle::{Field, Guard, compute_class_id};
+use vatline_bundle::{Field, ValueType, compute_class_id};
 use vatline_model::ClassId;
 
 use crate::{
@@ -136,7 +136,7 @@ impl<'a> ClassTable<'a> {
     }
 
     /// Returns the bundle's classes and guards.
-    pub fn describe_classes(&self, graph: &Graph<'a>, report: &mut Report) -> (Vec<vatline_bundle::Class>, Vec<Guard>) {
+    pub fn describe_classes(&self, graph: &Graph<'a>, report: &mut Report) -> (Vec<vatline_bundle::Class>, ValueType) {
         let mut guards = GuardBuilder::new(graph, self, report);
         let mut classes = Vec::new();
         for class in &self.classes {
@@ -156,7 +156,7 @@ impl<'a> ClassTable<'a> {
                 fields: class.describe_fields(),
             });
         }
-        (classes, guards.finish())
+        (classes, guards.finish_with_enums())
     }
 }
 

@@ -92,7 +92,7 @@ impl<'a> ConstantPrinter<'a, '_> {
         let evaluate_bound = |bound: &Bound, default| match *bound {
             Bound::Absent => Some(default),
             Bound::Constant(bound) => Some(bound),
-            Bound::Computed | Bound::Unknown => None,
+            Bound::Computed | Bound::Unknown | Bound::Source(_) => None,
         };
         let (min, max) = (evaluate_bound(min, f64::NEG_INFINITY)?, evaluate_bound(max, f64::INFINITY)?);
         let count = match new.arguments.first() {

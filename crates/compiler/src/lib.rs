@@ -12,6 +12,7 @@
 mod blocking;
 mod classes;
 mod corrections;
+mod counter_bounds;
 mod diagnostics;
 mod emit;
 mod failure_handlers;
@@ -32,7 +33,7 @@ mod version_conditions;
 use std::path::{Path, PathBuf};
 
 use oxc::allocator::Allocator;
-pub use vatline_bundle::Bundle;
+pub use vatline_bundle::{Bundle, Schema, ValueType};
 use vatline_bundle::{Module, RUNTIME_MODULE};
 
 pub use crate::diagnostics::{CompileError, Diagnostic};
@@ -92,12 +93,13 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
         persistence::check_module(&graph, module, &mut report);
         lost_updates::check_module(module, &mut report);
     }
-    let (classes, guards) = class_table.describe_classes(&graph, &mut report);
+    let (classes, ValueType { guards, enum_names: parameter_enum_names, .. }) =
+        class_table.describe_classes(&graph, &mut report);
     class_table.classes.iter().for_each(|class| migrations::check_migration_order(&graph, class, &mut report));
     report.into_result()?;
     *warnings = failure_handlers::find_ineffective_handlers(&graph, &classes);
     let mut report = Report::default();
-    let schema = shapes::describe_schema(&graph, &class_table, &mut report);
+    let schema = Schema { parameter_enum_names, ..shapes::describe_schema(&graph, &class_table, &mut report) };
     report.into_result()?;
     let modules = emit::emit_modules(&graph, Some(&class_table), has_library_state)?;
     Ok(Bundle {

@@ -7,18 +7,20 @@ use oxc::{
     ast_visit::{Visit, walk},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{Bound, Content, Declaration, FieldOrigin, FieldShape, Guard, MemberDetails, Schema, ValueType};
+use vatline_bundle::{Content, Declaration, FieldOrigin, FieldShape, Guard, MemberDetails, NameUse, Schema, ValueType};
 
 use crate::{
     classes::{
         ClassTable, PersistentClass, get_class_name, get_literal_default, get_member_name, get_property_name,
         is_stored_field,
     },
+    counter_bounds::BoundDescriber,
     diagnostics::Report,
-    graph::{Definition, Graph},
+    graph::Graph,
     guards::{GuardBuilder, Variable},
-    initializers::describe_initializers,
+    initializers::{describe_initializers, list_initializers},
     migrations::{declares_version, describe_migration},
+    name_uses::{Code, NameCollector, Names},
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
 
@@ -60,6 +62,7 @@ fn describe_class<'a>(
     report: &mut Report,
 ) -> Declaration {
     let mut fields: Vec<FieldShape> = Vec::new();
+    let construction = &Construction::new(graph, class);
     let has_setter = |name: &str| {
         class.lineage.iter().any(|(_, owner)| {
             let mut setters = list_methods(owner).filter(|method| method.kind == MethodDefinitionKind::Set);
@@ -68,8 +71,17 @@ fn describe_class<'a>(
     };
     for &(module_index, owner) in class.lineage.iter().rev() {
         let assignments = list_constructor_assignments(owner);
-        let mut describer =
-            FieldDescriber { graph, table, class, module_index, owner, assignments: &assignments, details, report };
+        let mut describer = FieldDescriber {
+            graph,
+            table,
+            class,
+            module_index,
+            owner,
+            assignments: &assignments,
+            construction,
+            details,
+            report,
+        };
         for redeclared in list_fields(owner).filter(|field| field.declare && !field.r#static) {
             let name = get_member_name(get_class_name(owner), &redeclared.key);
             if let Some(field) = fields.iter_mut().find(|field| Some(&field.name) == name.as_ref()) {
@@ -98,12 +110,27 @@ fn describe_class<'a>(
         name == "constructor" || methods.any(|method| !method.r#static && method.key.is_specific_static_name(name))
     };
     for &(module_index, owner) in &class.lineage {
-        let mut describer =
-            FieldDescriber { graph, table, class, module_index, owner, assignments: &[], details, report };
+        let mut describer = FieldDescriber {
+            graph,
+            table,
+            class,
+            module_index,
+            owner,
+            assignments: &[],
+            construction,
+            details,
+            report,
+        };
         for (name, content) in describer.describe_ambient_fields() {
             if !is_method(&name) && fields.iter().all(|field| field.name != name) {
-                details.insert(name.clone(), MemberDetails { is_ambient: true, ..MemberDetails::default() });
-                fields.push(FieldShape { name, origin: FieldOrigin::None, content });
+                let is_required = construction.may_set_field(&name)
+                    && matches!(&content, Content::Value(value) if !value.accepts_undefined(ValueType::ROOT));
+                details.insert(
+                    name.clone(),
+                    MemberDetails { is_ambient: true, is_asserted: is_required, ..MemberDetails::default() },
+                );
+                let origin = if is_required { FieldOrigin::Constructor } else { FieldOrigin::None };
+                fields.push(FieldShape { name, origin, content });
             }
         }
     }
@@ -111,6 +138,28 @@ fn describe_class<'a>(
         fields,
         declares_version: declares_version(class.declaration),
         migration: describe_migration(graph, class),
+    }
+}
+
+/// The names in each constructor and initializer of a class and its ancestors, and in the code that those reach.
+struct Construction<'a>(Vec<Names<'a>>);
+
+impl<'a> Construction<'a> {
+    fn new(graph: &Graph<'a>, class: &PersistentClass<'a>) -> Self {
+        let collect_names = |&owner: &(usize, &'a Class<'a>)| {
+            let constructors = list_methods(owner.1).filter(|method| method.kind == MethodDefinitionKind::Constructor);
+            (constructors.map(|constructor| Code::Function(&constructor.value)))
+                .chain(list_initializers(owner.1).map(|(_, value)| Code::Expression(value)))
+                .map(move |code| NameCollector::new(graph, class, owner).collect_names(code))
+        };
+        Self(class.lineage.iter().flat_map(collect_names).filter(|names| names.has_this).collect())
+    }
+
+    fn may_set_field(&self, name: &str) -> bool {
+        // A write to a computed name turns each use into a deletion, and can set any field.
+        self.0.iter().any(|names| {
+            names.uses.get(name) >= Some(&NameUse::Assignment) || names.uses.values().min() == Some(&NameUse::Deletion)
+        })
     }
 }
 
@@ -164,6 +213,7 @@ struct FieldDescriber<'a, 'b> {
     module_index: usize,
     owner: &'a Class<'a>,
     assignments: &'b [(String, &'a Expression<'a>)],
+    construction: &'b Construction<'a>,
     /// Of the members of `class`, by name.
     details: &'b mut BTreeMap<String, MemberDetails>,
     report: &'b mut Report,
@@ -220,19 +270,21 @@ impl<'a> FieldDescriber<'a, '_> {
         let assigned_values: Vec<_> = assignments.map(|assignment| assignment.1).collect();
         let assigned_value = assigned_values.last().copied();
         let (content, is_refined) = self.describe_content(syntax.variable, &assigned_values);
+        let is_constructed = assigned_value.is_some() || self.construction.may_set_field(&name);
+        let is_set_later = syntax.is_definite && !is_constructed;
         let is_asserted = match [syntax.variable.value, assigned_value] {
-            [None, None] => !syntax.is_parameter && !syntax.is_definite && !syntax.variable.is_optional,
+            [None, None] => !syntax.is_parameter && !is_set_later && !syntax.variable.is_optional,
             values => values.into_iter().flatten().any(asserts_missing_value),
         };
         self.details.insert(name.clone(), MemberDetails { is_refined, is_asserted, ..MemberDetails::default() });
         let expects_undefined = syntax.variable.is_optional
-            || (syntax.is_definite && assigned_value.is_none())
+            || is_set_later
             || match &content {
                 Content::Value(value) if value.is_unchecked() || matches!(value.guards[0], Guard::Opaque(_)) => {
-                    assigned_value.is_none() && !syntax.is_parameter
+                    !is_constructed && !syntax.is_parameter
                 }
                 Content::Value(value) => value.accepts_undefined(ValueType::ROOT),
-                _ => assigned_value.is_none(),
+                _ => !is_constructed,
             };
         let origin = match (syntax.has_initializer, expects_undefined) {
             (true, _) => FieldOrigin::Initializer,
@@ -246,9 +298,9 @@ impl<'a> FieldDescriber<'a, '_> {
     fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> (Content, bool) {
         let assigned_value = assigned_values.last().copied();
         let values = [assigned_value, variable.value].into_iter().flatten();
-        let creation = values.clone().find_map(|value| self.find_creation(value));
-        let [min, max] = ["min", "max"]
-            .map(|name| creation.map_or(Bound::Unknown, |(index, new)| self.describe_bound(index, new, name)));
+        let bounds =
+            BoundDescriber { graph: self.graph, class: self.class, module_index: self.module_index, owner: self.owner };
+        let creation = values.clone().find(|value| bounds.find_creation(value).is_some());
         let mut builder = GuardBuilder::new(self.graph, self.table, self.report);
         builder.enter_class(self.class);
         let annotated_type =
@@ -256,7 +308,10 @@ impl<'a> FieldDescriber<'a, '_> {
         let is_evident = annotated_type.is_some() || creation.is_some();
         let runtime_type =
             annotated_type.or_else(|| values.clone().find_map(|value| builder.find_created_class(self.owner, value)));
-        let content = match runtime_type.and_then(|runtime_type| builder.describe_attachment(&runtime_type, min, max)) {
+        let content = match runtime_type.and_then(|runtime_type| builder.describe_attachment(&runtime_type)) {
+            Some(Content::Counter { .. }) if let Some(value) = creation.or(values.clone().next()) => {
+                Content::Counter { min: bounds.describe_bound(value, "min"), max: bounds.describe_bound(value, "max") }
+            }
             Some(content) => content,
             _ if assigned_values.len() > 1 && variable.annotation.is_none() && variable.value.is_none() => {
                 Content::Value(builder.describe_assigned_values(self.owner, assigned_values, variable.is_optional))
@@ -267,46 +322,6 @@ impl<'a> FieldDescriber<'a, '_> {
             }
         };
         (content, builder.is_refined || !is_evident)
-    }
-
-    /// Returns the `new` that `value` is, or that the module-level function that it calls consists of, with its module.
-    fn find_creation(&self, value: &'a Expression<'a>) -> Option<(usize, &'a NewExpression<'a>)> {
-        let (index, value) = match value.get_inner_expression() {
-            Expression::CallExpression(call) => match self.graph.resolve_expression(self.module_index, &call.callee)? {
-                Definition::Function(index, function) => (index, get_only_result(function.body.as_ref()?)?),
-                Definition::Constant(index, _, Some(Expression::ArrowFunctionExpression(arrow))) => {
-                    (index, arrow.get_expression().or_else(|| get_only_result(arrow.get_function_body()?))?)
-                }
-                _ => return None,
-            },
-            value => (self.module_index, value),
-        };
-        match value.get_inner_expression() {
-            Expression::NewExpression(new) => Some((index, new)),
-            _ => None,
-        }
-    }
-
-    fn describe_bound(&self, index: usize, creation: &'a NewExpression<'a>, name: &str) -> Bound {
-        if creation.arguments.iter().any(Argument::is_spread) {
-            return Bound::Unknown;
-        }
-        let Some(options) = creation.arguments.get(1) else { return Bound::Absent };
-        let (index, Expression::ObjectExpression(options)) =
-            self.graph.find_initializer(index, options.to_expression())
-        else {
-            return Bound::Unknown;
-        };
-        for property in options.properties.iter().rev() {
-            let Some(property) = property.as_property().filter(|property| !property.computed) else {
-                return Bound::Unknown;
-            };
-            if property.key.is_specific_static_name(name) {
-                return evaluate_number(self.graph, index, &property.value, 0)
-                    .map_or(Bound::Computed, Bound::from_number);
-            }
-        }
-        Bound::Absent
     }
 }
 
@@ -338,14 +353,6 @@ pub(crate) fn evaluate_number<'a>(
                 _ => None,
             }
         }
-        _ => None,
-    }
-}
-
-/// Returns the expression of a body that consists of one `return`.
-fn get_only_result<'a>(body: &'a FunctionBody<'a>) -> Option<&'a Expression<'a>> {
-    match &body.statements[..] {
-        [Statement::ReturnStatement(statement)] => statement.argument.as_ref(),
         _ => None,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vatline_model::ClassId;
 
-use super::{Bound, Content, FieldOrigin, FieldShape, ValueType};
+use super::{Bound, Content, FieldOrigin, FieldShape, ValueType, paths::list_replaced_enums};
 use crate::{Guard, GuardId};
 
 /// No value is nested more deeply, with one union at each level.
@@ -39,9 +39,11 @@ pub(super) fn can_read_field(
             })
         }
         (Content::Counter { min, max }, Content::Counter { min: expected_min, max: expected_max }) => {
-            [[min, expected_min], [max, expected_max]]
-                .iter()
-                .all(|bounds| bounds[0] == bounds[1] || bounds.contains(&&Bound::Unknown))
+            [[min, expected_min], [max, expected_max]].iter().all(|bounds| {
+                bounds[0] == bounds[1]
+                    || bounds.contains(&&Bound::Unknown)
+                    || matches!(bounds, [Bound::Computed, Bound::Source(_)] | [Bound::Source(_), Bound::Computed])
+            })
         }
         (Content::Map { key, value }, Content::Map { key: expected_key, value: expected_value }) => {
             is_assignable(key, expected_key) && is_assignable(value, expected_value)
@@ -65,34 +67,54 @@ pub(super) fn is_assignable(
 /// Returns the name of a stored enum member that has another value in `expected`, or whose number has another name.
 pub(super) fn find_changed_enum_member<'a>(stored: &'a Content, expected: &Content) -> Option<&'a str> {
     let mut types = stored.list_types().into_iter().zip(expected.list_types());
-    types.find_map(|(stored, expected)| list_changed_members(stored, expected).first().copied())
+    types.find_map(|(stored, expected)| {
+        let find_replaced_member = |(enum_name, successors): (&str, BTreeSet<&str>)| {
+            let mut names = stored.enum_members.keys().map(String::as_str);
+            names.find(|name| {
+                split_member_name(name).0 == enum_name
+                    && is_member_changed(name, stored, expected, |other| successors.contains(other))
+            })
+        };
+        (list_changed_members(stored, expected).first().copied())
+            .or_else(|| list_replaced_enums(stored, expected).into_iter().find_map(find_replaced_member))
+    })
 }
 
 fn list_changed_members<'a>(stored: &'a ValueType, expected: &ValueType) -> Vec<&'a str> {
-    let is_changed = |(name, value): &(&String, &Guard)| {
-        let (enum_name, member_name) = split_member_name(name);
+    let is_changed = |name: &&str| {
+        let (enum_name, _) = split_member_name(name);
         // An enum that is missing may have been renamed to any new one.
         let is_kept = expected.has_enum(enum_name);
-        let is_successor = |other: &str| match is_kept {
+        is_member_changed(name, stored, expected, |other| match is_kept {
             true => other == enum_name,
             false => !stored.has_enum(other) && is_tuple_name(other) == is_tuple_name(enum_name),
-        };
-        let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
-        let mut members = members.filter(|((other, _), _)| is_successor(other));
-        let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
-        match namesakes.peek() {
-            // Format 2 has this for a computed member.
-            _ if **value == Guard::Number => false,
-            Some(_) => namesakes.all(|(_, other)| other != *value),
-            None => {
-                matches!(value, Guard::NumberLiteral(_))
-                    && !is_tuple_name(enum_name)
-                    && members.any(|(_, other)| other == *value)
-            }
-        }
+        })
     };
     let members = stored.enum_members.iter().filter(|(name, value)| expected.enum_members.get(*name) != Some(value));
-    members.filter(is_changed).map(|(name, _)| name.as_str()).collect()
+    members.map(|(name, _)| name.as_str()).filter(is_changed).collect()
+}
+
+/// Returns whether the enums of `expected` that `is_successor` accepts would misread the member `name` of `stored`.
+fn is_member_changed(
+    name: &str,
+    stored: &ValueType,
+    expected: &ValueType,
+    is_successor: impl Fn(&str) -> bool,
+) -> bool {
+    let ((enum_name, member_name), value) = (split_member_name(name), &stored.enum_members[name]);
+    let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
+    let mut members = members.filter(|((other, _), _)| is_successor(other));
+    let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
+    match namesakes.peek() {
+        // Format 2 has this for a computed member.
+        _ if *value == Guard::Number => false,
+        Some(_) => namesakes.all(|(_, other)| other != value),
+        None => {
+            matches!(value, Guard::NumberLiteral(_))
+                && !is_tuple_name(enum_name)
+                && members.any(|(_, other)| other == value)
+        }
+    }
 }
 
 fn split_member_name(name: &str) -> (&str, &str) {

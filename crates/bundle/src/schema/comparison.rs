@@ -521,6 +521,9 @@ impl fmt::Display for Content {
                     Bound::Absent | Bound::Unknown => None,
                     Bound::Constant(value) => Some(format!("{name}: {value}")),
                     Bound::Computed => Some(format!("{name}: (computed)")),
+                    Bound::Source(hash) => {
+                        Some(format!("{name}: (computed by code with hash {:016x})", u64::from_be_bytes(*hash)))
+                    }
                 });
                 match &*bounds.collect::<Vec<_>>().join(", ") {
                     "" => write!(formatter, "Counter"),

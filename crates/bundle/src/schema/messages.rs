@@ -178,12 +178,15 @@ impl Signature {
             parameter_names: method
                 .parameters
                 .iter()
+                .chain(&method.rest)
                 .map(|parameter| parameter.name.trim_start_matches('_').into())
                 .collect(),
             arguments: ValueType {
                 guards,
                 enum_members: member.map(|member| member.enum_members.clone()).unwrap_or_default(),
-                enum_names: Default::default(),
+                enum_names: (copied_ids.iter())
+                    .filter_map(|(id, copy)| Some((*copy, bundle.schema.parameter_enum_names.get(id)?.clone())))
+                    .collect(),
             },
         }
     }
@@ -198,6 +201,9 @@ impl Signature {
                     && !is_assignable(stored, expected, &classes, Unchecked::Conflicts)))
         {
             self.arguments.guards.clone_from(&next.arguments.guards);
+        }
+        if self.arguments.guards == next.arguments.guards {
+            self.arguments.enum_names.clone_from(&next.arguments.enum_names);
         }
         self.arguments.enum_members.clone_from(&next.arguments.enum_members);
         self.arguments.enum_members.extend(find_deployed_enum_members(deployed, &next.arguments));
@@ -228,9 +234,13 @@ impl Signature {
                 is_assignable((&self.arguments, old), (&current.arguments, new), &[], Unchecked::Matches)
             })
         };
-        let mut pairs = renamed.iter().flat_map(|first| renamed.iter().map(move |second| (first, second)));
-        let ((_, (first, _)), (_, (second, _))) =
-            pairs.find(|(first, second)| first.0 != second.0 && fits(first.0, second.0))?;
-        Some(format!("renames, and may exchange, the parameters {first} and {second} of {name}"))
+        // A name that only one side has may denote any parameter that only the other side has.
+        let [removed, added] = [(self, current), (current, self)].map(|(signature, other)| {
+            let names = signature.parameter_names.iter().enumerate();
+            Vec::from_iter(names.filter(|(index, name)| other.parameter_names.get(*index) != Some(name)))
+        });
+        let mut pairs = removed.iter().flat_map(|old| added.iter().map(move |new| (old, new)));
+        let ((_, old), (_, new)) = pairs.find(|(old, new)| old.0 != new.0 && fits(old.0, new.0))?;
+        Some(format!("renames, and may exchange, parameters of {name}, since {old} may have become {new}"))
     }
 }

@@ -50,7 +50,12 @@ pub struct Schema {
     /// By the name of the class.
     #[serde(skip)]
     pub initializers: BTreeMap<String, Initializers>,
+    /// The [`ValueType::enum_names`] of [`crate::Bundle::guards`].
+    #[serde(skip)]
+    pub parameter_enum_names: EnumNames,
 }
+
+pub type EnumNames = BTreeMap<GuardId, BTreeSet<String>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MemberDetails {
@@ -71,8 +76,8 @@ pub(crate) struct UpgradeDetails {
     /// Those of the declarations, and then those of the histories.
     flows: Vec<Option<Flow>>,
     generations: Vec<GenerationDetails>,
-    /// Those of the types in the declarations.
-    enum_names: Vec<BTreeMap<GuardId, BTreeSet<String>>>,
+    /// In the order of [`Schema::iter_enum_names_mut`]. Missing ones at the end are empty.
+    enum_names: Vec<EnumNames>,
 }
 
 impl Schema {
@@ -82,9 +87,12 @@ impl Schema {
         let migrations = (self.declarations.iter().flat_map(|declaration| &declaration.migration))
             .chain(shapes.flat_map(|shape| &shape.migrations).map(|(_, migration)| migration));
         let fields = self.declarations.iter().flat_map(|declaration| &declaration.fields);
-        let types = fields.flat_map(|field| field.content.list_types());
+        let declared_type_count = fields.flat_map(|field| field.content.list_types()).count();
+        let mut enum_names: Vec<_> = self.clone().iter_enum_names_mut().map(std::mem::take).collect();
+        let used_count = enum_names.iter().rposition(|names| !names.is_empty()).map_or(0, |index| index + 1);
+        enum_names.truncate(used_count.max(declared_type_count));
         UpgradeDetails {
-            enum_names: types.map(|value_type| value_type.enum_names.clone()).collect(),
+            enum_names,
             initializers: self.initializers.clone(),
             flows: migrations.map(|migration| migration.flow.clone()).collect(),
             generations: generations.map(|generation| generation.details.clone()).collect(),
@@ -95,9 +103,7 @@ impl Schema {
     pub(crate) fn set_upgrade_details(&mut self, details: UpgradeDetails) {
         let UpgradeDetails { initializers, flows, generations, enum_names } = details;
         self.initializers = initializers;
-        let fields = self.declarations.iter_mut().flat_map(|declaration| &mut declaration.fields);
-        let types = fields.flat_map(|field| field.content.list_types_mut());
-        types.zip(enum_names).for_each(|(value_type, names)| value_type.enum_names = names);
+        self.iter_enum_names_mut().zip(enum_names).for_each(|(target, names)| *target = names);
         let generations = self.histories.iter_mut().flat_map(|history| &mut history.generations).zip(generations);
         let shapes = generations.flat_map(|(generation, details)| {
             generation.details = details;
@@ -106,6 +112,22 @@ impl Schema {
         let migrations = (self.declarations.iter_mut().flat_map(|declaration| &mut declaration.migration))
             .chain(shapes.flat_map(|shape| &mut shape.migrations).map(|(_, migration)| migration));
         migrations.zip(flows).for_each(|(migration, flow)| migration.flow = flow);
+    }
+
+    /// Iterates over those of the declared fields, of the parameters, of the histories and of the earlier signatures.
+    fn iter_enum_names_mut(&mut self) -> impl Iterator<Item = &mut EnumNames> {
+        fn iter_field_names(field: &mut FieldShape) -> impl Iterator<Item = &mut EnumNames> {
+            field.content.list_types_mut().into_iter().map(|value_type| &mut value_type.enum_names)
+        }
+        let declared_fields = self.declarations.iter_mut().flat_map(|declaration| &mut declaration.fields);
+        let generations = self.histories.iter_mut().flat_map(|history| &mut history.generations);
+        let stored_fields = generations.flat_map(|generation| {
+            generation.shapes.iter_mut().flat_map(|shape| &mut shape.fields).chain(&mut generation.undeclared_fields)
+        });
+        (declared_fields.flat_map(iter_field_names))
+            .chain([&mut self.parameter_enum_names])
+            .chain(stored_fields.flat_map(iter_field_names))
+            .chain(self.messages.signatures.iter_mut().map(|earlier| &mut earlier.signature.arguments.enum_names))
     }
 
     pub fn get_member(&self, class_name: &str, member_name: &str) -> Option<&MemberDetails> {
@@ -153,10 +175,12 @@ pub enum Content {
 pub enum Bound {
     Absent,
     Constant(f64),
-    /// It can differ between objects.
+    /// What format 2 has instead of [`Self::Source`].
     Computed,
     /// The source does not show whether there is one.
     Unknown,
+    /// The hash of the code that computes it. The result can differ between objects.
+    Source([u8; 8]),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,9 +191,9 @@ pub struct ValueType {
     /// whose values are a type counts as an enum, and so do the labels of a tuple.
     pub enum_members: BTreeMap<String, Guard>,
     /// The enums that supply the literals of a guard, if the compiler knows them all. The `rest` of a `Record` has those of
-    /// its keys. Empty outside a [`Declaration`] of format 3.
+    /// its keys. Empty before format 3.
     #[serde(skip)]
-    pub enum_names: BTreeMap<GuardId, BTreeSet<String>>,
+    pub enum_names: EnumNames,
 }
 
 /// What the source of a `migrate` method shows, including the methods, functions and constants that it uses.

@@ -89,6 +89,77 @@ pub(super) fn locate_extra_properties<'a>(content: &'a Content, other: &Content)
     properties
 }
 
+/// Returns each enum that a path has in `stored` and lacks in `expected`, with the enums that are new at that path.
+pub(super) fn list_replaced_enums<'a, 'b>(
+    stored: &'a ValueType,
+    expected: &'b ValueType,
+) -> Vec<(&'a str, BTreeSet<&'b str>)> {
+    let mut replaced = Vec::new();
+    if stored.enum_names.is_empty() {
+        return replaced;
+    }
+    // Each guard has the guards of `expected` that are at its path.
+    let (mut pending, mut visited) = (vec![(ValueType::ROOT, BTreeSet::from([ValueType::ROOT]))], BTreeSet::new());
+    while let Some((id, other_ids)) = pending.pop() {
+        if other_ids.is_empty() || !visited.insert((id, other_ids.clone())) {
+            continue;
+        }
+        let names = BTreeSet::from_iter(iter_enum_names(stored, id));
+        let other_names = BTreeSet::from_iter(other_ids.iter().flat_map(|id| iter_enum_names(expected, *id)));
+        let successors = BTreeSet::from_iter(other_names.iter().copied().filter(|name| !names.contains(name)));
+        replaced
+            .extend(names.iter().filter(|name| !other_names.contains(*name)).map(|name| (*name, successors.clone())));
+        for (_, guard) in stored.iter_members(id) {
+            let others = other_ids.iter().flat_map(|id| expected.iter_members(*id)).map(|member| member.1);
+            let is_sequence = |guard: &Guard| matches!(guard, Guard::Array(_) | Guard::Tuple { .. });
+            let counterparts = Vec::from_iter(others.filter(|other| {
+                can_correspond((stored, guard), (expected, other)) || (is_sequence(guard) && is_sequence(other))
+            }));
+            for selector in
+                BTreeSet::from_iter(counterparts.iter().chain([&guard]).flat_map(|guard| list_selectors(guard)))
+            {
+                let other_ids = counterparts.iter().filter_map(|other| select_child(other, selector)).collect();
+                pending.extend(select_child(guard, selector).map(|child| (child, other_ids)));
+            }
+        }
+    }
+    replaced
+}
+
+fn iter_enum_names(value_type: &ValueType, id: GuardId) -> impl Iterator<Item = &str> {
+    let ids = value_type.iter_members(id).map(|member| member.0).chain([id]);
+    ids.filter_map(|id| value_type.enum_names.get(&id)).flatten().map(String::as_str)
+}
+
+/// Leads from a guard to one of its children.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Selector<'a> {
+    Index(usize),
+    /// `None` denotes the undeclared properties.
+    Property(Option<&'a str>),
+}
+
+fn list_selectors(guard: &Guard) -> Vec<Selector<'_>> {
+    match guard {
+        Guard::Object { properties, .. } => {
+            properties.iter().map(|(name, _)| Some(name.as_str())).chain([None]).map(Selector::Property).collect()
+        }
+        _ => (0..guard.list_children().len()).map(Selector::Index).collect(),
+    }
+}
+
+fn select_child(guard: &Guard, selector: Selector) -> Option<GuardId> {
+    match (guard, selector) {
+        (Guard::Object { rest, .. }, Selector::Property(name)) => {
+            name.and_then(|name| find_property(guard, name)).or(*rest)
+        }
+        (Guard::Array(element), _) => Some(*element),
+        (Guard::Tuple { elements, rest }, Selector::Index(index)) => elements.get(index).copied().or(*rest),
+        (_, Selector::Index(index)) => guard.list_children().get(index).copied(),
+        (_, Selector::Property(_)) => None,
+    }
+}
+
 /// Returns whether both guards are of one kind, and no property has only different literals in them.
 fn can_correspond((value_type, guard): (&ValueType, &Guard), (other_type, other): (&ValueType, &Guard)) -> bool {
     let is_literal =

@@ -200,10 +200,7 @@ impl Class<'_> {
         let lineage = self.lineage.iter().map(|&index| &classes[index]);
         let migrations =
             lineage.filter_map(|class| Some((class.name.to_owned(), class.declaration.migration.clone()?)));
-        let mut fields = self.declaration.fields.clone();
-        let types = fields.iter_mut().flat_map(|field| field.content.list_types_mut());
-        types.for_each(|value_type| value_type.enum_names.clear());
-        Shape { fields, migrations: migrations.collect() }
+        Shape { fields: self.declaration.fields.clone(), migrations: migrations.collect() }
     }
 
     /// `versions` is in the order of `classes`.

@@ -75,15 +75,15 @@ impl<'a> GuardBuilder<'a, '_> {
         };
         (self.get_slot_annotation(annotated_id))
             .and_then(|(annotation, scope)| self.find_runtime_type(annotation, scope))
-            .and_then(|runtime_type| self.describe_attachment(&runtime_type, Bound::Unknown, Bound::Unknown))
+            .and_then(|runtime_type| self.describe_attachment(&runtime_type))
             .unwrap_or_else(|| Content::Value(self.finish_stored_type(id)))
     }
 
     /// Returns `None` unless `runtime_type` is a collection, or a `Counter`, which gets the bounds `min` and `max`.
-    pub fn describe_attachment(&mut self, runtime_type: &RuntimeType<'a>, min: Bound, max: Bound) -> Option<Content> {
+    pub fn describe_attachment(&mut self, runtime_type: &RuntimeType<'a>) -> Option<Content> {
         let mut describe_argument = |index| self.describe_type_argument(runtime_type, index);
         match runtime_type.class_name {
-            "Counter" => Some(Content::Counter { min, max }),
+            "Counter" => Some(Content::Counter { min: Bound::Unknown, max: Bound::Unknown }),
             "PersistentMap" => Some(Content::Map { key: describe_argument(0), value: describe_argument(1) }),
             "PersistentList" => Some(Content::List(describe_argument(0))),
             _ => None,
@@ -104,6 +104,11 @@ impl<'a> GuardBuilder<'a, '_> {
     fn finish_stored_type(&mut self, guard: GuardId) -> ValueType {
         self.purpose = Purpose::StoredValues;
         self.export_slot(guard);
+        self.finish_with_enums()
+    }
+
+    /// Like [`Self::finish`], with the enums in those guards.
+    pub fn finish_with_enums(&mut self) -> ValueType {
         let (guards, enum_members) = (self.finish(), std::mem::take(&mut self.enum_members));
         let ids = self.exported_ids.iter().filter(|_| !enum_members.is_empty());
         let enum_names = ids.filter_map(|(slot, id)| Some((*id, self.find_enum_names(*slot)?))).collect();

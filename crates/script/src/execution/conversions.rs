@@ -396,6 +396,6 @@ fn matches_bound(declared: &Bound, stored: Option<i64>) -> bool {
     match *declared {
         Bound::Absent => stored.is_none(),
         Bound::Constant(bound) => stored == Some(bound as i64),
-        Bound::Computed | Bound::Unknown => true,
+        Bound::Computed | Bound::Unknown | Bound::Source(_) => true,
     }
 }

@@ -16,6 +16,7 @@ mod fields;
 mod harness;
 mod identity;
 mod idle_objects;
+mod indirect_changes;
 mod libraries;
 mod library_state;
 mod limits;
