@@ -31,7 +31,9 @@ The first attempt took any earlier read for a guard. Then 34 of the 84 committed
 In `reordered_writes.rs`, `ids_and_balances_commit_next_to_conditional_updates_of_local_state` and `large_numbers_are_separate_keys_of_a_local_map` failed without the fix.
 `local_read_that_guards_no_write_aborts` has forms that must still abort.
 
-## What remains
+## What remained
+
+The guards also hid real races. [Labels](bug-shared-read-gets-sequential-value.md) later fixed that, and the following.
 
 All 126 record a running balance (`applications/local_sum_aborts_running_balance`). Its values differ between any two orders, so the effects cannot show that a local race is harmless.
 Most have a local sum that two statements update, a progress counter that is only printed, or a local array in a worker pool.

@@ -51,7 +51,9 @@ A first execution tests one more flag for each property access, which is not mea
 took 5.4 s instead of 1.2 s. If tracing exceeds a limit, the schedules run again without it, and [local state is not compared](bug-long-call-aborts-reordered-writes.md).
 Tracing made 5,000 jobs under `p-map` exceed the CPU limit, since each comparison of two strands walked their ancestors. With jump pointers, a log of them takes 0.6 s instead of 5.6 s.
 
-## What remains
+## What remained
+
+These stayed open until [labels](bug-shared-read-gets-sequential-value.md) were added.
 
 State that only a package's async functions write can still give its sequential value (`applications/package_state_gets_sequential_value`). The third option above was the attempt.
 The objects that a package creates while it loads are not traced either.

@@ -174,7 +174,9 @@ impl Runner<'_> {
         if is_immutable {
             return Ok(value.clone());
         }
-        self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)
+        let copy =
+            || self.copy_labels(value, self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)?);
+        self.label_copy(copy, || self.context.compute_fingerprint(value))
     }
 
     /// Implements `structuredClone`. Its result has an identity of its own in any JavaScript, even for a constant.

@@ -43,6 +43,10 @@ pub struct ScanProgress {
 }
 
 impl ScanProgress {
+    pub fn get_parameters(&self) -> impl std::hash::Hash {
+        (&self.range.start, &self.range.end, self.limit, self.is_reverse)
+    }
+
     /// Returns the request for the next page, or `None` at the end.
     fn get_next_page(&self) -> Option<Scan> {
         let row_count =

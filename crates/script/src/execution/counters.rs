@@ -241,6 +241,9 @@ impl Runner<'_> {
     pub(super) fn add_to_counter(&self, receiver: &Value, delta: &Value) -> JsResult<()> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
+        let label = self
+            .has_labels()
+            .then(|| self.context.compute_fingerprint(receiver) ^ self.context.compute_fingerprint(delta));
         let delta = self.require_integer(delta, "Counter.add: delta")?;
         self.report_counter_write(&counter);
         let get_location = || Location::Attachment(counter.index);
@@ -250,7 +253,23 @@ impl Runner<'_> {
         };
         self.record_access(access, get_location);
         // A `tryCall` learns of a violated bound, which depends on the order of the additions.
-        self.add_to_count(&counter, delta).inspect_err(|_| self.record_access(Access::Read, get_location))
+        let result = match (label, access) {
+            (Some(label), Access::BoundedAddition { .. }) => self.add_as_branch(&counter, delta, label),
+            _ => self.add_to_count(&counter, delta),
+        };
+        result.inspect_err(|_| self.record_access(Access::Read, get_location))
+    }
+
+    /// Treats the test of the bound as a branch on `label`, whose outcome can be forced; see `races/flows.rs`.
+    #[cold]
+    fn add_as_branch(&self, counter: &Attachment, delta: i64, label: u32) -> JsResult<()> {
+        let is_added = self.take_branch(label, |forced_outcome| {
+            if forced_outcome == Some(false) {
+                self.fail_on_bounds(counter, if delta < 0 { i64::MIN } else { i64::MAX });
+            }
+            forced_outcome.unwrap_or_else(|| self.add_to_count(counter, delta).is_ok())
+        });
+        if is_added { Ok(()) } else { Err(Thrown) }
     }
 
     pub(super) fn set_counter(&self, receiver: &Value, value: &Value) -> JsResult<Value> {

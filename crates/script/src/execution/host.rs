@@ -20,7 +20,7 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     pure_natives::call_pure_native,
-    quickjs::{Atom, Host, JsResult, Kind, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, FlowObserver, Host, JsResult, Kind, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Value},
     stack_trace::sanitize_text,
 };
 
@@ -67,10 +67,12 @@ impl Host for Runner<'_> {
                 self.create_collection(Descriptor::List)
             }
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
-            Native::StructuredClone => self.copy_marks(first, self.clone_value(first)?),
+            Native::StructuredClone => self.copy_marks(first, self.copy_labels(first, self.clone_value(first)?)?),
             Native::MarkJsonText => self.mark_json_text(first, second),
             Native::MarkParsedJson => self.mark_parsed_json(first, second),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
+            // In a pool, a job draws other numbers under another schedule.
+            Native::GetRandom if self.has_labels() => Ok(context.new_number(self.draw_fraction()?).with_label(1)),
             Native::GetRandom => Ok(context.new_number(self.draw_fraction()?)),
             Native::HasConsole => {
                 let has_capacity = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
@@ -168,6 +170,10 @@ impl Host for Runner<'_> {
     fn track_local(&self, address: usize, member: usize, event: LocalEvent) {
         self.record_local_event(address, member, event);
     }
+
+    fn get_flow_observer(&self) -> Option<&dyn FlowObserver> {
+        self.has_labels().then_some(self)
+    }
 }
 
 impl Runner<'_> {
@@ -184,7 +190,11 @@ impl Runner<'_> {
         let settle = |name: Option<&'static str>| move |value| NativeResult::Settled(value, name.map(Origin::Function));
         let operation = match native {
             Native::InvokeMethod => return self.invoke_method(this, data, arguments),
-            Native::CounterGet => return self.read_count(this, "Counter").map(settle(Some("Counter.get"))),
+            Native::CounterGet => {
+                let count =
+                    self.label_copy(|| self.read_count(this, "Counter"), || self.context.compute_fingerprint(this));
+                return count.map(settle(Some("Counter.get")));
+            }
             Native::CounterSet => return self.set_counter(this, first).map(settle(None)),
             Native::ListAppend => {
                 self.check_argument_count(arguments, 1, "PersistentList.append")?;

@@ -189,11 +189,13 @@ impl<'a> Runner<'a> {
         self.context.set_access_reports(false);
         self.context.set_tracing(replay.is_traced);
         self.races = Races::new(replay);
+        self.context.set_flow_reports(self.has_labels());
         let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
             Err(Thrown) => self.describe_early_end(),
         });
         self.context.set_tracing(false);
+        self.context.set_flow_reports(false);
         (self.require_committed_upgrades(execution), self.races.replay)
     }
 

@@ -114,6 +114,7 @@ impl Runner<'_> {
         if operation.is_call() && !matches!(resolver, Resolver::Variant { .. }) && !self.context.is_result_awaited() {
             self.record_held_values(&frame);
         }
+        self.record_caller_arguments();
         let task = Task::new(operation, resolver, self.reserve_position());
         if self.races.replay.schedule == Schedule::ParentFirst && matches!(task.resolver, Resolver::None) {
             // Nothing waits for a write, so its strand can end before it runs. A read of the parent must not overtake it.
@@ -197,6 +198,9 @@ impl Runner<'_> {
             }
             Operation::Facet { target, methods } => self.create_facet(target, methods),
             Operation::Revoke { facet } => self.revoke_facet(facet),
+            Operation::Collection { collection, operation } if self.has_labels() => {
+                self.label_collection_result(collection, operation)
+            }
             Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),
             Operation::ReplaceReference { target, revokes_facets } => {
@@ -214,7 +218,8 @@ impl Runner<'_> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
         self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
             // A variant could not be abandoned at a missing row, and its tickets could not run early.
-            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !self.races.replay.is_traced) {
+            let is_traced = self.races.replay.is_traced || self.has_labels();
+            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !is_traced) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
                 None => {
                     self.races.starting_method.set(method.function.get_identity());
@@ -299,6 +304,7 @@ impl Runner<'_> {
                 let is_stored = self.invocation.kind == InvocationKind::Call;
                 let max_bytes = if is_stored { MAX_STORED_VALUE_BYTES } else { vatline_value::MAX_VALUE_BYTES };
                 self.result.set(Some(self.encode_value(value, max_bytes, &describe_result)?));
+                self.record_result(value);
             }
             (Purpose::Upgrade(_), _) => {}
         }

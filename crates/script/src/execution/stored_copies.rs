@@ -35,6 +35,12 @@ impl Runner<'_> {
         self.run_unrecorded(|| self.copy_nested_marks(source, copy))
     }
 
+    /// Returns `copy` with the labels of `source`, which are marks too; see `races/flows.rs`.
+    #[inline]
+    pub(super) fn copy_labels(&self, source: &Value, copy: Value) -> JsResult<Value> {
+        if self.has_labels() { self.run_unrecorded(|| self.copy_nested_marks(source, copy)) } else { Ok(copy) }
+    }
+
     fn copy_nested_marks(&self, source: &Value, copy: Value) -> JsResult<Value> {
         if is_container(source) && source.get_kind() == copy.get_kind() {
             let contents = match source.get_kind() {

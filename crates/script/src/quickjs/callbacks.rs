@@ -11,7 +11,7 @@ use std::{
 use rquickjs_sys as qjs;
 use smallvec::SmallVec;
 
-use super::{Atom, Context, JsResult, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
+use super::{Atom, Context, FlowObserver, JsResult, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
 
 /// The behavior of native functions and host objects. A host object is identified by the `handle` it was created with.
 pub trait Host {
@@ -82,6 +82,11 @@ pub trait Host {
 
     /// Reports an event of the variable or object at `address`. `member` is 0 for all of it. It must not run JavaScript.
     fn track_local(&self, _address: usize, _member: usize, _event: LocalEvent) {}
+
+    /// Returns `None` unless the execution follows labels.
+    fn get_flow_observer(&self) -> Option<&dyn FlowObserver> {
+        None
+    }
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

@@ -18,6 +18,7 @@ pub mod busy_clock;
 mod callbacks;
 mod context;
 mod cpu_clock;
+mod flow_hooks;
 pub mod heap_account;
 pub mod loader;
 mod race_hooks;
@@ -29,6 +30,7 @@ pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
 pub use cpu_clock::read_other_thread_cpu_time;
+pub use flow_hooks::{FlowObserver, Role};
 pub use race_hooks::{Instruction, LocalEvent, ObjectAccess, StrandEvent};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 

@@ -65,6 +65,8 @@ pub enum LocalEvent {
     Update,
     /// Follows the write that deletes a key. Another key may reuse its address.
     Deletion,
+    /// Changes an object whose reads are not reported, such as a function, or resolves a promise for the second time.
+    UntracedWrite,
 }
 
 impl Context {
@@ -163,8 +165,14 @@ unsafe extern "C" fn track_strand(
 }
 
 unsafe extern "C" fn track_local(raw_context: *mut qjs::JSContext, address: usize, member: usize, event: c_int) {
-    let event = [LocalEvent::Creation, LocalEvent::Read, LocalEvent::Write, LocalEvent::Update, LocalEvent::Deletion]
-        [event as usize];
+    let event = [
+        LocalEvent::Creation,
+        LocalEvent::Read,
+        LocalEvent::Write,
+        LocalEvent::Update,
+        LocalEvent::Deletion,
+        LocalEvent::UntracedWrite,
+    ][event as usize];
     // SAFETY: a live context registered the hook.
     let context = unsafe { Context::borrow_raw(raw_context) };
     let _ = context.with_host(|host| {

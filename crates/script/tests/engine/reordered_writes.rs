@@ -507,6 +507,7 @@ fn create_untraceable_harness(step: &str) -> Harness {
     let source = "export default class Root extends Persistent {
           total = 0; log = []; touch() {}
           async run() {
+            let fee = 0;
             await Promise.all([1, 2, 3].map(async (n) => {
               const numbers = [];
               for (let index = n; index < 4; index++) await getRef(this).touch();
@@ -593,4 +594,126 @@ fn local_read_that_guards_no_write_aborts() {
         );
         create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
     }
+}
+
+/// Steps that commit `value`, next to values that depend on the order of persistent writes.
+const VALUE_STEPS: [&str; 14] = [
+    "const entry = { n, value, id: this.total++ }; this.log.push(entry); return JSON.stringify(entry);",
+    "const entry = { n, value }; this.log.push(entry); entry.id = this.total++; return JSON.stringify([entry]);",
+    "this.log.push(100 * n + value);",
+    "return this.total += 100 * n + value;",
+    "this.log.push(JSON.stringify({ n, value, id: this.log.length, key: crypto.randomUUID() }));",
+    "this.log.push(this.byKey.sum = (this.byKey.sum ?? 0) + 100 * n + value);",
+    "await this.list.append([100 * n + value, this.total += n]);",
+    "this.entries.set(this.total += n, 100 * n + value);",
+    "this.log.push(`${this.total++ < 1 ? 'seat' : 'wait'} ${n} ${value}`);",
+    "this.total += n; if (this.total < 4) this.log.push(100 * n + value); else this.log.push(-100 * n - value);",
+    "return (await tryCall(peer).takeStock()).ok ? 100 * n + value : -100 * n - value;",
+    "return await peer.echo({ amount: 100 * n + value, part: await peer.recoup(n) });",
+    "send(peer).echo(`${Math.round(this.total += 100 * n + value) / 7}`);",
+    "this.owner = `owner ${n}`; this.log.unshift(100 * n + value);",
+];
+
+/// `update` defines `value`. The body returns `result`.
+fn iter_value_bodies((declaration, update, result): (&str, &str, &str)) -> impl Iterator<Item = String> {
+    VALUE_STEPS.into_iter().map(move |step| {
+        format!(
+            "{declaration}
+             const results = await runAll(async (n) => {{ await finishInReverse(n); let value = 0; {update} {step} }});
+             this.copies = [results, this.log.map((entry, index) => [entry, index]), await this.list.slice(), await this.entries.scan()];
+             return [results, {result}];"
+        )
+    })
+}
+
+fn assert_race_with_each_step(local_code: (&str, &str, &str)) {
+    for body in iter_value_bodies(local_code) {
+        let result = create_harness(&body, false).call("run", &[]);
+        assert_eq!(result.map_err(|failure| failure.code), Err(ErrorCode::UnawaitedCall), "body={body}");
+        run_body(&body, true, FetchMode::Local);
+    }
+}
+
+#[test]
+fn read_that_the_writer_shares_aborts_if_it_changes_a_value() {
+    for (read, target) in [
+        ("getFee()", "fee"),
+        ("pricing.getFee()", "pricing.fee"),
+        ("fee > 0 ? 5 : 0", "fee"),
+        ("getFee.fee", "getFee.fee"),
+    ] {
+        assert_race_with_each_step((
+            "let fee = 0; const getFee = () => fee, pricing = { fee, getFee() { return this.fee; } }; getFee.fee = 0;",
+            &format!("value = {read}; if (n === 3) {target} = 5;"),
+            "0",
+        ));
+    }
+}
+
+#[test]
+fn first_or_last_local_value_aborts_if_it_is_committed() {
+    for local_code in [
+        ("let last;", "last = n;", "last"),
+        ("let last;", "last = { n };", "last"),
+        ("let first;", "first ??= n;", "first"),
+        ("const order = [];", "order.push(n);", "order[0]"),
+        ("const first = Promise.withResolvers();", "first.resolve(n);", "await first.promise"),
+    ] {
+        assert_race_with_each_step(local_code);
+    }
+}
+
+#[test]
+fn local_race_that_changes_no_value_commits() {
+    for local_code in [
+        ("let net = 0;", "if (n > 1) net += n; else net -= n;", "net"),
+        ("let count = 0;", "count++; await peer.touch(); console.log(count);", "count"),
+        ("let rate;", "value = rate ??= await peer.echo(3);", "rate"),
+        ("let last;", "last = n;", "last > 0"),
+        ("let maximum = 0;", "if (n > maximum) maximum = n;", "maximum"),
+        ("const seen = new Set();", "seen.add(n);", "[...seen].join()"),
+    ] {
+        iter_value_bodies(local_code).for_each(|body| assert_sequential_result(&body));
+    }
+}
+
+#[test]
+fn state_of_an_async_library_aborts_if_it_changes_a_value() {
+    let library = "const settings = { fee: 0 };
+        export const sharedStore = { async get() { return settings.fee; }, async set(next) { settings.fee = next; } };
+        export const createStore = (value) => ({ async get() { return value; }, async set(next) { value = next; } });";
+    for store in ["createStore(0)", "sharedStore"] {
+        let source = format!(
+            "import {{ Persistent, getRef }} from 'vatline'; import {{ createStore, sharedStore }} from './node_modules/store/index.js';
+             export default class Root extends Persistent {{
+               total = 0;
+               touch() {{}}
+               async run(lastFee: number = 0) {{
+                 const store = {store};
+                 return await Promise.all([1, 2, 3].map(async (n) => {{
+                   for (let index = n; index < 4; index++) await getRef(this).touch();
+                   const fee = await store.get();
+                   if (n === 3) await store.set(lastFee);
+                   return this.total += n + fee;
+                 }}));
+               }}
+             }}"
+        );
+        let bundle =
+            vatline_compiler::compile_sources(&[("app.ts", &source), ("node_modules/store/index.js", library)])
+                .unwrap();
+        let mut harness = Harness::new("export default class Root extends Persistent { total = 0; }");
+        harness.engine.install_deploy(DeployNumber(2), &bundle.encode()).unwrap();
+        harness.expect_result("run", "[1, 3, 6]");
+        expect_failure(harness.call("run", &[parse_json("5")]), ErrorCode::UnawaitedCall, "race on");
+    }
+}
+
+#[test]
+fn local_race_aborts_although_its_trace_exceeds_the_heap_limit() {
+    create_untraceable_harness("this.log.push(this.total += n + fee); if (n === 3) fee = 5").expect_failure(
+        "run",
+        ErrorCode::UnawaitedCall,
+        "race on",
+    );
 }

@@ -224,7 +224,11 @@ impl Runner<'_> {
     pub(in crate::execution) fn record_effect(&self, create_effect: impl FnOnce() -> Effect) {
         if let Some(effects) = &self.races.replay.effects {
             self.context.budget().charge_heap(2 * size_of::<Effect>());
-            effects.borrow_mut().push(create_effect());
+            let effect = create_effect();
+            if let Effect::Creation(reference) = &effect {
+                self.record_creation(reference);
+            }
+            effects.borrow_mut().push(effect);
             self.record_undo(|| {
                 |runner: &Runner| {
                     runner.races.replay.effects.iter().for_each(|effects| drop(effects.borrow_mut().pop()));

@@ -55,11 +55,21 @@ pub struct Observations {
     inputs: Digest,
     /// The order in which different instructions have written a location, such as a `push` and a `pop`.
     writes: Digest,
+    /// Whether any access of a variable or an object may have changed places with a write of it, also within a package.
+    pub has_race: bool,
+    /// Whether the application has such a race that no digest shows: a read at a guard, or two assignments.
+    pub has_hidden_race: bool,
 }
 
 impl Observations {
     pub fn matches(&self, other: &Self) -> bool {
         self.reads.matches(other.reads) && self.writes.matches(other.writes)
+    }
+
+    /// Returns whether updates have changed places, and nothing else has.
+    pub fn differs_only_in_updates(&self, other: &Self) -> bool {
+        let both = self.merge(*other);
+        both.writes.has_race && !both.has_hidden_race && self.matches(other)
     }
 
     pub fn has_same_inputs(&self, other: &Self) -> bool {
@@ -71,6 +81,8 @@ impl Observations {
             reads: self.reads.merge(other.reads),
             inputs: self.inputs.merge(other.inputs),
             writes: self.writes.merge(other.writes),
+            has_race: self.has_race || other.has_race,
+            has_hidden_race: self.has_hidden_race || other.has_hidden_race,
         }
     }
 }
@@ -118,6 +130,7 @@ impl History {
     fn classify_read(&mut self, strands: &Strands, creation: Position) {
         let Some((read, write)) = self.unclassified_read.take().zip(self.latest_write) else { return };
         if self.is_guard_read {
+            self.observations.has_hidden_race = true;
             return;
         }
         let [read_branch, write_branch] = strands.find_branches([read, write]);
@@ -197,7 +210,9 @@ impl History {
             self.observations.reads.has_race |= read_branch.time > write_branch.time;
             self.observations.inputs.has_race |= read_branch.time > write_branch.time && read_branch != read;
         }
-        self.observations.writes.has_race |= strands.advance(&mut self.latest_write, position).is_some();
+        let is_overtaken = strands.advance(&mut self.latest_write, position).is_some();
+        self.observations.writes.has_race |= is_overtaken;
+        self.observations.has_hidden_race |= is_overtaken && self.is_assigned;
         add_strand(&mut self.writers, position);
     }
 
@@ -259,6 +274,8 @@ struct Owner {
     creation: Position,
     /// Of any member. It stands for the reads of a member before its first write.
     latest_read: Option<Position>,
+    latest_write: Option<Position>,
+    has_race: bool,
     /// Those of the members without a history. Once it has [`MAX_READ_COUNT`] of them, any member counts as read.
     initial_reads: SmallVec<[InitialRead; 2]>,
     /// Whether [`ALL_MEMBERS`] stands for each member.
@@ -269,6 +286,10 @@ struct Owner {
 impl Owner {
     fn add_access(&mut self, access: &LocalAccess, member: usize, event: LocalEvent) {
         let member = if self.is_merged { ALL_MEMBERS } else { member };
+        let is_later = |other: Position| access.strands.compare(other, access.position).is_gt();
+        self.has_race = self.has_race
+            || self.latest_write.is_some_and(is_later)
+            || event != LocalEvent::Read && self.latest_read.is_some_and(is_later);
         if event == LocalEvent::Read {
             access.strands.advance(&mut self.latest_read, access.position);
             if let Some(history) = self.histories.get_mut(&member) {
@@ -285,6 +306,7 @@ impl Owner {
             }
             return;
         }
+        access.strands.advance(&mut self.latest_write, access.position);
         let is_repeated = self
             .histories
             .get(&ALL_MEMBERS)
@@ -333,7 +355,9 @@ impl Owner {
             }
         }
         let observations = self.histories.into_values().map(History::into_observations);
-        observations.fold(Observations::default(), Observations::merge)
+        let observations = observations.fold(Observations::default(), Observations::merge);
+        let has_hidden_race = self.has_race && observations.has_hidden_race;
+        Observations { has_race: self.has_race, has_hidden_race, ..observations }
     }
 }
 
@@ -363,6 +387,10 @@ impl Locals {
         (address, member): (usize, usize),
         event: LocalEvent,
     ) -> usize {
+        if event == LocalEvent::UntracedWrite {
+            self.observations.has_race = true;
+            return 0;
+        }
         let owner = self.owners.entry(address).or_default();
         let old_history_count = owner.histories.capacity();
         if event == LocalEvent::Creation {

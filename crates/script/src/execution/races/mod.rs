@@ -17,6 +17,7 @@
 mod detector;
 mod draws;
 mod effects;
+mod flows;
 mod locals;
 mod order;
 mod replay;
@@ -45,7 +46,7 @@ use super::{
 };
 use crate::{
     layout::Descriptor,
-    quickjs::{Atom, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, FlowObserver, JsResult, Kind, ObjectAccess, OwnedAtom, StrandEvent, Value},
 };
 
 #[derive(Default)]
@@ -114,7 +115,7 @@ impl Runner<'_> {
         let mut state = self.races.state.borrow_mut();
         let state = state.get_or_insert_default();
         let result = action(state);
-        let is_recording = state.detectors.iter().any(Detector::is_recording);
+        let is_recording = self.has_labels() || state.detectors.iter().any(Detector::is_recording);
         if self.races.is_recording.replace(is_recording) != is_recording {
             self.context.set_access_reports(is_recording);
         }
@@ -149,7 +150,9 @@ impl Runner<'_> {
             if self.races.replay.is_traced {
                 detector.locals.get_or_insert_default();
             }
-            state.strands.add(start, frame.depth, function.is_undefined())
+            let strand = state.strands.add(start, frame.depth, function.is_undefined());
+            self.record_strand_path(state, strand);
+            strand
         });
         strand.unwrap_or(0)
     }
@@ -343,6 +346,9 @@ impl Runner<'_> {
         // An upgrade precedes each use of its object, whichever strand causes it.
         let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
         let (min_depth, mut is_new) = (upgrade.map_or(0, |frame| frame.depth), false);
+        if upgrade.is_none() {
+            self.record_flow_access(state, location, access);
+        }
         for detector in state.detectors.iter_mut().filter(|detector| detector.frame_depth >= min_depth) {
             let is_relevant = detector.has_running_strand()
                 || detector.overtaking_object == Some(frame.instance.reference.object)
@@ -398,6 +404,8 @@ impl Runner<'_> {
         let mut frames = frame.iter_stack();
         for detector in detectors.iter_mut().rev().take_while(|detector| detector.frame_depth > caller.depth) {
             detector.finish_histories(strands);
+            // How far the other strands have come depends on the schedule.
+            self.record_lost_label();
             // A strand that precedes the cause has yet to make its writes, so no history shows that it was overtaken.
             let queue = frames.find(|frame| frame.depth == detector.frame_depth).map(|frame| frame.queue.borrow());
             let has_overtaken_strand = queue.zip(detector.find_failure_cause(strands)).is_some_and(|(queue, cause)| {

@@ -13,6 +13,7 @@ use super::{
     Location,
     draws::{Draw, DrawIndexes},
     effects::Effect,
+    flows::Flow,
     locals::Observations,
 };
 use crate::{execution::Runner, quickjs::JsResult};
@@ -48,6 +49,8 @@ pub struct Replay {
     pub schedule: Schedule,
     /// Whether it follows [local state](super::locals) and [sums](super::sums). The first execution does not.
     pub is_traced: bool,
+    /// Only an execution with [labels](super::flows) has one.
+    pub(super) flow: Option<Box<RefCell<Flow>>>,
     /// Those that have not been undone. `None` in the first execution.
     pub(super) effects: Option<RefCell<Vec<Effect>>>,
     /// Those within strands, in serial order. Empty in the first execution.
@@ -81,7 +84,7 @@ impl Runner<'_> {
             while self.context.run_jobs(|| false).and_then(|()| self.run_next_task(&frame))? {}
             Ok(())
         };
-        if !self.context.budget().is_interrupted() && run_all().is_err() {
+        if !self.context.budget().is_interrupted() && self.context.run_nested_jobs(run_all).is_err() {
             self.record_exception();
             self.context.budget().interrupt();
         }

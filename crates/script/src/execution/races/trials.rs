@@ -11,6 +11,8 @@
 //! - Unless it differs from the concurrent execution only in the order of racing writes, it has the same local inputs. Unless it
 //!   has the same scalars, all local observations are the same in it, or in the valid execution that confirms it. Neither is
 //!   checked if their trace exceeds a limit.
+//! - If its strands race on local state, it has the [outputs](super::flows) of the concurrent execution, which then stand for the
+//!   observations. The exceptions are updates that exchange their values, and an inconclusive [`Verdict`].
 //! - The reads of all executions are validated with the one that commits.
 
 use std::cell::{Cell, RefCell};
@@ -22,6 +24,7 @@ use super::{
     Replay, Schedule,
     draws::DrawIndexes,
     effects::{Similarity, Summary},
+    flows::{Flow, Roles, Verdict, compare_flows},
     locals::Observations,
 };
 
@@ -50,18 +53,21 @@ pub fn run_checked(
     let has_different_locals = Cell::new(false);
     let mut select_execution = |is_traced| {
         let mut trials = Trials {
-            execute: &mut |schedule, draw_indexes| {
+            execute: &mut |schedule, draw_indexes, flow| {
                 turn.restart();
-                let effects = Some(RefCell::default());
+                let (effects, is_traced) = (Some(RefCell::default()), is_traced && flow.is_none());
+                let flow = flow.map(|flow| Box::new(RefCell::new(flow)));
                 execute(
                     turn,
-                    Replay { schedule, is_traced, effects, max_event_count, draw_indexes, ..Replay::default() },
+                    Replay { schedule, is_traced, flow, effects, max_event_count, draw_indexes, ..Replay::default() },
                 )
             },
             is_traced,
             has_different_locals: &has_different_locals,
             allows_waiting: false,
             by_schedule: FxHashMap::default(),
+            roles: Roles::default(),
+            verdicts: FxHashMap::default(),
             latest_execution: None,
             race: None,
             exceeded_limit: None,
@@ -89,13 +95,15 @@ struct Trial {
 
 /// Executes each schedule when it is first needed.
 struct Trials<'a> {
-    execute: &'a mut dyn FnMut(Schedule, DrawIndexes) -> (Execution, Replay),
+    execute: &'a mut dyn FnMut(Schedule, DrawIndexes, Option<Flow>) -> (Execution, Replay),
     is_traced: bool,
     /// Whether two traced executions have had different local observations. It stands for those of the untraced ones.
     has_different_locals: &'a Cell<bool>,
     allows_waiting: bool,
     /// `None` if the execution has failed.
     by_schedule: FxHashMap<Schedule, Option<Trial>>,
+    roles: Roles,
+    verdicts: FxHashMap<Schedule, Verdict>,
     /// The one whose writes the turn holds.
     latest_execution: Option<(Schedule, Execution)>,
     race: Option<Box<Failure>>,
@@ -106,14 +114,17 @@ impl Trials<'_> {
     fn select_execution(&mut self) -> TrialResult<Execution> {
         self.get_trial(Schedule::Concurrent)?;
         for schedule in CANDIDATES {
-            if !self.has_serial_trial(schedule)? || !self.is_confirmed(schedule)? {
+            if !self.has_serial_trial(schedule)?
+                || !self.is_confirmed(schedule)?
+                || self.has_other_local_value(schedule)?
+            {
                 continue;
             }
             if let Some((_, execution)) = self.latest_execution.take().filter(|(latest, _)| *latest == schedule) {
                 return Ok(execution);
             }
             let draw_indexes = self.get_trial(schedule)?.map(|trial| trial.draw_indexes.clone()).unwrap_or_default();
-            match (self.execute)(schedule, draw_indexes) {
+            match (self.execute)(schedule, draw_indexes, None) {
                 (Execution::Returned(_), replay) if !self.is_serial(&replay) => break,
                 (execution, _) => return Ok(execution),
             }
@@ -141,11 +152,61 @@ impl Trials<'_> {
         let has_same_locals =
             self.compare_locals(schedule, Observations::matches) || self.compare_locals(witness, Observations::matches);
         if concurrent_similarity == Similarity::None
-            && (similarity == Similarity::None || !has_same_locals || self.misses_assignment(schedule)?)
+            && (similarity == Similarity::None
+                || self.misses_assignment(schedule)?
+                || !has_same_locals && self.compare_outputs(schedule)? != Verdict::Equal)
         {
             return Ok(false);
         }
         Ok(similarity >= sufficient || !is_deferred && !self.has_closer_trial(schedule)?)
+    }
+
+    /// Returns whether local state may make `schedule` commit a value other than that of JavaScript.
+    fn has_other_local_value(&mut self, schedule: Schedule) -> TrialResult<bool> {
+        let similarity = self.compare_trials(schedule, Schedule::Concurrent)?;
+        let Some((trial, concurrent)) = self.get_trial_pair(schedule, Schedule::Concurrent) else { return Ok(false) };
+        let (serial_locals, concurrent_locals) = (trial.local_observations, concurrent.local_observations);
+        let locals = serial_locals.merge(concurrent_locals);
+        if similarity == Similarity::Sequences
+            || self.is_traced && !locals.has_race
+            || self.permutes_only_racing_arrays(schedule)
+            || similarity >= Similarity::Scalars && serial_locals.differs_only_in_updates(&concurrent_locals)
+        {
+            return Ok(false);
+        }
+        Ok(match self.compare_outputs(schedule)? {
+            Verdict::Equal | Verdict::Unknown => false,
+            Verdict::Different => true,
+            Verdict::Unexplained => locals.has_hidden_race,
+        })
+    }
+
+    /// Compares the [outputs](super::flows) of `schedule` with those of the concurrent execution.
+    fn compare_outputs(&mut self, schedule: Schedule) -> TrialResult<Verdict> {
+        if let Some(&verdict) =
+            self.verdicts.get(&schedule).or(self.verdicts.values().find(|&&other| other == Verdict::Unknown))
+        {
+            return Ok(verdict);
+        }
+        self.latest_execution = None;
+        let verdict = compare_flows(&mut self.roles, |is_serial, flow| {
+            let schedule = if is_serial { schedule } else { Schedule::Concurrent };
+            let draw_indexes =
+                self.by_schedule[&schedule].as_ref().ok_or(Ok(Verdict::Unexplained))?.draw_indexes.clone();
+            match (self.execute)(schedule, draw_indexes, Some(flow)) {
+                (Execution::Returned(_), replay) => Ok(replay.flow.unwrap_or_default().into_inner()),
+                (Execution::Failed(Failure { code: ErrorCode::LimitExceeded, .. }), _) => Err(Ok(Verdict::Unknown)),
+                (Execution::Failed(failure), _) if failure.code != ErrorCode::Overloaded => {
+                    Err(Ok(Verdict::Unexplained))
+                }
+                // Only a forced branch can lead to it.
+                (Execution::MethodMissing(_), _) => Err(Ok(Verdict::Unexplained)),
+                (execution, _) => Err(Err(Box::new(execution))),
+            }
+        });
+        let verdict = verdict.or_else(|early_result| early_result)?;
+        self.verdicts.insert(schedule, verdict);
+        Ok(verdict)
     }
 
     /// Returns whether the records of `schedule` depend on the order of a strand and the later code of its parent.
@@ -239,11 +300,11 @@ impl Trials<'_> {
 
     fn run_trial(&mut self, schedule: Schedule) -> TrialResult<Option<Trial>> {
         self.latest_execution = None;
-        let (mut execution, mut replay) = (self.execute)(schedule, DrawIndexes::default());
+        let (mut execution, mut replay) = (self.execute)(schedule, DrawIndexes::default(), None);
         let draw_indexes = DrawIndexes::from_serial_order(&replay.draws.take());
         if !draw_indexes.is_identity() && matches!(execution, Execution::Returned(_)) {
             drop((execution, replay));
-            (execution, replay) = (self.execute)(schedule, draw_indexes.clone());
+            (execution, replay) = (self.execute)(schedule, draw_indexes.clone(), None);
         }
         self.race = self.race.take().or(replay.race.take());
         let result = match &execution {
