@@ -1,22 +1,36 @@
-# Open: an empty disk confirms an old copy
+# An empty disk confirmed an old copy
 
 The `last4` tester, a model, reproduced it from a lead. The script is `replication/empty_disk_confirms_old_copy`.
 
 **Symptom.** Nodes 1 and 2 commit while node 3 is down. Node 1 starts on an empty directory, and node 2 on a copy from before that commit.
-The vat then serves without the commit, and the caller gets no error. That happened in 3 of 3 runs, and in one run of 0.2.0.
-With two empty directories the vat stays unavailable, and if node 1 keeps its data, nothing is lost.
-In one run node 1's original directory returned afterwards, and the vat was unavailable for the 20 s that were observed.
+The vat then served without the commit, and the caller got no error. That happened in 3 of 3 runs, and in one run of 0.2.0.
 
-**Cause,** by reading. `record_met_node` counts a heartbeat from any disk of a peer, although an empty one has no witness. `surveyed_voters` skips a voter whose disk is lost.
+**Cause.** A copy counted a heartbeat from any disk of a peer as that peer's check, although an empty one has no witness. Its survey skipped a voter whose disk was lost.
 
-**Why it is open.** Two fixes were written. Neither was merged, because neither had run in the simulator or the end-to-end tests.
+**Fix.** A copy stores the incarnation of each peer that it meets. It votes, follows a leader or founds a vat only once it has met each voter's own disk.
+Until it has caught up, it also casts no vote beside a lost voter, since the disk that it met can have been another old copy.
+`status` counts neither such a replica, nor a leaderless one that waits for an unmet voter of its log, as working.
 
-| Attempt | Result |
-|---|---|
-| A copy records the incarnation of each peer that it meets, and votes or follows only once it has met each voter's own disk. Until it has caught up, it also casts no vote beside a lost voter. Vote requests and snapshot headers then carry incarnations | The script got an outage, and the commit once node 1's directory had returned. So did one run with a damaged directory, and one with five nodes. A salvage had the copy's commits. Of the scripts in `replication/`, only two other known issues failed |
-| Without a change of format: until it has caught up, a copy neither votes nor follows a leader beside a lost voter | The existing tests of replication and of the directory passed. No script was run |
+**Rejected.** Without a change of format, a copy can only refuse while it sees the voter on another disk. After a restart with that node down, it followed a deposed leader.
+It also founded a vat again. The second and third tests below fail with that attempt.
 
-Four of five new tests passed with each. The fifth, with a deposed leader, failed with both. With the second attempt its copy was refuted, so it does not reach that case.
+**A wrong test.** The test with a deposed leader first failed with both attempts. The paused leader still received the original's queued heartbeats, and rightly refuted the copy. The test now drops them.
 
-Both cost availability. A current copy beside an empty disk cannot be told from an old one, so a timeline with three voters would then need a salvage too.
-By reading, neither detects two copies from one stop beside a third replica that has been down since.
+**Cost.** A current copy beside an empty disk cannot be told from an old one. So a timeline with three voters now stays unavailable in that case too, also if both other disks are copies.
+The node logs the remedies: the return of the missing disk, or a salvage, which `replication/unverifiable_copy_is_salvaged` tests.
+Vote requests and snapshot headers carry an incarnation for each voter, in the unreleased version 3 of the peer protocol. A copy stores one more node value.
+
+**Tests.** In `crates/replication/tests/cluster/lost_witness.rs`, these fail without the fix:
+
+1. `empty_disk_does_not_confirm_an_old_copy`
+2. `empty_disk_does_not_let_an_old_copy_follow_a_deposed_leader`
+3. `empty_disk_does_not_confirm_a_copy_from_before_its_replica`
+4. `copy_that_later_proves_old_does_not_confirm_another`
+5. `five_voters_tolerate_an_empty_disk_with_one_old_copy_but_not_with_two`
+6. `current_copy_votes_once_the_missing_disk_returns`
+
+Three more check that disks can still be replaced once the copies have caught up.
+
+**A changed test.** `neither_an_absent_node_nor_an_empty_disk_hides_a_rollback` needed two old copies to serve beside an empty disk. It now empties that disk after the rollback, with the same assertions.
+
+[Two old copies from one stop](bug-two-old-copies.md) still confirm each other.

@@ -27,15 +27,15 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | A copied disk trusts the snapshot of a stale replica | [Reproduced and fixed](bug-copy-trusts-stale-replica.md) |
 | Waiting repeats of one id and uploads of parts have no bound | [Reproduced and fixed](bug-uploads-and-repeats-without-bound.md) |
 | The end of an upgrade overwrites the phase of a fetching query | [Reproduced and fixed](bug-query-hangs-after-failed-upgrade.md) |
+| Old copies of two disks from one stop, beside a third replica that has been down since | [Reproduced, and a known issue](bug-two-old-copies.md) |
+| A copy from before the cluster's founding, beside an empty disk, founds the directory again | Not reproduced on three nodes, in one run each before and after [the fix](bug-empty-disk-confirms-old-copy.md). The copy had its permit and its log's witness, and the third node first its own data and then none. The directory stayed unavailable. A founding needs all nodes, none with a replica, and half of them with a permit |
+| `status` does not show a copied disk that waits for a voter that it has not met | True by reading. [It now counts no such replica](bug-empty-disk-confirms-old-copy.md), if its own log names that voter |
 
 ## Gaps without a script
 
 Each was found by reading, and nobody has reproduced it.
 
-- Old copies of two disks from one stop, beside a third replica that has been down since, may serve rolled-back data.
-- A copy from before the cluster's founding, beside an empty disk, may found the directory again.
 - `finish_upgrade` does not identify its round, so a late upgrade of a failed round may count for the next one.
-- `status` may not show a copied disk that waits for a voter that it has not met.
 - Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
 - Queries that fail on a lost vat may count as slow, and so start the limit on queries.
 - A migration may pass its check by copying one stale field into another, or through a union without a discriminant.

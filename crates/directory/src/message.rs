@@ -260,7 +260,8 @@ pub struct StatusAnswer {
     /// See [`vatline_replication::Replicator::list_lagging_timelines`].
     pub lagging_timelines: Vec<TimelineId>,
     pub led_timelines: Vec<TimelineId>,
-    /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
+    /// The timelines that the sender should host, and of which only another node can give it a replica, or verify its
+    /// copied one. Ascending.
     pub missing_timelines: Vec<TimelineId>,
     pub suspected_nodes: Vec<NodeId>,
     pub has_map: bool,

@@ -39,7 +39,7 @@ fn build_membership() -> Arc<Membership> {
 }
 
 fn list_voters() -> LoggedVoters {
-    smallvec![NodeId(2), NodeId(1)]
+    smallvec![(NodeId(2), Incarnation(4)), (NodeId(1), Incarnation(5))]
 }
 
 fn get_key(name: &str) -> Key {

@@ -13,6 +13,9 @@ use vatline_model::NodeId;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
+/// One disk of one node. A copy has the id of its original.
+pub(crate) type DiskId = (NodeId, Incarnation);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
     pub node: NodeId,
@@ -56,6 +59,10 @@ pub struct Membership {
 impl Membership {
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().filter(|member| member.is_voter).map(|member| member.id.node)
+    }
+
+    pub(crate) fn iter_voter_disks(&self) -> impl Iterator<Item = DiskId> {
+        self.members.iter().filter(|member| member.is_voter).map(|member| (member.id.node, member.incarnation))
     }
 
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {

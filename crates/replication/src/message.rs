@@ -6,7 +6,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{NodeId, TimelineId, Timestamp, append_encoded};
+use vatline_model::{TimelineId, Timestamp, append_encoded};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -14,12 +14,13 @@ use crate::{
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
+    membership::DiskId,
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
 
-/// The nodes that vote in the sender's membership, or in a later one in its log. A copied disk needs to have met them.
-pub(crate) type LoggedVoters = SmallVec<[NodeId; 6]>;
+/// The disks that vote in the sender's membership, or in a later one in its log. A copied disk needs to have met them.
+pub(crate) type LoggedVoters = SmallVec<[DiskId; 3]>;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

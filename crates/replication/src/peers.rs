@@ -20,6 +20,7 @@ use crate::{
     GroupMember, Incarnation, Membership,
     degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
+    membership::DiskId,
     message::Heartbeat,
     record::StoredPeer,
 };
@@ -94,6 +95,9 @@ impl Peer {
 pub(crate) struct CopyCheck {
     /// The nodes that have had the chance to object.
     pub met_nodes: BTreeSet<NodeId>,
+    /// The disks on which `met_nodes` had that chance. It is stored apart.
+    #[serde(skip)]
+    pub met_disks: Vec<DiskId>,
     /// See [`crate::Replicator::set_generations_at_copy`].
     pub first_later_vat: Option<TimelineId>,
     /// Indexed by timeline id, and empty without `first_later_vat`. It is stored apart, because `met_nodes` changes often.
@@ -244,8 +248,18 @@ impl Peers {
     /// Returns true if this node's disk is a copy, its original can have known `timeline`, and `node` has not had the
     /// chance to object to it.
     pub fn can_refute_copy(&self, node: NodeId, timeline: TimelineId) -> bool {
-        let Some(check) = self.copy_check.as_ref().filter(|_| node != self.own_node) else { return false };
-        !check.met_nodes.contains(&node) && check.first_later_vat.is_none_or(|first_vat| timeline < first_vat)
+        self.find_copy_check(node, timeline).is_some_and(|check| !check.met_nodes.contains(&node))
+    }
+
+    /// Like [`Self::can_refute_copy`], for the `disk` of a voter. Another disk of its node has not witnessed what the
+    /// original of this disk has sent to that voter.
+    pub fn can_disk_refute_copy(&self, disk: DiskId, timeline: TimelineId) -> bool {
+        self.find_copy_check(disk.0, timeline).is_some_and(|check| !check.met_disks.contains(&disk))
+    }
+
+    fn find_copy_check(&self, node: NodeId, timeline: TimelineId) -> Option<&CopyCheck> {
+        let check = self.copy_check.as_ref().filter(|_| node != self.own_node);
+        check.filter(|check| check.first_later_vat.is_none_or(|first_vat| timeline < first_vat))
     }
 
     /// Returns true if this node's disk is a copy, and its original can have run during `generation` of `timeline`.
@@ -262,6 +276,15 @@ impl Peers {
         let unmet_nodes: Vec<_> = voters.iter().copied().filter(|&node| self.can_refute_copy(node, timeline)).collect();
         unmet_nodes.iter().for_each(|&node| self.start_handshake(node));
         !unmet_nodes.is_empty()
+    }
+
+    /// Like [`Self::await_unmet_voters`], but each voter must have been met on its own disk. It guards votes and
+    /// acknowledgements.
+    pub fn await_unmet_disks(&mut self, timeline: TimelineId, voters: impl IntoIterator<Item = DiskId>) -> bool {
+        let unmet_disks: Vec<_> =
+            voters.into_iter().filter(|&disk| self.can_disk_refute_copy(disk, timeline)).collect();
+        unmet_disks.iter().for_each(|&(node, _)| self.start_handshake(node));
+        !unmet_disks.is_empty()
     }
 
     pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {

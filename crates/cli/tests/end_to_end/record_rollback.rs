@@ -128,11 +128,16 @@ fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
         });
         cluster.run(&["call", &account, "deposit", "1"]);
         let request = json!({"cursor": follow_to_deposit(&cluster, early_cursor, 1)}).to_string();
-        stop_and_copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+        copy_directories(&cluster, &[1, 2, 3], "copy", "data");
         if has_empty_disk {
+            // Copies that have not caught up cast no vote beside an empty disk.
+            let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
+            wait_until(is_replicated);
+            cluster.run(&["cluster", "stop", "--node", "3"]);
             fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
+            start_node(&cluster, 3);
+            wait_until(is_replicated);
         }
-        cluster.run(&["cluster", "start"]);
         cluster.run(&["cluster", "stop", "--node", "2"]);
         wait_until(|| {
             let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &request);

@@ -71,7 +71,8 @@ impl Hosting {
     pub fn list_missing_timelines(&self, context: &Context, replicator: &Replicator) -> Vec<TimelineId> {
         let assignments = context.map.assignments().filter(|_| self.is_map_verified);
         let assigned = assignments.filter(|(_, assignment)| assignment.hosts().contains(&context.node_id));
-        assigned.map(|(timeline, _)| timeline).filter(|&timeline| replicator.is_replica_missing(timeline)).collect()
+        let is_missing = |&id: &TimelineId| replicator.is_replica_missing(id) || replicator.is_unverifiable_copy(id);
+        assigned.map(|(timeline, _)| timeline).filter(is_missing).collect()
     }
 
     /// Called when the assignment of `timeline` has changed.

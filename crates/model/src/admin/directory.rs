@@ -13,6 +13,7 @@ pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 
 /// Explains [`ClusterStatus::lost_timelines`], and names the remedies.
 pub const LOST_TIMELINES_MESSAGE: &str = "the data directories of most replicas of a timeline are missing or damaged, \
+    or are copies that only those could verify, \
     and it is not created again, because it may have committed calls. If the files still exist, for example on a \
     volume that is not mounted, stop those nodes, put their data directories back and start them. Otherwise restore a \
     backup with `vatline restore`, or create an empty cluster in a new --cluster directory";
@@ -171,7 +172,7 @@ pub struct ClusterStatus {
     pub unavailable_timelines: Vec<TimelineId>,
     /// Timelines with fewer working replicas than they should have, including the unavailable ones.
     pub under_replicated_timelines: Vec<TimelineId>,
-    /// The unavailable timelines of which a majority of the nodes run without a replica.
+    /// The unavailable timelines of which a majority of the nodes run without a replica, or with an unverifiable copy.
     #[serde(default)]
     pub lost_timelines: Vec<TimelineId>,
     pub prepared_count: u64,

@@ -6,11 +6,8 @@
 //! A snapshot or a leader's entries do not end the checks, because their sender can be stale. Only a membership of a
 //! generation that began after the copy was detected does: a log that has applied it holds every commit of the original.
 
-use smallvec::SmallVec;
-use vatline_model::NodeId;
-
 use super::Replica;
-use crate::{Membership, ReplicaId, context::Context, message::ReplicaMessage};
+use crate::{Membership, ReplicaId, context::Context, membership::DiskId, message::ReplicaMessage};
 
 impl Replica {
     /// Returns true if `message` asks for an acknowledgement that this replica must withhold. It then requests the
@@ -35,7 +32,6 @@ impl Replica {
     /// Takes the `membership` that `sender` has applied. If `sender` does not lead yet, its election will follow the last
     /// vote of the original, so the result holds for all of its terms.
     pub(super) fn check_leader(&mut self, context: &mut Context, sender: ReplicaId, membership: &Membership) {
-        let voters: SmallVec<[_; 6]> = membership.voters().collect();
         let is_exempt = !context.peers.can_original_know(self.timeline, membership.generation);
         if is_exempt && self.may_lack_original_commits(context) && !self.exempt_candidates.contains(&sender) {
             self.exempt_candidates.push(sender);
@@ -44,7 +40,7 @@ impl Replica {
             && !self.is_awaiting_member(context)
             && (is_exempt
                 || !membership.is_voter(self.member.id)
-                || !context.peers.await_unmet_voters(self.timeline, &self.member, &voters))
+                || !context.peers.await_unmet_disks(self.timeline, membership.iter_voter_disks()))
         {
             self.checked_leader_id = sender.to_raft_id();
             // A leader answers with a probe, without waiting for its next tick.
@@ -62,11 +58,11 @@ impl Replica {
         &mut self,
         context: &mut Context,
         candidate: ReplicaId,
-        voters: &[NodeId],
+        voters: &[DiskId],
     ) -> bool {
         let is_awaiting = self.may_lack_original_commits(context)
             && !self.exempt_candidates.contains(&candidate)
-            && context.peers.await_unmet_voters(self.timeline, &self.member, voters);
+            && context.peers.await_unmet_disks(self.timeline, voters.iter().copied());
         if is_awaiting {
             self.send_message(context, candidate, ReplicaMessage::MembershipRequest);
         } else {
@@ -79,10 +75,10 @@ impl Replica {
     /// Like [`Self::await_candidate_check`], for this replica's own campaign. Its voters are already watched.
     pub(super) fn has_unmet_voter(&self, context: &Context) -> bool {
         self.may_lack_original_commits(context)
-            && self.list_logged_voters().iter().any(|&node| context.peers.can_refute_copy(node, self.timeline))
+            && self.list_logged_voters().iter().any(|&disk| context.peers.can_disk_refute_copy(disk, self.timeline))
     }
 
-    fn may_lack_original_commits(&self, context: &Context) -> bool {
+    pub(super) fn may_lack_original_commits(&self, context: &Context) -> bool {
         context.peers.can_original_know(self.timeline, self.member.generation)
             && context.peers.can_original_know(self.timeline, self.membership().generation)
     }

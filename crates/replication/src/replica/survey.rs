@@ -69,22 +69,43 @@ impl Replica {
         })
     }
 
+    /// Returns true if the disk is a copy that has not caught up, and another voter's disk is empty or has proved old. A
+    /// commit can then have been only on that disk, on the original of this one, and on those of other copies.
+    fn is_survey_impossible(&self, context: &Context) -> bool {
+        context.is_disk_copied
+            && self.is_surveying()
+            && self.may_lack_original_commits(context)
+            && self.has_lost_voter(context)
+    }
+
+    fn has_lost_voter(&self, context: &Context) -> bool {
+        self.other_members().any(|member| member.is_voter && context.peers.is_lost(member))
+    }
+
+    /// See [`crate::Replicator::is_unverifiable_copy`].
+    pub fn is_unverifiable_copy(&self, context: &Context) -> bool {
+        self.is_vote_withheld(context) && self.has_lost_voter(context)
+    }
+
     /// Returns true if this replica may help to elect a log that ends at `last`.
     pub(super) fn can_support_log(&self, context: &Context, last: LogPosition) -> bool {
-        self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
+        !self.is_survey_impossible(context)
+            && self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
     }
 
     pub fn list_logged_voters(&self) -> LoggedVoters {
-        let mut voters: LoggedVoters = self.membership().voters().collect();
-        self.iter_pending_memberships().for_each(|(_, next)| voters.extend(next.voters()));
-        voters.sort_unstable();
+        let mut voters: LoggedVoters = self.membership().iter_voter_disks().collect();
+        self.iter_pending_memberships().for_each(|(_, next)| voters.extend(next.iter_voter_disks()));
+        voters.sort_unstable_by_key(|&(node, incarnation)| (node, incarnation.0));
         voters.dedup();
         voters
     }
 
-    /// Returns true if this replica votes for nobody, because its disk is a copy and a voter has not answered.
+    /// Returns true if this replica votes for nobody, because its disk is a copy and a voter is lost, unmet or silent.
     pub fn is_vote_withheld(&self, context: &Context) -> bool {
-        context.is_disk_copied && self.surveyed_voters(context).any(|(_, answer)| answer.is_none())
+        self.is_survey_impossible(context)
+            || (self.has_unmet_voter(context) && self.get_live_leader(context).is_none())
+            || (context.is_disk_copied && self.surveyed_voters(context).any(|(_, answer)| answer.is_none()))
     }
 
     /// Asks the voters that have not answered, and those that are ahead, because a leader may have truncated their logs.

@@ -7,7 +7,9 @@
 use vatline_model::{Key, NodeId, TimelineId};
 
 use super::Replicator;
-use crate::GroupMember;
+use crate::{GroupMember, membership::DiskId};
+
+const REPORT_INTERVAL_TICK_COUNT: u32 = 20;
 
 /// Returns the key of the node value that holds [`crate::peers::Peers::copy_check`].
 pub(super) fn get_met_nodes_key() -> Key {
@@ -19,7 +21,34 @@ pub(super) fn get_generations_key() -> Key {
     Key::from(&b"\x7fgenerations"[..])
 }
 
+/// Returns the key of the node value that holds [`crate::peers::CopyCheck::met_disks`].
+pub(super) fn get_met_disks_key() -> Key {
+    Key::from(&b"\x7fmet-disks"[..])
+}
+
 impl Replicator {
+    /// Returns true if the replica of `timeline` is a copy that votes for nobody, because another voter has lost its disk.
+    pub fn is_unverifiable_copy(&self, timeline: TimelineId) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.is_unverifiable_copy(&self.context))
+    }
+
+    pub(super) fn report_unverifiable_copies(&mut self) {
+        // A disk that has caught up does not visit its replicas for this. The status still reports them.
+        if !self.context.is_disk_copied {
+            return;
+        }
+        self.liveness.copy_tick_count += 1;
+        if self.liveness.copy_tick_count.is_multiple_of(REPORT_INTERVAL_TICK_COUNT)
+            && let Some(first_timeline) = self.replicas.keys().filter(|&&id| self.is_unverifiable_copy(id)).min()
+        {
+            tracing::error!(
+                %first_timeline,
+                "the data directory is a copy that may lack commits, and another voter's is missing, damaged or old, so \
+                 this replica does not vote; start that voter on its current data directory, or run `vatline backup --salvage`"
+            );
+        }
+    }
+
     /// Returns true from the detection of a copy until [`Self::set_generations_at_copy`].
     pub fn needs_first_vat_after_copy(&self) -> bool {
         self.context.peers.copy_check.as_ref().is_some_and(|check| check.first_later_vat.is_none())
@@ -49,9 +78,11 @@ impl Replicator {
             && self.context.peers.await_unmet_voters(timeline, member, voters)
     }
 
-    /// Follows a heartbeat in which `node` has not objected to this disk.
-    pub(super) fn record_met_node(&mut self, node: NodeId) {
-        if self.context.peers.copy_check.as_mut().is_some_and(|check| check.met_nodes.insert(node)) {
+    /// Follows a heartbeat in which a peer on `disk` has not objected to this node's disk.
+    pub(super) fn record_met_disk(&mut self, disk: DiskId) {
+        if let Some(check) = self.context.peers.copy_check.as_mut().filter(|check| !check.met_disks.contains(&disk)) {
+            check.met_nodes.insert(disk.0);
+            check.met_disks.push(disk);
             self.store_met_nodes();
         }
     }
@@ -64,6 +95,8 @@ impl Replicator {
     fn store_met_nodes(&mut self) {
         let check = self.context.peers.copy_check.as_ref();
         let encoded = check.map(|check| postcard::to_stdvec(check).expect("ids are serializable").into());
+        let disks = check.map(|check| postcard::to_stdvec(&check.met_disks).expect("ids are serializable").into());
+        self.put_node_value(get_met_disks_key(), disks);
         self.put_node_value(get_met_nodes_key(), encoded);
     }
 }

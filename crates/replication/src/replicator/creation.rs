@@ -59,7 +59,10 @@ impl Creation {
 
     /// Returns true if this disk is a copy, and a founder may know that its original has had the replica.
     fn awaits_copy_check(&self, context: &Context, timeline: TimelineId) -> bool {
-        self.nodes.iter().any(|&node| context.peers.can_refute_copy(node, timeline))
+        self.nodes.iter().enumerate().any(|(index, &node)| match &self.founding_disks {
+            Some(disks) => context.peers.can_disk_refute_copy((node, disks[index]), timeline),
+            None => context.peers.can_refute_copy(node, timeline),
+        })
     }
 }
 

@@ -29,6 +29,8 @@ pub(super) struct Liveness {
     /// The other member of a cluster of two. They share no timeline, and exchange heartbeats to compare their clocks.
     pub clock_peer: Option<NodeId>,
     pub disk_check: DiskCheck,
+    /// For how many ticks the disk has been a copy that has not caught up.
+    pub copy_tick_count: u32,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -117,7 +119,7 @@ impl Replicator {
             self.send_heartbeat(sender, None);
         }
         if is_new_boot {
-            self.record_met_node(sender);
+            self.record_met_disk((sender, heartbeat.boot.incarnation));
         }
         self.update_peer_health(sender, is_new_boot);
     }
@@ -283,6 +285,7 @@ impl Replicator {
         }
         self.creations.handle_tick();
         self.tick_disk_check();
+        self.report_unverifiable_copies();
         self.tick_snapshots();
         self.tick_checkpoints();
         self.expire_pins();

@@ -10,6 +10,7 @@ mod followers;
 mod harness;
 mod history;
 mod large_batches;
+mod lost_witness;
 mod membership;
 mod memory;
 mod random_faults;

@@ -136,6 +136,7 @@ impl Replicator {
         header: SnapshotHeader,
     ) -> Result<(), SnapshotReply> {
         let SnapshotHeader { leader_term, recipient: member, state, voters } = header;
+        let voters: Vec<_> = voters.iter().map(|&(node, _)| node).collect();
         if !self.can_host(timeline, &member, &state.membership) || self.may_have_lost_voter(timeline, &member, &voters)
         {
             return Err(SnapshotReply::Refused);
