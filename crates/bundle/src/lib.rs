@@ -28,6 +28,8 @@ const MAGIC: &[u8; 4] = b"VATB";
 pub const FORMAT_VERSION: u32 = 3;
 /// Ends a bundle that has [`Schema::accepts_changed_source`].
 const CHANGED_SOURCE_MARKER: u8 = 1;
+/// Precedes [`Schema::enum_member_origins`], which is omitted if it is empty.
+const ENUM_ORIGINS_MARKER: u8 = 2;
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
 /// The values that [`RUNTIME_MODULE`] exports.
@@ -162,6 +164,10 @@ impl Bundle {
             header,
         )
         .expect("writing to a vector cannot fail");
+        if !self.schema.enum_member_origins.is_empty() {
+            encoded = postcard::to_extend(&(ENUM_ORIGINS_MARKER, &self.schema.enum_member_origins), encoded)
+                .expect("writing to a vector cannot fail");
+        }
         encoded.extend(self.schema.accepts_changed_source.then_some(CHANGED_SOURCE_MARKER));
         encoded.into()
     }
@@ -177,11 +183,14 @@ impl Bundle {
             1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
             2 => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
             _ => {
-                let (members, messages, has_earlier_format, upgrade_details, rest);
+                let (members, messages, has_earlier_format, upgrade_details, mut rest);
                 (
                     (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format, upgrade_details),
                     rest,
                 ) = postcard::take_from_bytes(schema)?;
+                if let Some(origins) = rest.strip_prefix(&[ENUM_ORIGINS_MARKER]) {
+                    (bundle.schema.enum_member_origins, rest) = postcard::take_from_bytes(origins)?;
+                }
                 bundle.schema.accepts_changed_source = rest == [CHANGED_SOURCE_MARKER];
                 bundle.schema = Schema { members, messages, has_earlier_format, ..bundle.schema };
                 bundle.schema.set_upgrade_details(upgrade_details);

@@ -1,13 +1,15 @@
 //! Describes what the objects of a class store, so that a deploy can compare it with what earlier code stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{Content, Declaration, FieldOrigin, FieldShape, Guard, MemberDetails, NameUse, Schema, ValueType};
+use vatline_bundle::{
+    Content, Declaration, EnumMemberOrigin, FieldOrigin, FieldShape, Guard, MemberDetails, NameUse, Schema, ValueType,
+};
 
 use crate::{
     classes::{
@@ -16,7 +18,7 @@ use crate::{
     },
     counter_bounds::BoundDescriber,
     diagnostics::Report,
-    graph::Graph,
+    graph::{Definition, Graph},
     guards::{GuardBuilder, Variable},
     initializers::{describe_initializers, list_initializers},
     migrations::{declares_version, describe_migration},
@@ -51,7 +53,35 @@ pub(crate) fn describe_schema<'a>(graph: &Graph<'a>, table: &ClassTable<'a>, rep
         details.retain(|_, details| *details != MemberDetails::default());
         schema.members.extend(details.into_iter().map(|(name, details)| ((class.name.to_owned(), name), details)));
     }
+    schema.enum_member_origins = describe_enum_origins(graph, &schema);
     schema
+}
+
+/// Returns [`Schema::enum_member_origins`] for the members that the fields and methods of `schema` use.
+fn describe_enum_origins(graph: &Graph, schema: &Schema) -> BTreeMap<String, EnumMemberOrigin> {
+    let fields = schema.declarations.iter().flat_map(|declaration| &declaration.fields);
+    let used_names: BTreeSet<_> = (fields.flat_map(|field| field.content.list_types()))
+        .flat_map(|value_type| value_type.enum_members.keys())
+        .chain(schema.members.values().flat_map(|details| details.enum_members.keys()))
+        .collect();
+    let mut origins = BTreeMap::new();
+    for module in &graph.modules {
+        for (_, definition) in module.list_definitions() {
+            let Definition::Enum(_, declaration) = definition else { continue };
+            let origin = EnumMemberOrigin {
+                is_merged: module.iter_merged_enums(declaration).any(|part| part.span.start < declaration.span.start),
+                is_ambient: declaration.declare || module.file.source_type.is_typescript_definition(),
+                is_type_only: !module.has_code,
+            };
+            for member in &declaration.body.members {
+                let name = format!("{}.{}", declaration.id.name, member.id.static_name());
+                if (origin.is_merged || origin.is_ambient) && used_names.contains(&name) {
+                    origins.insert(name, origin);
+                }
+            }
+        }
+    }
+    origins
 }
 
 fn describe_class<'a>(

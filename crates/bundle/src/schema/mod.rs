@@ -53,6 +53,19 @@ pub struct Schema {
     /// The [`ValueType::enum_names`] of [`crate::Bundle::guards`].
     #[serde(skip)]
     pub parameter_enum_names: EnumNames,
+    /// By the key in [`ValueType::enum_members`]. It has only the merged and the ambient members.
+    #[serde(skip)]
+    pub enum_member_origins: BTreeMap<String, EnumMemberOrigin>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EnumMemberOrigin {
+    /// It is not in the enum's first declaration, so the guards of formats 1 and 2 lack it.
+    pub is_merged: bool,
+    /// Its declaration has no code, so the modules of format 1 lack it.
+    pub is_ambient: bool,
+    /// Its module only supplies types, so only the modules of format 1 can have it.
+    pub is_type_only: bool,
 }
 
 pub type EnumNames = BTreeMap<GuardId, BTreeSet<String>>;

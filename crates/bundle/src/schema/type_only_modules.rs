@@ -18,13 +18,27 @@ use crate::{Bundle, Guard, GuardId};
 pub(super) fn find_changed_enum(earlier: &Bundle, later: &Bundle) -> Option<String> {
     let is_format_1 = earlier.schema.histories.is_empty();
     let definitions = if is_format_1 { list_enum_definitions(earlier) } else { Vec::new() };
+    let later_definitions = if is_format_1 { list_enum_definitions(later) } else { Vec::new() };
+    let removed = Vec::from_iter(definitions.iter().filter(|other| !later_definitions.contains(other)).cloned());
+    // An ambient enum has no code, so a definition that `later` still has is another one.
+    let get_definitions = |name: &str| match later.schema.enum_member_origins.get(name) {
+        Some(origin) if origin.is_ambient => &removed[..],
+        _ => &definitions[..],
+    };
+    // The earlier guard lacks a merged member, so only the earlier code can show that its value is unchanged.
+    let can_omit_member = |name: &str| {
+        let origin = later.schema.enum_member_origins.get(name);
+        origin.is_some_and(|origin| origin.is_merged && !origin.is_ambient && (is_format_1 || !origin.is_type_only))
+    };
     let stored_types = list_types(earlier);
     list_types(later).iter().find_map(|(key @ (class_name, member_name, _), expected)| {
         let is_refined = later.schema.get_member(class_name, member_name).is_some_and(|member| member.is_refined);
-        if !is_refined && stored_types.get(key).is_some_and(|stored| has_changed_literals(stored, expected)) {
+        if !is_refined
+            && stored_types.get(key).is_some_and(|stored| has_changed_literals(stored, expected, can_omit_member))
+        {
             return Some(format!("the literals in the type of {class_name}.{}", format_field_name(member_name)));
         }
-        find_changed_member(&definitions, expected).map(|name| format!("the value of {name}"))
+        find_changed_member(get_definitions, expected).map(|name| format!("the value of {name}"))
     })
 }
 
@@ -45,15 +59,22 @@ fn list_types(bundle: &Bundle) -> BTreeMap<(&str, &str, usize), ValueType> {
 }
 
 /// Returns whether `expected` has enum members whose names `stored` lacks, and replaces one of its sequences of literals.
-/// A guard lists the values of an enum in the order of their declaration.
-fn has_changed_literals(stored: &ValueType, expected: &ValueType) -> bool {
-    let has_extra_sequence = |value_type, other| {
-        let others = list_literal_sequences(other);
-        list_literal_sequences(value_type).iter().any(|literals| !others.contains(literals))
+/// A guard lists the values of an enum in the order of their declaration. `stored` may lack those that pass `can_omit_member`.
+fn has_changed_literals(stored: &ValueType, expected: &ValueType, can_omit_member: impl Fn(&str) -> bool) -> bool {
+    let merged_members = expected.enum_members.iter().filter(|(name, _)| can_omit_member(name));
+    // `keyof typeof` lists the names.
+    let merged_literals = Vec::from_iter(merged_members.flat_map(|(name, value)| {
+        [value.clone(), Guard::StringLiteral(name.split_once('.').unwrap_or_default().1.into())]
+    }));
+    let is_unchanged = |earlier: &[&Guard], later: &[&Guard]| {
+        let mut earlier = earlier.iter().peekable();
+        later.iter().all(|literal| earlier.next_if_eq(&literal).is_some() || merged_literals.contains(literal))
+            && earlier.next().is_none()
     };
+    let [earlier_sequences, later_sequences] = [stored, expected].map(list_literal_sequences);
     expected.enum_members.keys().any(|name| !is_tuple_name(name) && !stored.enum_members.contains_key(name))
-        && has_extra_sequence(stored, expected)
-        && has_extra_sequence(expected, stored)
+        && earlier_sequences.iter().any(|earlier| !later_sequences.iter().any(|later| is_unchanged(earlier, later)))
+        && later_sequences.iter().any(|later| !earlier_sequences.iter().any(|earlier| is_unchanged(earlier, later)))
 }
 
 fn list_literal_sequences(value_type: &ValueType) -> Vec<Vec<&Guard>> {
@@ -68,12 +89,16 @@ fn is_literal(guard: &Guard) -> bool {
     matches!(guard, Guard::NumberLiteral(_) | Guard::StringLiteral(_))
 }
 
-/// Returns an enum member of `expected` that has another value in each of the `definitions` that can be its enum: those
+/// Returns an enum member of `expected` that has another value in each of the definitions that can be its enum: those
 /// with the enum's name, or else all, if one has only names and values of the enum, as before a rename.
-fn find_changed_member<'a>(definitions: &[EnumDefinition], expected: &'a ValueType) -> Option<&'a String> {
+fn find_changed_member<'a, 'b>(
+    get_definitions: impl Fn(&str) -> &'b [EnumDefinition],
+    expected: &'a ValueType,
+) -> Option<&'a String> {
     let is_changed = |(name, value): &(&String, &Guard)| {
         let (enum_name, member_name) = name.rsplit_once('.').unwrap_or_default();
-        let mut candidates = Vec::from_iter(definitions.iter().filter(|other| other.members.contains_key(member_name)));
+        let mut candidates =
+            Vec::from_iter(get_definitions(name).iter().filter(|other| other.members.contains_key(member_name)));
         if candidates.iter().any(|other| other.name == enum_name) {
             candidates.retain(|other| other.name == enum_name);
         } else {
@@ -92,6 +117,7 @@ fn find_changed_member<'a>(definitions: &[EnumDefinition], expected: &'a ValueTy
 }
 
 /// An enum or an object literal.
+#[derive(Clone, PartialEq)]
 struct EnumDefinition {
     /// That of the variable whose initializer contains it.
     name: String,
@@ -104,6 +130,7 @@ fn list_enum_definitions(bundle: &Bundle) -> Vec<EnumDefinition> {
     for module in &bundle.modules {
         collector.visit_program(&Parser::new(&allocator, &module.code, SourceType::mjs()).parse().program);
     }
+    collector.definitions.retain(|definition| !definition.members.is_empty());
     collector.definitions
 }
 
@@ -115,16 +142,29 @@ struct EnumCollector {
     definitions: Vec<EnumDefinition>,
 }
 
-impl<'a> Visit<'a> for EnumCollector {
-    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
-        let variable_name = declarator.id.get_identifier_name().map(|name| name.to_string()).unwrap_or_default();
+impl EnumCollector {
+    fn collect_initializer(&mut self, variable_name: String, walk_initializer: impl FnOnce(&mut Self)) {
         let mut collector = Self { variable_name, ..Self::default() };
-        walk::walk_variable_declarator(&mut collector, declarator);
+        walk_initializer(&mut collector);
         self.definitions.extend(collector.definitions);
         self.definitions.push(EnumDefinition { name: collector.variable_name, members: collector.assigned_members });
     }
+}
+
+impl<'a> Visit<'a> for EnumCollector {
+    fn visit_variable_declarator(&mut self, declarator: &VariableDeclarator<'a>) {
+        let variable_name = declarator.id.get_identifier_name().map(|name| name.to_string()).unwrap_or_default();
+        self.collect_initializer(variable_name, |collector| walk::walk_variable_declarator(collector, declarator));
+    }
 
     fn visit_assignment_expression(&mut self, assignment: &AssignmentExpression<'a>) {
+        // A further declaration of an enum is `State = function (State) { ... }(State || {})`.
+        if let AssignmentTarget::AssignmentTargetIdentifier(variable) = &assignment.left
+            && let Expression::CallExpression(call) = assignment.right.without_parentheses()
+        {
+            return self
+                .collect_initializer(variable.name.to_string(), |collector| collector.visit_call_expression(call));
+        }
         if let AssignmentTarget::ComputedMemberExpression(member) = &assignment.left
             && let Expression::StringLiteral(name) = &member.expression
         {

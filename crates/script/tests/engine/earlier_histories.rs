@@ -273,6 +273,54 @@ fn the_first_deploy_over_format_1_needs_the_unchanged_values_of_a_type_only_modu
 }
 
 #[test]
+fn the_first_deploy_compares_the_further_declarations_of_an_enum_with_the_earlier_code() {
+    const IMPORT: &str = "import './types.ts';";
+    let unchanged = "export enum State { Free, Sold } export enum State { Lost = 2 }";
+    let plan_deploy = |[earlier_import, later_import]: [&str; 2], has_history: bool, types: &str| {
+        // Earlier compilers derived the guard from the first declaration.
+        let mut earlier = compile_with_state(earlier_import, "setStates(states: (0 | 1)[]) {}", unchanged);
+        if has_history {
+            let plan = DeployPlan::new(&earlier.to_application(), None, DeployNumber(1)).unwrap();
+            earlier = Bundle::decode(&plan.application.bundle).unwrap();
+        }
+        earlier.schema.members.clear();
+        plan_first_deploy(earlier, &compile_with_state(later_import, "setStates(states: State[]) {}", types))
+    };
+    for (imports, has_history) in [([IMPORT; 2], true), ([IMPORT; 2], false), ([IMPORT, ""], false)] {
+        plan_deploy(imports, has_history, unchanged).unwrap();
+        for (old_text, new_text) in
+            [("Sold", "Sold = 3"), ("Free, Sold", "Free = 1, Sold = 0"), ("Lost = 2", "Held = 2, Lost")]
+        {
+            let message = plan_deploy(imports, has_history, &unchanged.replace(old_text, new_text)).unwrap_err();
+            assert!(message.contains("an earlier release deployed"), "{message}");
+        }
+    }
+    let message = plan_deploy([""; 2], true, &unchanged.replace("Lost = 2", "Held = 2, Lost")).unwrap_err();
+    assert!(message.contains("changes the literals in the type of Root.setStates"), "{message}");
+}
+
+#[test]
+fn the_first_deploy_over_format_1_distinguishes_an_ambient_enum_from_an_object() {
+    let ranks = "const RANKS = { Free: 1, Sold: 0 };";
+    let [ambient, plain, exchanged] = [
+        "export declare const enum State { Free = 0, Sold = 1 }",
+        "export enum State { Free, Sold }",
+        "enum Sale { Sold, Free } export type State = Sale;",
+    ];
+    let plan_deploy = |earlier_types, later_types| {
+        let mut earlier =
+            compile_with_state(&format!("import './types.ts'; {ranks}"), "state?: unknown;", earlier_types);
+        earlier.schema.members.clear();
+        plan_first_deploy(earlier, &compile_with_state(ranks, "state?: State;", later_types))
+    };
+    plan_deploy(ambient, ambient).unwrap();
+    for (earlier_types, later_types) in [(exchanged, ambient), ("export type State = 0 | 1;", plain)] {
+        let message = plan_deploy(earlier_types, later_types).unwrap_err();
+        assert!(message.contains("changes the value of State.Free"), "{message}");
+    }
+}
+
+#[test]
 fn the_rewrites_of_a_later_compiler_are_no_change_of_the_source() {
     let source = "const CENTS = 100; enum Price { Unknown = -1, Album = Math.max(CENTS, 1) }
         const Tariff = class { #rate = 1; getRate() { return this.#rate; } };
