@@ -20,7 +20,8 @@ use vatline_model::{
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const CHUNK_DIRECTORY: &str = "chunks";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 has the same layout, but only the rows that release 0.2.0 can read.
+const FORMAT_VERSION: u32 = 2;
 const KEY_CONTEXT: &str = "vatline backup manifest 1";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,8 +92,8 @@ impl ManifestFile {
         }
         let Header { format_version } = serde_json::from_slice(encoded)?;
         ensure!(
-            format_version == FORMAT_VERSION,
-            "the backup has format_version={format_version}, but this release supports format_version={FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&format_version),
+            "the backup has format_version={format_version}, but this release supports versions 1 to {FORMAT_VERSION}"
         );
         let file: Self = serde_json::from_slice(encoded)?;
         ensure!(file.manifest.compute_hash() == file.blake3, "the contents do not match their checksum");

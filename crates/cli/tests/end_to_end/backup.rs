@@ -309,7 +309,9 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     assert_edit_is_refused(&chunk, &|bytes| bytes[50] ^= 1, "does not match its checksum");
     assert_edit_is_refused(&chunk, &|bytes| bytes.truncate(50), "byte_count=50");
     assert_edit_is_refused(&manifest, &replace_text("\"row_count\": 0", "\"row_count\": 1"), "their checksum");
-    assert_edit_is_refused(&manifest, &replace_text("version\": 1", "version\": 2"), "format_version=2");
+    // Releases 0.1.0 and 0.2.0 would restore version 1, and misread its rows.
+    assert!(fs::read_to_string(&manifest).unwrap().contains("\"format_version\": 2"));
+    assert_edit_is_refused(&manifest, &replace_text("format_version\": 2", "format_version\": 3"), "format_version=3");
     assert_edit_is_refused(&directory.join("cluster.key"), &|bytes| *bytes = vec![b'0'; 64], "is not the key");
     restored.run(&["restore", &path, "--verify-only"]);
 
