@@ -93,7 +93,8 @@ fn compute_patch(row_index: usize, cell_index: usize, old: &[u8], new: &[u8]) ->
 }
 
 impl Amendment {
-    /// Returns `None` unless `executed` locks exactly what `prepared` does, and differs only in the values that it puts.
+    /// Returns `None` unless `executed` locks exactly what `prepared` does, and differs only in the values that it puts,
+    /// for which `prepared` has reserved room.
     pub fn from_values(prepared: &Footprint, executed: &Footprint) -> Option<Self> {
         let has_same_outputs = prepared.rows.len() == executed.rows.len()
             && prepared.scans.iter().map(|scan| &scan.range).eq(executed.scans.iter().map(|scan| &scan.range))
@@ -105,6 +106,7 @@ impl Amendment {
         for (row_index, ((old_key, old), (new_key, new))) in prepared.rows.iter().zip(&executed.rows).enumerate() {
             let get_shape = |row: &RowFootprint| (row.base, row.is_read_whole, row.cells.len());
             (old_key == new_key && get_shape(old) == get_shape(new)).then_some(())?;
+            (new.compute_max_growth(false) <= old.compute_max_growth(true)).then_some(())?;
             for (cell_index, (old, new)) in old.cells.iter().zip(&new.cells).enumerate() {
                 (old.column == new.column && old.is_read == new.is_read).then_some(())?;
                 match (&old.write, &new.write) {
@@ -201,6 +203,17 @@ mod tests {
             Amendment::apply(&encoded, &mut footprint);
             assert!(encoded.len() < 50 && footprint.turns == executed.turns);
         }
+    }
+
+    #[test]
+    fn patch_stays_within_the_growth_that_its_branch_has_reserved() {
+        let [prepared, small, large] = [300, 1000, 200_000].map(|byte_count| {
+            let mut footprint = create_footprint(&[vec![7; byte_count]]);
+            footprint.rows[0].1.get_or_insert_cell(crate::cells::SIZE_COLUMN).is_read = true;
+            footprint
+        });
+        assert!(Amendment::from_values(&prepared, &small).is_some());
+        assert!(Amendment::from_values(&prepared, &large).is_none());
     }
 
     #[test]
