@@ -64,7 +64,7 @@ impl HealthReport {
 #[derive(Default)]
 pub(crate) struct DegradationDetector {
     pub report: HealthReport,
-    /// It is a hub, a relay or a mirror. That load is messages, which the operation rate does not show.
+    /// It is a hub or a relay. That load is messages, which the operation rate does not show.
     pub is_serving_cluster: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,

@@ -30,6 +30,7 @@ mod scans;
 mod slow_disks;
 mod stream_faults;
 mod stream_losses;
+mod stream_partitions;
 mod streams;
 mod support;
 mod windows;

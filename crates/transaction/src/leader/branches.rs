@@ -223,7 +223,7 @@ impl Leader {
         self.wake_overtaken_reads(services, host);
     }
 
-    /// Asks the sequencer for the decision of a branch, and also the witness if the sequencer does not answer.
+    /// Asks the sequencer for the decision of a branch, and also the witness if the sequencer does not answer or decide.
     pub(super) fn inquire_branch(
         &mut self,
         services: &mut Services,
@@ -234,9 +234,15 @@ impl Leader {
         let Some(inquiry) = self.branches.create_inquiry(attempt) else { return };
         let (sequencer, is_prepared) = (inquiry.stream.sequencer, self.branches.get_vote(attempt).is_some());
         services.counters.recoveries_total += u64::from(is_prepared);
-        if services.router.probe_timeline(host, sequencer) == Health::Healthy {
+        let is_answering = services.router.probe_timeline(host, sequencer) == Health::Healthy;
+        if is_answering {
             services.send_envelope(host, Envelope::Sequencer(sequencer, SequencerMessage::Inquire(inquiry)));
-        } else if is_prepared {
+        }
+        // In a partial partition, a sequencer can answer and reach none of its quorums.
+        let is_overdue = (self.locks.get_grant(Owner::Prepared(attempt)))
+            .is_some_and(|grant| host.now.monotonic - grant.time > services.timeouts().streamed_attempt)
+            && services.router.probe_timeline(host, TimelineId::DIRECTORY) == Health::Healthy;
+        if is_prepared && (is_overdue || !is_answering) {
             self.contention.forget_sequencer(sequencer);
             services.router.probe_timeline(host, TimelineId::DIRECTORY);
             let mut effects = Vec::new();

@@ -32,8 +32,6 @@ pub(crate) struct Router {
     incarnation: u32,
     condition: Condition,
     random: SmallRng,
-    /// Until when this node counts as a mirror of an active stream.
-    pub mirroring_until: Duration,
     pub timeouts: Timeouts,
     pub detours: Detours,
     pub processes: Processes,
@@ -61,7 +59,6 @@ impl Router {
             condition: Condition::default(),
             relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             random,
-            mirroring_until: Duration::ZERO,
             timeouts: Timeouts::new(settings, Duration::ZERO, Duration::ZERO, 0),
             detours: Detours::default(),
             processes: Processes::default(),
@@ -126,7 +123,7 @@ impl Router {
         while let Some(node) = detector.poll_degraded_node() {
             self.hints.retain(|_, hint| hint.leader != node);
         }
-        host.timelines.set_serving_cluster(self.relays.has_role() || host.now.monotonic < self.mirroring_until);
+        host.timelines.set_serving_cluster(self.relays.has_role());
         host.timelines.set_cut_link_count(self.detours.count_cut_links());
         self.relays.advance_time(host, &mut self.detours);
     }

@@ -55,7 +55,6 @@ impl MirroringTimeline {
             let request = Request::Mirror(MirrorRequest::Protocol(message.clone()));
             self.appends.push_back((entry, Routed { timeline, origin, forward_count: 0, request }));
             services.counters.mirrored_batches_total += 1;
-            services.router.mirroring_until = host.now.monotonic + services.timeouts().recovery;
         }
         self.mirror.handle_message(message, &mut effects);
         for effect in effects {
