@@ -146,7 +146,9 @@ impl Runner<'_> {
         let Task { operation, resolver, has_run, .. } = task;
         let result = match (concurrent_write, &mut *operation) {
             (Some(cell), Operation::Collection { collection, operation }) => {
-                self.finish_lookup(collection, operation, cell, Access::Read).map_err(Stop::from)
+                self.label_collection_result(collection, operation, |operation| {
+                    Ok(self.finish_lookup(collection, operation, cell, Access::Read)?)
+                })
             }
             _ if has_run.get() => Ok(self.context.new_undefined()),
             (_, operation) => self.run_operation(operation),
@@ -198,10 +200,11 @@ impl Runner<'_> {
             }
             Operation::Facet { target, methods } => self.create_facet(target, methods),
             Operation::Revoke { facet } => self.revoke_facet(facet),
-            Operation::Collection { collection, operation } if self.has_labels() => {
-                self.label_collection_result(collection, operation)
+            Operation::Collection { collection, operation } => {
+                self.label_collection_result(collection, operation, |operation| {
+                    self.run_collection_operation(collection, operation)
+                })
             }
-            Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),
             Operation::ReplaceReference { target, revokes_facets } => {
                 self.replace_target_reference(target, *revokes_facets)

@@ -597,7 +597,11 @@ fn local_read_that_guards_no_write_aborts() {
 }
 
 /// Steps that commit `value`, next to values that depend on the order of persistent writes.
-const VALUE_STEPS: [&str; 14] = [
+const VALUE_STEPS: [&str; 18] = [
+    "const date = new Date(100 * n + value); date.setUTCDate(this.total += n); return date.toISOString();",
+    "return Array.from({ length: this.total += n }, () => 100 * n + value);",
+    "return Math.max.apply(null, [0, Math.abs.bind(null)(this.total += 100 * n + value)]);",
+    "this.entries.set(n, this.total += 100 * n + value); return await this.entries.get(n);",
     "const entry = { n, value, id: this.total++ }; this.log.push(entry); return JSON.stringify(entry);",
     "const entry = { n, value }; this.log.push(entry); entry.id = this.total++; return JSON.stringify([entry]);",
     "this.log.push(100 * n + value);",

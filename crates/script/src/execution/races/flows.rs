@@ -85,6 +85,8 @@ pub struct Flow {
     histories: FxHashMap<Location, History>,
     /// The reads of written locations.
     read_count: u64,
+    /// The number of the newest such read whose location another strand has written first.
+    latest_shared_read: u64,
     output_hash: Wrapping<u64>,
     part_hashes: FxHashMap<Part, [Wrapping<u64>; 2]>,
     /// Whether a label was lost, or a forced outcome may have been that of another job.
@@ -250,6 +252,9 @@ impl Runner<'_> {
         if matches!(access, Access::Read | Access::QueuedRead | Access::Observation) {
             if let Some(history) = flow.histories.get_mut(location) {
                 flow.read_count += 1;
+                if history.first_writer != state.find_running_strand() {
+                    flow.latest_shared_read = flow.read_count;
+                }
                 history.unread_output = None;
                 let reader = instruction.filter(|instruction| !history.readers.contains(instruction));
                 history.readers.extend(reader);
@@ -290,21 +295,24 @@ impl Runner<'_> {
         if flow.borrow().read_count == read_count {
             return Ok(copy);
         }
-        if self.locate_strand().0 != 0 {
+        if self.locate_strand().0 != 0 && flow.borrow().latest_shared_read > read_count {
             // Under another schedule, the read can precede the first write.
             self.record_lost_label();
-            return Ok(copy);
         }
         Ok(copy.with_label(compute_label()))
     }
 
-    /// Runs `operation` in an execution with labels.
-    #[cold]
+    /// Returns the result of `run` for `operation`, with a label if it has read what this execution has written.
+    #[inline]
     pub(in crate::execution) fn label_collection_result(
         &self,
         collection: &Rc<Attachment>,
         operation: &mut CollectionOperation,
+        run: impl FnOnce(&mut CollectionOperation) -> Step<Value>,
     ) -> Step<Value> {
+        if !self.has_labels() {
+            return run(operation);
+        }
         let label = match &*operation {
             CollectionOperation::Get(key) | CollectionOperation::Has(key) => compute_hash(key),
             CollectionOperation::Scan(progress) => compute_hash(progress.get_parameters()),
@@ -315,7 +323,7 @@ impl Runner<'_> {
             if let (CollectionOperation::Scan(_), Some(state)) = (&*operation, self.races.state.borrow().as_deref()) {
                 self.record_flow_access(state, &Location::Attachment(collection.index), Access::Read);
             }
-            self.run_collection_operation(collection, operation)
+            run(operation)
         };
         self.label_copy(read, || label.0 as u32)
     }
