@@ -131,6 +131,7 @@ fn add_upgrade_details(schema: &mut Schema) {
         versions: vec![1..=2],
         uses: [("total".into(), name_use)].into(),
         effect: Some((effect, "total".into())),
+        details: Default::default(),
     });
     schema.declarations[0].migration.as_mut().unwrap().flow =
         Some(Flow { statements: statements.collect(), has_unevaluated_condition: true });

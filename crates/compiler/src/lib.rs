@@ -21,6 +21,7 @@ mod guards;
 mod initializers;
 mod libraries;
 mod lost_updates;
+mod migration_variables;
 mod migrations;
 mod module_state;
 mod name_uses;

@@ -1,6 +1,6 @@
 //! Describes each class's `migrate`, and disables the calls of `super.migrate` that the engine makes itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     allocator::{Allocator, CloneIn},
@@ -10,17 +10,18 @@ use oxc::{
     syntax::scope::ScopeFlags,
 };
 use vatline_bundle::{
-    BASE_MIGRATION_PROPERTY, FieldEffect, Flow, Migration, MigrationStatement, NameUse, UpgradeMembers,
-    find_migration_owner, hash_sources,
+    BASE_MIGRATION_PROPERTY, FieldEffect, Flow, Migration, MigrationStatement, NameUse, StatementDetails,
+    UpgradeMembers, find_migration_owner, hash_sources,
 };
 
 use crate::{
     classes::{PersistentClass, get_class_name, get_property_name},
     diagnostics::Report,
     graph::Graph,
+    migration_variables::{VariableWriters, Variables},
     name_uses::{Code, NameCollector, Names},
     syntax::{instantiate_template, list_methods},
-    version_conditions::evaluate_flow,
+    version_conditions::{ReachableCode, evaluate_flow},
 };
 
 pub(crate) fn declares_version(class: &Class) -> bool {
@@ -118,22 +119,40 @@ impl<'a> FlowDescriber<'a, '_> {
             (parameter.map_or("", |name| name.as_str()), find_repeated_migrations(self.class));
         let (mut statements, mut next_version) = (BTreeMap::new(), Some(1));
         let mut has_unevaluated_condition = function.params.rest.is_some();
+        let body = function.body.as_ref()?;
+        let variables = Variables::collect(&self.graph.modules[self.owner.0].scoping, body);
+        let mut indexes = BTreeMap::new();
+        let mut get_id = |span: Span| {
+            let next_index = indexes.len();
+            format!("{}.{}", get_class_name(self.owner.1), indexes.entry(span).or_insert(next_index))
+        };
         while let Some(version) = next_version {
-            let flow = evaluate_flow(function.body.as_ref()?, parameter, version, &ignored_calls);
+            let flow = evaluate_flow(body, parameter, version, &ignored_calls);
             has_unevaluated_condition |= flow.has_unevaluated_condition;
-            for &(code, is_unconditional) in &flow.reachable_code {
+            let mut writers = VariableWriters::new();
+            for &ReachableCode { code, is_unconditional, ref control_spans } in &flow.reachable_code {
                 let names = self.collect_names(code, &flow.unreachable_spans);
+                let writer_spans = variables.add_statement(code.span(), &names, &mut writers);
+                let details = StatementDetails {
+                    id: Some(get_id(code.span())),
+                    input_ids: control_spans.iter().chain(&writer_spans).map(|span| get_id(*span)).collect(),
+                };
                 let (hash, own_hash) = (names.hash_dependencies(), hash_sources([names.sources[0]]));
                 let (uses, effect) = (names.uses, self.find_effect(code, is_unconditional));
-                let key = (code.span(), hash, uses.clone(), effect.is_some());
-                let statement = MigrationStatement { hash, own_hash, versions: Vec::new(), uses, effect };
+                let key = (code.span(), hash, uses.clone(), effect.is_some(), details.input_ids.clone());
+                let statement = MigrationStatement { hash, own_hash, versions: Vec::new(), uses, effect, details };
                 let versions = &mut statements.entry(key).or_insert(statement).versions;
                 let adjacent = versions.pop_if(|range| *range.end() == version - 1);
                 versions.push(adjacent.map_or(version, |range| *range.start())..=flow.last_version);
             }
             next_version = flow.last_version.checked_add(1);
         }
-        let mut statements: Vec<_> = statements.into_values().filter(|statement| !statement.uses.is_empty()).collect();
+        let input_ids: BTreeSet<_> =
+            statements.values().flat_map(|statement| statement.details.input_ids.clone()).collect();
+        let mut statements: Vec<_> = statements.into_values().collect();
+        statements.retain(|MigrationStatement { uses, details, .. }| {
+            !uses.is_empty() || details.id.as_ref().is_some_and(|id| input_ids.contains(id))
+        });
         for statement in statements.iter_mut().filter(|_| has_unevaluated_condition) {
             (statement.versions, statement.effect) = (vec![1..=*statement.versions.last()?.end()], None);
         }

@@ -6,7 +6,7 @@ use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     span::{GetSpan, Span},
-    syntax::scope::ScopeFlags,
+    syntax::{scope::ScopeFlags, symbol::SymbolId},
 };
 use vatline_bundle::{NameUse, hash_sources};
 
@@ -58,6 +58,8 @@ pub(crate) struct Names<'a> {
     /// Of the enum members that it reaches. The other members can change freely.
     enum_values: Vec<String>,
     pub has_this: bool,
+    /// The strongest use of each variable in the code itself, and in the local functions that it reaches.
+    pub variable_uses: BTreeMap<SymbolId, NameUse>,
 }
 
 impl Names<'_> {
@@ -109,6 +111,8 @@ pub(crate) struct NameCollector<'a, 'b> {
     current_use: NameUse,
     /// Whether the code writes a property whose name it computes.
     has_computed_write: bool,
+    /// Whether the code that is being visited counts for [`Names::variable_uses`].
+    is_local_code: bool,
     names: Names<'a>,
 }
 
@@ -131,6 +135,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             definitions: BTreeMap::new(),
             current_use: NameUse::Mutation,
             has_computed_write: false,
+            is_local_code: false,
             names: Names::default(),
         }
     }
@@ -168,6 +173,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
                 continue;
             }
             self.location = location;
+            self.is_local_code = self.names.sources.len() == 1 || self.is_omitted(code.span());
             match code {
                 Code::Function(function) => self.visit_function(function, ScopeFlags::Function),
                 Code::Statement(statement) => self.visit_statement(statement),
@@ -332,7 +338,23 @@ impl<'a, 'b> NameCollector<'a, 'b> {
     fn add_nested_write(&mut self, member: Option<&MemberExpression<'a>>) {
         let path =
             std::iter::successors(member, |member| member.object().get_inner_expression().as_member_expression());
+        let root = path.clone().last().and_then(|member| member.object().get_identifier_reference());
+        root.into_iter().for_each(|variable| self.add_reference(variable, NameUse::NestedWrite));
         self.add_member(path.skip(1).last(), NameUse::NestedWrite);
+    }
+
+    fn add_reference(&mut self, identifier: &IdentifierReference, name_use: NameUse) {
+        let scoping = &self.graph.modules[self.location.module_index].scoping;
+        if let Some(reference) = identifier.reference_id.get().map(|id| scoping.get_reference(id)) {
+            self.add_variable(reference.symbol_id(), if reference.is_write() { NameUse::Assignment } else { name_use });
+        }
+    }
+
+    fn add_variable(&mut self, symbol: Option<SymbolId>, name_use: NameUse) {
+        if let Some(symbol) = symbol.filter(|_| self.is_local_code) {
+            let previous = self.names.variable_uses.entry(symbol).or_insert(name_use);
+            *previous = name_use.max(*previous);
+        }
     }
 
     fn visit_with_use(&mut self, name_use: NameUse, visit: impl FnOnce(&mut Self)) {
@@ -392,7 +414,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
     }
 }
 
-fn is_container(value: &Expression) -> bool {
+pub(crate) fn is_container(value: &Expression) -> bool {
     matches!(value, Expression::ObjectExpression(_) | Expression::ArrayExpression(_) | Expression::NewExpression(_))
 }
 
@@ -413,6 +435,14 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
 
     fn visit_this_expression(&mut self, _: &ThisExpression) {
         self.names.has_this = true;
+    }
+
+    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
+        self.add_reference(identifier, self.current_use);
+    }
+
+    fn visit_binding_identifier(&mut self, identifier: &BindingIdentifier<'a>) {
+        self.add_variable(identifier.symbol_id.get(), NameUse::Assignment);
     }
 
     fn visit_identifier_name(&mut self, identifier: &IdentifierName<'a>) {

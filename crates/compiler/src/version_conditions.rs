@@ -8,12 +8,20 @@ use oxc::{
 
 use crate::name_uses::Code;
 
+/// A condition or a simple statement. A loop or a `try` is one.
+pub(crate) struct ReachableCode<'a> {
+    pub code: Code<'a>,
+    /// Whether it runs whatever the data.
+    pub is_unconditional: bool,
+    /// The conditions on the data and the jumps that can skip it, or a part of it.
+    pub control_spans: Vec<Span>,
+}
+
 /// The control flow of a `migrate` for the versions up to `last_version`.
 #[derive(Default)]
 pub(crate) struct VersionFlow<'a> {
     pub last_version: u32,
-    /// The conditions and the simple statements, each with whether it runs whatever the data. A loop or a `try` is one.
-    pub reachable_code: Vec<(Code<'a>, bool)>,
+    pub reachable_code: Vec<ReachableCode<'a>>,
     pub unreachable_spans: Vec<Span>,
     /// Whether the parameter has an effect that was not evaluated, so that `unreachable_spans` is unreliable.
     pub has_unevaluated_condition: bool,
@@ -33,7 +41,9 @@ pub(crate) fn evaluate_flow<'a>(
         ignored_calls,
         flow,
         is_reachable: true,
-        is_conditional: false,
+        condition_spans: Vec::new(),
+        return_spans: Vec::new(),
+        break_spans: Vec::new(),
         has_conditional_jump: false,
         has_break: false,
         jumps: Jumps::Followed,
@@ -58,9 +68,13 @@ struct Evaluator<'a, 'b> {
     ignored_calls: &'b [Span],
     flow: VersionFlow<'a>,
     is_reachable: bool,
-    /// Whether the current statement is under a condition on the data.
-    is_conditional: bool,
-    /// Whether such a condition may have skipped the remaining statements.
+    /// The conditions on the data that enclose the current statement.
+    condition_spans: Vec<Span>,
+    /// The preceding statements that may return.
+    return_spans: Vec<Span>,
+    /// The preceding `break` statements of each enclosing `switch` on the version.
+    break_spans: Vec<Span>,
+    /// Whether a condition on the data may have skipped the remaining statements.
     has_conditional_jump: bool,
     /// Whether a `break` of the innermost `switch` is reachable.
     has_break: bool,
@@ -74,7 +88,28 @@ fn get_number(expression: &Expression) -> Option<f64> {
 impl<'a> Evaluator<'a, '_> {
     fn add_code(&mut self, code: Code<'a>) {
         if self.jumps == Jumps::Followed {
-            self.flow.reachable_code.push((code, !self.is_conditional && !self.has_conditional_jump));
+            self.flow.reachable_code.push(ReachableCode {
+                code,
+                is_unconditional: !self.is_conditional() && !self.has_conditional_jump,
+                control_spans: [&*self.condition_spans, &self.return_spans, &self.break_spans].concat(),
+            });
+        }
+    }
+
+    fn is_conditional(&self) -> bool {
+        !self.condition_spans.is_empty()
+    }
+
+    /// Records `jump` for the code that it can skip.
+    fn add_jump(&mut self, jump: &Statement) {
+        let skips_nested_step = self.jumps == Jumps::Unevaluated && self.is_conditional();
+        let container = self.flow.reachable_code.last_mut();
+        let Some(container) = container.filter(|last| last.code.span().contains_inclusive(jump.span())) else { return };
+        container.control_spans.extend(skips_nested_step.then(|| jump.span()));
+        match jump {
+            Statement::ReturnStatement(_) => self.return_spans.push(container.code.span()),
+            _ if self.jumps == Jumps::Followed => self.break_spans.push(jump.span()),
+            _ => {}
         }
     }
 
@@ -134,14 +169,15 @@ impl<'a> Evaluator<'a, '_> {
         if result.is_some() && outer_jumps == Jumps::Ignored {
             self.jumps = Jumps::Unevaluated;
         }
-        let was_conditional = self.is_conditional;
-        self.is_conditional |= result.is_none();
+        let condition_count = self.condition_spans.len();
+        self.condition_spans.extend(result.is_none().then(|| statement.test.span()));
         self.is_reachable = result != Some(false);
         self.visit_statement(&statement.consequent);
         let completes = std::mem::replace(&mut self.is_reachable, result != Some(true));
         statement.alternate.iter().for_each(|alternate| self.visit_statement(alternate));
         self.is_reachable |= completes;
-        (self.jumps, self.is_conditional) = (outer_jumps, was_conditional);
+        self.jumps = outer_jumps;
+        self.condition_spans.truncate(condition_count);
     }
 
     fn is_version_switch(&self, statement: &SwitchStatement) -> bool {
@@ -154,13 +190,14 @@ impl<'a> Evaluator<'a, '_> {
         let first_index =
             (limits.iter().position(|limit| limit.is_some_and(|limit| self.subtract_limit(limit) == 0.0)))
                 .or_else(|| limits.iter().position(Option::is_none));
-        let had_break = std::mem::take(&mut self.has_break);
+        let (had_break, break_count) = (std::mem::take(&mut self.has_break), self.break_spans.len());
         self.is_reachable = false;
         for (index, case) in cases.iter().enumerate() {
             self.is_reachable |= first_index == Some(index);
             self.visit_statements(&case.consequent);
         }
         self.is_reachable |= std::mem::replace(&mut self.has_break, had_break) || first_index.is_none();
+        self.break_spans.truncate(break_count);
     }
 
     fn ignore_jumps(&mut self, visit: impl FnOnce(&mut Self)) {
@@ -187,8 +224,9 @@ impl<'a> Visit<'a> for Evaluator<'a, '_> {
             Statement::ReturnStatement(_) | Statement::BreakStatement(_) | Statement::ContinueStatement(_) => {
                 self.add_code(Code::Statement(self.alloc(statement)));
                 walk::walk_statement(self, statement);
+                self.add_jump(statement);
                 self.has_conditional_jump |= match self.jumps {
-                    Jumps::Followed => self.is_conditional,
+                    Jumps::Followed => self.is_conditional(),
                     _ => matches!(statement, Statement::ReturnStatement(_)),
                 };
                 self.flow.has_unevaluated_condition |= self.jumps == Jumps::Unevaluated;
@@ -206,7 +244,9 @@ impl<'a> Visit<'a> for Evaluator<'a, '_> {
 
     fn visit_function_body(&mut self, body: &FunctionBody<'a>) {
         let outer = (std::mem::replace(&mut self.is_reachable, true), self.has_conditional_jump);
+        let return_count = self.return_spans.len();
         self.ignore_jumps(|evaluator| walk::walk_function_body(evaluator, body));
+        self.return_spans.truncate(return_count);
         (self.is_reachable, self.has_conditional_jump) = outer;
     }
 

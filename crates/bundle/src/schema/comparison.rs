@@ -16,6 +16,7 @@ use super::{
     ownership::AmbiguousMove,
     paths::{NestedProperty, list_extra_properties, locate_extra_properties},
     skipped_versions::{Divergence, SkippedVersion},
+    step_interactions::StepInteractions,
 };
 use crate::{Guard, describe_guard};
 
@@ -318,6 +319,7 @@ impl Comparison<'_> {
                 None => {}
             }
         }
+        self.differences.conflicts.extend(StepInteractions::new(&skipped, &path, shape).list_conflicts(version));
     }
 
     /// Compares the types of the fields that both sides have.

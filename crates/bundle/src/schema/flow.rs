@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Content, FieldShape, Generation, Migration, Shape};
+use super::{Content, FieldShape, Generation, Migration, Shape, StatementDetails, StoredStatement, format_field_name};
 use crate::Guard;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct Flow {
 
 /// It includes the methods and the functions that the statement calls.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredStatement", into = "StoredStatement")]
 pub struct MigrationStatement {
     /// Identifies the source.
     pub hash: [u8; 8],
@@ -29,6 +30,7 @@ pub struct MigrationStatement {
     pub uses: BTreeMap<String, NameUse>,
     /// What it does to the named field whenever its version reaches it.
     pub effect: Option<(FieldEffect, String)>,
+    pub details: StatementDetails,
 }
 
 /// What a statement may do to a field that has the name. The values give the order, and the positions the encoding.
@@ -81,6 +83,17 @@ impl MigrationStatement {
     pub fn has_effect(&self, effect: FieldEffect, name: &str) -> bool {
         self.effect.as_ref().is_some_and(|other| other.0 == effect && other.1 == name)
     }
+
+    /// Returns whether it is `this.name = this.name`, also in a flow that has no effects.
+    pub(super) fn is_self_assignment(&self, name: &str) -> bool {
+        let source = format!("this.{0} = this.{0}", format_field_name(name));
+        self.has_effect(FieldEffect::SelfAssignment, name)
+            || (self.uses_name(name) && ["", ";"].iter().any(|end| self.own_hash == hash_sources([&*source, end])))
+    }
+
+    fn has_input(&self, other: &Self) -> bool {
+        other.details.id.as_ref().is_some_and(|id| self.details.input_ids.contains(id))
+    }
 }
 
 impl Content {
@@ -132,6 +145,7 @@ impl Migration {
                     versions: vec![1..=max_version],
                     uses: [(name.clone(), if is_assigned { NameUse::Deletion } else { NameUse::NestedWrite })].into(),
                     effect: None,
+                    details: StatementDetails::default(),
                 }
             };
             return self.used_names.iter().filter(|name| from_version <= *name.1).map(describe_name).collect();
@@ -201,7 +215,49 @@ impl MigrationPath {
         (shape.get_field(name).is_some() || self.uses_name(name)) && !self.overwrites_field(name)
     }
 
+    /// Iterates over the descriptions of `statement`, which belongs to another path of the same code.
+    pub(super) fn iter_counterparts(
+        &self,
+        statement: &MigrationStatement,
+    ) -> impl Iterator<Item = &MigrationStatement> {
+        self.statements.iter().filter(|other| other.details.id.is_some() && other.details.id == statement.details.id)
+    }
+
+    pub(super) fn has_counterpart(&self, statement: &MigrationStatement) -> bool {
+        self.iter_counterparts(statement).next().is_some()
+    }
+
+    /// Returns whether a statement has the text of `statement`, which can belong to other code.
+    pub(super) fn has_same_text(&self, statement: &MigrationStatement) -> bool {
+        self.statements.iter().any(|other| other.own_hash == statement.own_hash)
+    }
+
+    /// Returns `statement`, and then its direct and indirect inputs.
+    pub(super) fn list_inputs<'a>(&'a self, statement: &'a MigrationStatement) -> Vec<&'a MigrationStatement> {
+        collect_closure(statement, self.statements.iter().rev(), MigrationStatement::has_input)
+    }
+
+    /// Returns `statement`, and then those of which it is a direct or indirect input.
+    pub(super) fn list_dependents<'a>(&'a self, statement: &'a MigrationStatement) -> Vec<&'a MigrationStatement> {
+        collect_closure(statement, self.statements.iter(), |member, candidate| candidate.has_input(member))
+    }
+
     pub fn deletes_field(&self, name: &str) -> bool {
         self.statements.iter().any(|statement| statement.has_effect(FieldEffect::Deletion, name))
     }
+}
+
+/// Returns `first`, and each of `candidates` to which an earlier element of the result `is_linked`.
+fn collect_closure<'a>(
+    first: &'a MigrationStatement,
+    candidates: impl Iterator<Item = &'a MigrationStatement>,
+    is_linked: impl Fn(&MigrationStatement, &MigrationStatement) -> bool,
+) -> Vec<&'a MigrationStatement> {
+    let mut closure = vec![first];
+    for candidate in candidates {
+        if closure.iter().any(|member| is_linked(member, candidate)) {
+            closure.push(candidate);
+        }
+    }
+    closure
 }

@@ -20,13 +20,17 @@ mod refinement;
 mod rewrites;
 mod skipped_versions;
 mod source_changes;
+mod statement_details;
+mod step_interactions;
 mod type_only_modules;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{flow::*, history::*, initializers::*, messages::*, pending_migrations::*, plan::*};
+pub use self::{
+    flow::*, history::*, initializers::*, messages::*, pending_migrations::*, plan::*, statement_details::*,
+};
 use crate::{Guard, GuardId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -26,8 +26,8 @@ pub(super) enum Divergence {
     EditedDependency,
 }
 
-/// The statements of a path that use one field, each with the index of the equal statement that the idle object runs.
-type Matches<'a> = Vec<(&'a MigrationStatement, Option<usize>)>;
+/// The statements of a path, each with the index of the equal statement that the idle object runs.
+pub(super) type Matches<'a> = Vec<(&'a MigrationStatement, Option<usize>)>;
 
 fn iter_missing<'a>(matches: &Matches<'a>) -> impl Iterator<Item = &'a MigrationStatement> {
     matches.iter().filter(|(_, index)| index.is_none()).map(|(statement, _)| *statement)
@@ -61,33 +61,40 @@ impl<'a> SkippedVersion<'a> {
         })
     }
 
-    /// Returns how `field` may differ after `actual`, the migration that the code with `new_shape` gives the idle object.
-    pub fn compare_field(&self, field: &FieldShape, actual: &MigrationPath, new_shape: &Shape) -> Option<Divergence> {
-        let name = field.name.as_str();
+    /// Returns the matches of the earlier and the later path in `actual`, and its other statements.
+    pub fn match_statements(&'a self, actual: &'a MigrationPath) -> ([Matches<'a>; 2], Vec<&'a MigrationStatement>) {
         let mut unmatched: Vec<_> = actual.statements.iter().enumerate().collect();
-        let [earlier, later]: [Matches; 2] = [&self.earlier, &self.later].map(|path| {
+        let matches = [&self.earlier, &self.later].map(|path| {
             let matches = path.statements.iter().map(|statement| {
                 let is_equal =
                     |other: &MigrationStatement| other.hash == statement.hash && other.uses == statement.uses;
                 let position = unmatched.iter().position(|(_, other)| is_equal(other));
                 (statement, position.map(|position| unmatched.remove(position).0))
             });
-            matches
-                .filter(|(statement, _)| {
-                    statement.uses_name(name) && !statement.has_effect(FieldEffect::SelfAssignment, name)
-                })
-                .collect()
+            matches.collect()
         });
+        (matches, unmatched.into_iter().map(|(_, statement)| statement).collect())
+    }
+
+    /// Returns how `field` may differ after `actual`, the migration that the code with `new_shape` gives the idle object.
+    pub fn compare_field(&self, field: &FieldShape, actual: &MigrationPath, new_shape: &Shape) -> Option<Divergence> {
+        let name = field.name.as_str();
+        let ([mut earlier, mut later], unmatched) = self.match_statements(actual);
+        for matches in [&mut earlier, &mut later] {
+            matches.retain(|(statement, _)| {
+                statement.uses_name(name) && !statement.has_effect(FieldEffect::SelfAssignment, name)
+            });
+        }
         let is_declared = new_shape.get_field(name).is_some();
         // Without a flow, a statement that only the idle object runs may be the earlier step and not a replacement.
         let lacks_flow = actual.is_exact
             && !self.earlier.is_exact
             && !self.earlier.has_unevaluated_condition
             && self.earlier.uses_name(name);
-        let is_replaced = unmatched.iter().any(|(_, statement)| {
+        let is_replaced = unmatched.iter().any(|statement| {
             statement.has_effect(FieldEffect::SelfAssignment, name)
                 || (statement.may_change(field) && !lacks_flow && !self.has_edited_dependency(statement))
-                || !is_declared
+                || (!is_declared && !statement.uses.is_empty())
         });
         let is_exact = actual.is_exact && self.earlier.is_exact;
         if is_replaced
@@ -101,10 +108,10 @@ impl<'a> SkippedVersion<'a> {
             true => !is_overwritten,
             false => statement.uses_name(name) && self.later.may_change(field),
         };
-        if unmatched.iter().any(|(_, statement)| self.has_edited_dependency(statement) && is_affected(statement)) {
+        if unmatched.iter().any(|statement| self.has_edited_dependency(statement) && is_affected(statement)) {
             return Some(Divergence::EditedDependency);
         }
-        let may_be_kept = lacks_flow && unmatched.iter().any(|(_, statement)| statement.uses_name(name));
+        let may_be_kept = lacks_flow && unmatched.iter().any(|statement| statement.uses_name(name));
         let missing_earlier = iter_missing(&earlier).filter(|statement| {
             // An inexact path also has statements that did not run, or that only read.
             let is_certain = self.earlier.is_exact

@@ -31,6 +31,7 @@ mod reordered_writes;
 mod revisions;
 mod sandbox;
 mod step_histories;
+mod step_interactions;
 mod stored_types;
 mod string_fill;
 mod try_call;
