@@ -26,6 +26,7 @@ mod migrations;
 mod module_state;
 mod name_uses;
 mod persistence;
+mod remote_dependencies;
 mod shapes;
 mod sources;
 mod syntax;

@@ -38,6 +38,18 @@ impl<'b> Variables<'b> {
         input_spans
     }
 
+    /// Returns whether code with `names` may change an object that a variable holds.
+    pub fn has_mutation(&self, names: &Names) -> bool {
+        names.variable_uses.iter().any(|(symbol, name_use)| {
+            self.min_writes.contains_key(symbol) && matches!(name_use, NameUse::Mutation | NameUse::NestedWrite)
+        })
+    }
+
+    /// Returns whether code with `names` uses `this` or a part of it.
+    pub fn uses_this(&self, names: &Names) -> bool {
+        names.has_this || self.aliases.iter().any(|symbol| names.variable_uses.contains_key(symbol))
+    }
+
     fn is_part_of_this(&self, value: &Expression) -> bool {
         match value.get_inner_expression() {
             Expression::ThisExpression(_) => true,

@@ -15,11 +15,12 @@ use vatline_bundle::{
 };
 
 use crate::{
-    classes::{PersistentClass, get_class_name, get_property_name},
+    classes::{ClassTable, PersistentClass, get_class_name, get_property_name},
     diagnostics::Report,
     graph::Graph,
     migration_variables::{VariableWriters, Variables},
     name_uses::{Code, NameCollector, Names},
+    remote_dependencies::{RemoteDependencyCollector, declares_field},
     syntax::{instantiate_template, list_methods},
     version_conditions::{ReachableCode, evaluate_flow},
 };
@@ -37,13 +38,22 @@ fn find_migrate<'a>(class: &'a Class<'a>) -> Option<&'a Function<'a>> {
 
 /// Describes the `migrate` that runs when the version of `class` rises.
 pub(crate) fn describe_migration<'a>(graph: &Graph<'a>, class: &PersistentClass<'a>) -> Option<Migration> {
+    describe_migration_among(graph, class, &ClassTable::collect(graph, &mut Report::default()).classes)
+}
+
+/// The same, with the dependencies on `remote_classes` only.
+pub(crate) fn describe_migration_among<'a>(
+    graph: &Graph<'a>,
+    class: &PersistentClass<'a>,
+    remote_classes: &[PersistentClass<'a>],
+) -> Option<Migration> {
     let members = class.lineage.iter().map(|(_, class)| UpgradeMembers {
         has_version: declares_version(class),
         has_migrate: find_migrate(class).is_some(),
     });
     let owner = class.lineage[find_migration_owner(&members.collect::<Vec<_>>())?];
     let function = find_migrate(owner.1)?;
-    let mut describer = FlowDescriber { graph, class, owner, locals: Locals::default() };
+    let mut describer = FlowDescriber { graph, class, remote_classes, owner, locals: Locals::default() };
     describer.locals.visit_function(function, ScopeFlags::Function);
     let flow = describer.describe_flow(function)?;
     let names = NameCollector::new(graph, class, owner).collect_names(Code::Function(function));
@@ -107,6 +117,7 @@ impl<'a> Visit<'a> for Locals<'a> {
 struct FlowDescriber<'a, 'b> {
     graph: &'b Graph<'a>,
     class: &'b PersistentClass<'a>,
+    remote_classes: &'b [PersistentClass<'a>],
     /// The class that declares the `migrate`, with the index of its module.
     owner: (usize, &'a Class<'a>),
     locals: Locals<'a>,
@@ -133,7 +144,18 @@ impl<'a> FlowDescriber<'a, '_> {
             for &ReachableCode { code, is_unconditional, ref control_spans } in &flow.reachable_code {
                 let names = self.collect_names(code, &flow.unreachable_spans);
                 let writer_spans = variables.add_statement(code.span(), &names, &mut writers);
+                let remote = RemoteDependencyCollector::new(self.graph, self.remote_classes)
+                    .collect_dependencies(self.class, &names);
+                let writes_unknown_field = names.has_computed_write
+                    && variables.uses_this(&names)
+                    && !names.uses.keys().any(|name| declares_field(self.class, name));
                 let details = StatementDetails {
+                    has_external_effect: writes_unknown_field
+                        || !names.external_functions.is_empty()
+                        || !remote.code_hashes.is_empty(),
+                    mutates_variable: variables.has_mutation(&names)
+                        && matches!(code, Code::Statement(statement) if !statement.is_declaration()),
+                    remote,
                     id: Some(get_id(code.span())),
                     input_ids: control_spans.iter().chain(&writer_spans).map(|span| get_id(*span)).collect(),
                 };
@@ -151,7 +173,10 @@ impl<'a> FlowDescriber<'a, '_> {
             statements.values().flat_map(|statement| statement.details.input_ids.clone()).collect();
         let mut statements: Vec<_> = statements.into_values().collect();
         statements.retain(|MigrationStatement { uses, details, .. }| {
-            !uses.is_empty() || details.id.as_ref().is_some_and(|id| input_ids.contains(id))
+            !uses.is_empty()
+                || details.has_external_effect
+                || details.mutates_variable
+                || details.id.as_ref().is_some_and(|id| input_ids.contains(id))
         });
         for statement in statements.iter_mut().filter(|_| has_unevaluated_condition) {
             (statement.versions, statement.effect) = (vec![1..=*statement.versions.last()?.end()], None);

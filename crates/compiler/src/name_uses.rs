@@ -31,6 +31,8 @@ const WRITING_METHODS: [&str; 13] =
     ["add", "append", "clear", "delete", "fill", "pop", "push", "set", "setTime", "shift", "sort", "splice", "unshift"];
 /// The functions of `Object` and `Reflect` that write the properties that their arguments name.
 const WRITING_FUNCTIONS: [&str; 5] = ["assign", "defineProperties", "defineProperty", "deleteProperty", "set"];
+/// The exports of the runtime that have an effect outside the fields of the object.
+const EXTERNAL_FUNCTIONS: [&str; 6] = ["create", "destroy", "replaceRef", "revoke", "send", "tryCall"];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Code<'a> {
@@ -60,6 +62,14 @@ pub(crate) struct Names<'a> {
     pub has_this: bool,
     /// The strongest use of each variable in the code itself, and in the local functions that it reaches.
     pub variable_uses: BTreeMap<SymbolId, NameUse>,
+    /// Whether the code writes a property whose name it computes.
+    pub has_computed_write: bool,
+    /// Those of [`EXTERNAL_FUNCTIONS`] that it uses.
+    pub external_functions: BTreeSet<&'a str>,
+    /// The callees of its method calls outside libraries, each with the index of its module.
+    pub callees: Vec<(usize, &'a MemberExpression<'a>)>,
+    /// The classes that it uses as values.
+    pub classes: Vec<&'a Class<'a>>,
 }
 
 impl Names<'_> {
@@ -157,7 +167,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             }
             self.visit_pending_code();
         }
-        Names { uses, has_this, ..self.names }
+        Names { uses, has_this, has_computed_write: self.has_computed_write, ..self.names }
     }
 
     /// Returns false if the source has been added before.
@@ -183,6 +193,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
     }
 
     fn add_class(&mut self, module_index: usize, class: &'a Class<'a>) {
+        self.names.classes.push(class);
         let lineage = self.graph.find_persistent_lineage(module_index, class);
         let is_persistent = lineage.is_some();
         for (index, class) in lineage.unwrap_or_else(|| vec![(module_index, class)]) {
@@ -375,6 +386,9 @@ impl<'a, 'b> NameCollector<'a, 'b> {
                     return;
                 }
             }
+            (Some(Definition::Runtime(name)), _) if EXTERNAL_FUNCTIONS.contains(&name) => {
+                self.names.external_functions.insert(name);
+            }
             (_, Expression::StaticMemberExpression(member))
                 if let Some(value) = print_enum_member(self.graph, self.location.module_index, member) =>
             {
@@ -431,6 +445,15 @@ impl<'a> Visit<'a> for NameCollector<'a, '_> {
         if !self.is_omitted(expression.span()) {
             self.visit_reachable_expression(expression);
         }
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        let module_index = self.location.module_index;
+        if !self.graph.modules[module_index].is_library {
+            let callee = self.alloc(call).callee.get_member_expr();
+            self.names.callees.extend(callee.map(|callee| (module_index, callee)));
+        }
+        walk::walk_call_expression(self, call);
     }
 
     fn visit_this_expression(&mut self, _: &ThisExpression) {

@@ -90,6 +90,7 @@ impl Reader<'_> {
         comparison.compare_owners();
         comparison.compare_migrations();
         comparison.compare_pending_migration();
+        comparison.compare_remote_dependencies();
         comparison.compare_contents();
         stored.shapes.iter().for_each(|shape| comparison.compare_field_names(shape));
         comparison.compare_moved_values();

@@ -242,6 +242,13 @@ impl MigrationPath {
         collect_closure(statement, self.statements.iter(), |member, candidate| candidate.has_input(member))
     }
 
+    /// Returns whether `statement` may change the object in `field` through a variable.
+    pub(super) fn changes_through_variable(&self, statement: &MigrationStatement, field: &FieldShape) -> bool {
+        statement.details.mutates_variable
+            && !field.content.is_immutable()
+            && self.list_inputs(statement)[1..].iter().any(|input| input.may_change(field))
+    }
+
     pub fn deletes_field(&self, name: &str) -> bool {
         self.statements.iter().any(|statement| statement.has_effect(FieldEffect::Deletion, name))
     }

@@ -123,8 +123,9 @@ impl Comparison<'_> {
             (initializer, new) => Some(initializer) == new,
         };
         // The correction of a step includes the initializers of its fields.
-        let is_corrected =
-            !new_steps.has_migration && deployed.migrations != shape.migrations && self.path.uses_name(&field.name);
+        let is_corrected = !new_steps.has_migration
+            && deployed.strip_migration_details() != shape.strip_migration_details()
+            && self.path.uses_name(&field.name);
         let lacks_initializer = |stored: &&Shape| stored.iter_initialized_names().all(|name| name != field.name);
         let older_shapes: Vec<_> = self.stored.shapes.iter().filter(lacks_initializer).collect();
         // Format 1 did not record the fields of earlier deploys, so any of its objects may need the first initializer.

@@ -104,7 +104,13 @@ impl<'a> SkippedVersion<'a> {
             return None;
         }
         let is_overwritten = later.first().is_some_and(|(statement, _)| statement.overwrites_field(name));
-        let is_affected = |statement: &MigrationStatement| match statement.may_change(field) {
+        let may_change = |statement| {
+            actual.list_dependents(statement).into_iter().any(|dependent| {
+                self.earlier.has_same_text(dependent)
+                    && (dependent.may_change(field) || actual.changes_through_variable(dependent, field))
+            })
+        };
+        let is_affected = |statement| match may_change(statement) {
             true => !is_overwritten,
             false => statement.uses_name(name) && self.later.may_change(field),
         };
@@ -141,7 +147,7 @@ impl<'a> SkippedVersion<'a> {
     }
 
     /// Returns whether the new code's `statement` differs from one of the earlier path only in the code that it uses.
-    fn has_edited_dependency(&self, statement: &MigrationStatement) -> bool {
+    pub fn has_edited_dependency(&self, statement: &MigrationStatement) -> bool {
         let mut originals =
             self.earlier.statements.iter().filter(|other| other.own_hash == statement.own_hash).peekable();
         self.earlier.is_exact && originals.peek().is_some() && originals.all(|other| other.hash != statement.hash)
@@ -149,7 +155,7 @@ impl<'a> SkippedVersion<'a> {
 
     /// Returns whether both versions run `statement`, and once is enough: it has no condition on the version, or it
     /// recomputes a field.
-    fn is_repetition(&self, statement: &MigrationStatement, actual: &MigrationPath) -> bool {
+    pub fn is_repetition(&self, statement: &MigrationStatement, actual: &MigrationPath) -> bool {
         actual.statements.iter().any(|other| other.hash == statement.hash)
             && (statement.versions.iter().any(|range| *range.end() == u32::MAX)
                 || statement.effect.is_some()

@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{FieldEffect, MigrationStatement, NameUse};
+use super::{FieldEffect, Migration, MigrationStatement, NameUse, Shape};
 
 /// The layout of format 3 has no field for the details, so they are one more used name: this prefix, and then a
 /// character for each byte of their encoding.
@@ -19,6 +19,42 @@ pub struct StatementDetails {
     pub id: Option<String>,
     /// The conditions and the jumps that can skip the statement, and the earlier statements that write its variables.
     pub input_ids: BTreeSet<String>,
+    /// Whether it may call, send to, create or destroy an object, or write a field that it does not name.
+    pub has_external_effect: bool,
+    /// Whether it may change an object that a variable holds.
+    pub mutates_variable: bool,
+    pub remote: RemoteDependencies,
+}
+
+/// What a statement depends on in other objects.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RemoteDependencies {
+    /// Of the methods, constructors and initializers that it may run there, by a name such as `Catalog.getPrice`.
+    pub code_hashes: BTreeMap<String, [u8; 8]>,
+    /// The class, the own hash and the last version of each statement that migrates what that code reads or writes.
+    pub steps: BTreeSet<(String, [u8; 8], u32)>,
+}
+
+impl RemoteDependencies {
+    /// Returns the name of a member that has been edited, or has got a step, since `original`.
+    pub(super) fn find_change(&self, original: &Self) -> Option<String> {
+        let is_edited =
+            |(name, hash): &(&String, _)| original.code_hashes.get(*name).is_some_and(|other| other != *hash);
+        (self.code_hashes.iter().find(is_edited).map(|(name, _)| name.clone()))
+            .or_else(|| Some(format!("{}.migrate", self.steps.difference(&original.steps).next()?.0)))
+    }
+}
+
+impl Shape {
+    /// Returns the migrations without their details, which also change with the code of other classes.
+    pub(super) fn strip_migration_details(&self) -> Vec<(String, Migration)> {
+        let mut migrations = self.migrations.clone();
+        let flows = migrations.iter_mut().flat_map(|(_, migration)| &mut migration.flow);
+        flows
+            .flat_map(|flow| &mut flow.statements)
+            .for_each(|statement| statement.details = StatementDetails::default());
+        migrations
+    }
 }
 
 /// The fields of a [`MigrationStatement`] that precede its details.

@@ -95,3 +95,101 @@ fn independent_steps_can_have_jumps_and_share_constants_and_aliases() {
         Twins::with_steps(&second).expect_value(&format_version(3, MEMBERS, &third), "800");
     }
 }
+
+#[test]
+fn an_older_step_keeps_the_constants_of_its_conditions_and_variables() {
+    for step in [
+        "if (this.email.length + 3 > RATE) this.price = 14;",
+        "if (RATE > 2) return; this.price = 14;",
+        "const rate = RATE; this.price *= rate;",
+        "const terms = this.terms; terms.rate *= RATE;",
+    ] {
+        let steps = format!("if (from < 2) {{ {step} }}");
+        let format_source = |version, rate, steps: &str| {
+            format!("const RATE = {rate}, OLD_RATE = 2; {}", format_version(version, MEMBERS, steps))
+        };
+        let mut twins = Twins::new(&format_item(MEMBERS), &format_source(2, 2, &steps));
+        twins.cluster.expect_refusal(&format_source(3, 5, &steps), "constant that has changed");
+        twins.expect_value(&format_source(3, 5, &steps.replace("RATE", "OLD_RATE")), "14");
+    }
+}
+
+const LEDGER: &str = "export class Ledger extends Persistent {
+    fee = 0; constructor(public total: number) { super(); } /* members */
+    add(amount: number) { this.total += amount; } getTotal() { return this.total + this.fee; } }";
+const CONVERSION_TO_CENTS: &str = "static version = 2; migrate(from: number) { if (from < 2) this.total *= 100; }";
+
+fn format_ledger_source(version: u32, steps: &str) -> String {
+    let members = "price = 0; ledger?: Ref<Ledger>;
+        async getValue() { this.ledger ??= await create(Ledger, [1]); return this.price + await this.ledger.getTotal(); }";
+    format!("const FEE = 5; {LEDGER} {}", format_version(version, members, steps))
+}
+
+fn store_ledgers(steps: &str) -> Twins {
+    Twins::new(&format_ledger_source(1, ""), &format_ledger_source(2, steps))
+}
+
+#[test]
+fn a_step_that_names_no_changed_field_cannot_be_missed() {
+    let new_step = "if (from < 3) await this.ledger.add(7);";
+    for (old_step, expected) in [
+        ("if (from < 2) await this.ledger.add(FEE);", "13"),
+        ("if (from < 2) { const { ledger } = this, fee = FEE; await ledger.add(fee); }", "13"),
+        ("if (from < 2) send(this.ledger).add(FEE);", "8"),
+        ("if (from < 2) this[Object.keys(this).find((key) => this[key] === 0)] = FEE;", "13"),
+    ] {
+        let mut twins = store_ledgers(old_step);
+        let accepted = format_ledger_source(3, &format!("{old_step} {new_step}"));
+        for refused in [
+            format_ledger_source(3, &format!("{old_step} else {new_step}")),
+            format_ledger_source(3, new_step),
+            accepted.replace("FEE = 5", "FEE = 6"),
+        ] {
+            twins.cluster.expect_refusal(&refused, "miss a step that uses another object");
+        }
+        twins.expect_value(&accepted, expected);
+    }
+}
+
+#[test]
+fn the_calls_of_steps_keep_their_order_unless_a_statement_replaces_them() {
+    let old_step = "if (from < 2) await this.ledger.add(5);";
+    for (steps, expected) in [
+        ("if (from === 2) await this.ledger.add(-5); else this.ledger = this.ledger;", "1"),
+        ("if (from === 2) await this.ledger.add(7); else await this.ledger.add(12);", "13"),
+    ] {
+        let mut twins = store_ledgers(old_step);
+        let exchanged = format_ledger_source(3, &format!("if (from < 3) await this.ledger.add(7); {old_step}"));
+        twins.cluster.expect_refusal(&exchanged, "`this.ledger = this.ledger`");
+        twins.expect_value(&format_ledger_source(3, steps), expected);
+    }
+}
+
+#[test]
+fn a_pending_step_keeps_the_class_of_an_object_that_it_creates() {
+    let step = "if (from < 2) this.ledger = await create(Ledger, [7]);";
+    let (mut twins, source) = (store_ledgers(step), format_ledger_source(2, step));
+    let converted = source.replace("/* members */", CONVERSION_TO_CENTS);
+    twins.cluster.expect_refusal(&converted, "Ledger.migrate has changed");
+    twins.cluster.expect_refusal(&source.replace("super();", "super(); this.fee++;"), "Ledger.constructor has changed");
+    twins.cluster.expect_refusal(&source.replace("fee = 0", "fee = 1"), "Ledger.fee has changed");
+    twins.cluster.deploy(&source.replace("/* members */", "label = ''; getLabel() { return this.label; }"));
+    twins.expect_value(&converted.replace("[7]", "[700]"), "700");
+}
+
+#[test]
+fn a_pending_step_keeps_the_methods_that_it_calls_through_a_reference() {
+    for (version, receiver) in [(2, "this.ledger!"), (3, "this.ledger?"), (3, "[this.ledger][0]")] {
+        let step = format!("if (from < 2) this.price = await {receiver}.getTotal();");
+        let (mut twins, source) = (store_ledgers(&step), format_ledger_source(version, &step));
+        let edited = source.replace("this.total + this.fee", "this.total * 100");
+        twins.cluster.expect_refusal(&edited, "Ledger.getTotal has changed");
+        twins
+            .cluster
+            .expect_refusal(&source.replace("/* members */", CONVERSION_TO_CENTS), "Ledger.migrate has changed");
+        twins.cluster.deploy(&source.replace("+= amount", "+= 2 * amount"));
+        let reordered = source.replace("this.total + this.fee", "this.fee + this.total");
+        twins.cluster.deploy(&reordered.replace(&step, &format!("{step} if (from < 2) this.price = this.price;")));
+        twins.expect_value(&edited.replace(&step, &step.replace(';', " / 100;")), "101");
+    }
+}
