@@ -12,6 +12,8 @@ and from its third restart on it takes reservations. In the collapse, restarts o
 after 8 refusals or turns of queries older than 400 ms, with less than 1 s between any two. A query that waits for a failed node has no turn,
 so it does not start the limit. Without congestion a query pays two comparisons.
 
+[A later fix](bug-query-windows-never-grow.md#fix) applies the windows always.
+
 With the fix the median call took 0.4 to 1.4 s in six runs, and the p99 of queries, with their repeats, fell from 11 to 17 s to under 6 s.
 
 ## Options

@@ -1,4 +1,6 @@
-# A few slow queries get most quick ones refused (open)
+# A few slow queries get most quick ones refused (partly open)
+
+The [last sections](#cause-most-queries-were-outside-the-windows) describe the current windows.
 
 **Found by** the `admission4` tester, a model. Script: `history/slow_queries_throttle_quick_queries`.
 
@@ -34,7 +36,7 @@ count only for 10 s after a slow one. Test: `refusals_of_wide_queries_end_after_
 With 1 s instead of 10, the known issue's test passed too, but `scale/query_burst_stops_calls` failed 3 of 6 runs, with medians of 8 to 12 s.
 By reading, a lasting excess of queries can now suspend the windows every 11 s, until queries are slow again.
 
-## Open: a lasting excess of queries stops calls
+## A lasting excess of queries stopped calls (fixed)
 
 The `last4` tester, a model, measured that case with `scale/lasting_query_overload_stops_calls`. By reading, the fix above seemed to be its cause.
 
@@ -59,3 +61,47 @@ So their lapse is probably not the only cause. An untested lead is the backlog t
 
 The first variant passed `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause`. In `history/slow_queries_throttle_quick_queries` it refused 496
 of 3,000 queries instead of 1,687, which still fails. In eight further runs beside the unchanged build it exceeded 3 s three times, with at most 27.5 s, and that build four times, with at most 9.0 s. Neither variant was kept.
+
+### Cause: most queries were outside the windows
+
+A temporary log counted each node's transactions by phase, once a second. Nine nodes had 5,000 to 35,000 queries in a round of fetches, and at most 400 of them
+were in a window. None held a reservation. So calls waited for no lock of a query, but for nodes that were busy with those rounds. Queries passed the windows in three ways:
+
+- Before the limit started. About 4,800 were in flight after one second.
+- When one of their timelines was suspected. The backlog caused that suspicion, so this sustained it.
+- When the limit lapsed, since stalled queries have no turns. The inflated round trip had also raised the target latency from 400 to 1,600 ms.
+
+### Fix
+
+- Each inline query over several vats enters the windows, always. One that needs a suspected timeline first waits, without a fetch.
+- A result grows the windows, and a late round shrinks those that are half full. The target is for one round: 50 ms above an estimate of the links,
+  from the lowest recent reply time of each timeline and the lowest recent round trip. Until a round is late, the windows double with each round trip.
+- The node remembers the window that refused a query, and refuses its repeats before their execution.
+
+Debug builds on a shared machine, with 60 calls offered each second. Each row includes those above it.
+
+| Build | Runs | Longest time without a commit | Commits a second |
+|---|---|---|---|
+| Unchanged | 3 | 27.8 to 29.8 s | 0.03 to 0.3 |
+| No way around the windows, and a target of 200 to 300 ms | 3 | 2.0 to 5.4 s | 5 to 10 |
+| Instead, twice the lowest reply time plus 30 to 100 ms | 5 | 1.0 to 4.9 s | 4 to 20 |
+| Instead, the lowest reply time plus 50 ms | 2 | 0.7 and 0.8 s | 33 and 56 |
+| Repeats refused before their execution | 6 | 0.4 to 0.8 s | 57 to 59 |
+
+With a target above that of streams, the windows of the calls shrank to one call. The lowest reply time includes a part of a standing queue, so a factor of 2 raised
+the target to over 200 ms. A larger minimum for the windows of streams gave no clear gain. Refusals by the estimated delay hit a window that was still growing,
+so during a burst only the actual wait counts.
+
+**Tests.** `calls_commit_in_each_second_of_a_lasting_query_overload` needs a higher cost for each byte than the simulator's default. Its load committed no call after the
+first second without the fix, and commits 29 to 55 of 60 with it. `wide_queries_on_slow_links_are_not_refused_after_a_pause` is the former test of the known issue,
+unchanged. It includes what `refusals_of_wide_queries_end_after_a_pause` checked 9 s later. Only the script covers the refusal of repeats.
+
+**Cost.** Each query over several vats updates its windows, which was not timed. Until a failed node is suspected, the queries that wait for it can fill a window and delay others.
+Queries get smaller windows when calls saturate the cluster, or when their rounds wait for locks.
+
+### Still open
+
+`history/slow_queries_throttle_quick_queries` refuses about 150 of 3,000 queries instead of 1,687. With twice the lowest reply time in the target it refused none, in one run.
+An untested explanation is that the first rounds of its load are late while the transport's congestion window grows.
+
+With twice the test's cost for each byte, the simulator committed no call under the same 3,000 queries a second, also with an early version of the fix.

@@ -161,19 +161,41 @@ fn backlog_of_queries_is_bounded_and_ends_within_1_s_of_their_burst() -> Result<
     simulation.verify()
 }
 
-#[test]
-#[ignore = "fails for a known issue"]
-fn known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Violation> {
-    check_wide_queries_after_pause(5)
+fn count_query_results(simulation: &Simulation, tasks: &[TaskId]) -> usize {
+    let has_result =
+        |&&task: &&TaskId| matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::QueryResult(_))));
+    tasks.iter().filter(has_result).count()
 }
 
 #[test]
-fn refusals_of_wide_queries_end_after_a_pause() -> Result<(), Violation> {
-    check_wide_queries_after_pause(14)
+fn calls_commit_in_each_second_of_a_lasting_query_overload() -> Result<(), Violation> {
+    for seed in 1..=3 {
+        let (mut simulation, timelines) = start_small_machines(seed, 9)?;
+        simulation.clients.are_refused_queries_abandoned = true;
+        // With a cost mainly for each frame, a backlog would only make the batches larger.
+        for node in simulation.cluster.list_nodes() {
+            simulation.cluster.get_machine(node).processor.as_mut().unwrap().byte_time = Duration::from_nanos(1500);
+        }
+        let (mut calls, mut queries) = (Vec::new(), Vec::new());
+        for query_rate in [100].into_iter().chain([3000; 7]) {
+            calls.push(submit_hot_transactions(&mut simulation, &timelines, 60, Step::Append));
+            queries.push(submit_hot_transactions(&mut simulation, &timelines, query_rate, Step::Read));
+            simulation.run_for(SECOND)?;
+        }
+        simulation.run_for(SECOND)?;
+        let commit_counts = Vec::from_iter(calls.iter().map(|tasks| count_commits(&simulation, tasks, SECOND)));
+        let result_count = count_query_results(&simulation, &queries[3..].concat());
+        assert!(commit_counts[3..].iter().all(|&count| count >= 10), "seed={seed} commit_counts={commit_counts:?}");
+        assert!((500..5000).contains(&result_count), "seed={seed} result_count={result_count}");
+        simulation.verify()?;
+    }
+    Ok(())
 }
 
-/// Pauses a leader for 0.6 s in second 1, and expects a result for each query from `recovery_second` on.
-fn check_wide_queries_after_pause(recovery_second: usize) -> Result<(), Violation> {
+/// A leader is paused for 0.6 s in second 1.
+#[test]
+fn wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Violation> {
+    const RECOVERY_SECOND: usize = 5;
     let mut simulation =
         Simulation::new(1, ClusterOptions { network_latency: Duration::from_millis(15), ..ClusterOptions::new(24) });
     simulation.deploy(u32::MAX)?;
@@ -184,17 +206,15 @@ fn check_wide_queries_after_pause(recovery_second: usize) -> Result<(), Violatio
     let (program, mut tasks) =
         (simulation.generator.create_program(timelines[..12].iter().map(create_step).collect()), Vec::new());
     let leader = simulation.find_leader(timelines[0])?;
-    for index in 0..200 * (recovery_second + 3) {
+    for index in 0..200 * (RECOVERY_SECOND + 3) {
         simulation.cluster.set_paused(leader, (200..320).contains(&index));
         let Simulation { clients, cluster, .. } = &mut simulation;
         tasks.push(clients.submit_query(cluster, cluster.time(), timelines[0], &program));
         simulation.run_for(SECOND / 200)?;
     }
     simulation.run_for(SECOND)?;
-    let has_result =
-        |&&task: &&TaskId| matches!(simulation.clients.get_task(task).result, Some((_, ResponseBody::QueryResult(_))));
-    let result_counts = Vec::from_iter(tasks.chunks(200).map(|tasks| tasks.iter().filter(has_result).count()));
-    assert!(result_counts[0] == 200 && result_counts[recovery_second..] == [200; 3], "result_counts={result_counts:?}");
+    let result_counts = Vec::from_iter(tasks.chunks(200).map(|tasks| count_query_results(&simulation, tasks)));
+    assert!(result_counts[0] == 200 && result_counts[RECOVERY_SECOND..] == [200; 3], "result_counts={result_counts:?}");
     simulation.verify()
 }
 

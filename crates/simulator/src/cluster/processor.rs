@@ -31,6 +31,8 @@ pub struct Usage {
 /// Serves its work in order of arrival.
 pub struct Processor {
     pub usage: Usage,
+    /// The cost of each byte that it sends or receives.
+    pub byte_time: Duration,
     rng: SmallRng,
     /// Scales every cost.
     cost_percent: u32,
@@ -43,7 +45,14 @@ impl Processor {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (cost_percent, stall_delay) =
             (rng.random_range(80..=120), rng.random_range(Duration::ZERO..MEAN_STALL_INTERVAL));
-        Self { usage: Usage::default(), rng, cost_percent, busy_until: now, next_stall_at: now + stall_delay }
+        Self {
+            usage: Usage::default(),
+            byte_time: BYTE_TIME,
+            rng,
+            cost_percent,
+            busy_until: now,
+            next_stall_at: now + stall_delay,
+        }
     }
 
     pub(super) fn busy_until(&self) -> Duration {
@@ -52,18 +61,18 @@ impl Processor {
 
     pub(super) fn receive_frame(&mut self, now: Duration, byte_count: usize) {
         self.usage.received_count += 1;
-        self.add_work(now, FRAME_TIME + BYTE_TIME * byte_count as u32);
+        self.add_work(now, FRAME_TIME + self.byte_time * byte_count as u32);
     }
 
     /// For bytes that are read together with an earlier frame.
     pub(super) fn receive_bytes(&mut self, now: Duration, byte_count: usize) {
-        self.add_work(now, BYTE_TIME * byte_count as u32);
+        self.add_work(now, self.byte_time * byte_count as u32);
     }
 
     /// Returns the time at which the frame leaves.
     pub(super) fn send_frame(&mut self, now: Duration, byte_count: usize) -> Duration {
         self.usage.sent_count += 1;
-        self.add_work(now, FRAME_TIME + BYTE_TIME * byte_count as u32)
+        self.add_work(now, FRAME_TIME + self.byte_time * byte_count as u32)
     }
 
     /// Returns the time at which the packet has been sent or received.

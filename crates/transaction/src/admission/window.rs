@@ -44,6 +44,8 @@ pub(crate) struct CongestionWindow {
     size_at_progress: f64,
     /// See [`Self::allow_stall`].
     is_stall_allowed: bool,
+    /// If false, only the waiting time ends a burst's allowance. A window that still grows soon exceeds its measured rate.
+    pub has_burst_estimates: bool,
     min_stall_time: Duration,
     max_excluded_time: Duration,
     served_at: Duration,
@@ -67,6 +69,7 @@ impl CongestionWindow {
             progressed_at: Duration::ZERO,
             size_at_progress: 0.0,
             is_stall_allowed: false,
+            has_burst_estimates: true,
             min_stall_time: settings.suspicion_timeout,
             max_excluded_time: settings.unavailability_timeout,
             served_at: Duration::ZERO,
@@ -105,15 +108,22 @@ impl CongestionWindow {
             return Ok(());
         }
         self.exclude_stall(now);
-        match self.queue.front() {
-            None => self.start_queue(now),
-            Some(oldest) => {
-                let delay = self.rule.estimate_delay(self.queue.len() as f64).max(self.get_waiting_time(now, oldest));
-                self.rule.check_delay(delay, self.queue.len(), now - self.measured_since)?;
-            }
+        if self.queue.is_empty() {
+            self.start_queue(now);
         }
+        self.check_queue_delay(now, now - self.measured_since)?;
         self.queue.push_back(transaction);
         Ok(())
+    }
+
+    /// Fails if a new transaction would wait too long. See [`AdmissionRule::get_limit`] for `backlog_age`.
+    pub fn check_queue_delay(&self, now: Duration, backlog_age: Duration) -> Result<(), Overload> {
+        let Some(oldest) = self.queue.front() else { return Ok(()) };
+        let mut delay = self.get_waiting_time(now, oldest);
+        if self.has_burst_estimates || self.rule.get_limit(backlog_age) == self.rule.get_limit(Duration::MAX) {
+            delay = delay.max(self.rule.estimate_delay(self.queue.len() as f64));
+        }
+        self.rule.check_delay(delay, self.queue.len(), backlog_age)
     }
 
     /// Returns true if a retry must wait at the head of the queue, because the window has shrunk since its transaction
@@ -193,6 +203,10 @@ impl CongestionWindow {
     /// Returns the `growth` that balances [`Self::record_late_attempt`]. Until then, the window doubles with each round trip.
     pub fn get_timely_growth(&self) -> f64 {
         if self.has_been_late { SIZE_STEP } else { 1.0 }
+    }
+
+    pub fn has_been_late(&self) -> bool {
+        self.has_been_late
     }
 
     /// The window grows by `growth` times `width`, but only while it is used.

@@ -179,6 +179,7 @@ impl Executor {
                 if let Err(failure) = self.admit_commit(context, &transaction, written_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
+                self.attempt_windows.record_used_timelines(&transaction, &workspace);
                 self.submit(context, transaction, workspace, Ok(result), freshness);
             }
             Execution::MethodMissing(_) if !transaction.has_checked_deploy => {
@@ -191,12 +192,14 @@ impl Executor {
                 self.submit(context, transaction, workspace, Err(failure), freshness);
             }
             Execution::Incomplete => {
+                if let Some(timeline) = transaction.find_suspected_timeline(context, &workspace.needs) {
+                    return self.suspend(context, transaction, Phase::AwaitingTimeline(timeline));
+                }
                 // A call that its windows would refuse must not cost a round of fetches first. One with hot rows will join a stream.
                 let is_streamed = !transaction.pinned_rows.is_empty();
                 let rows = workspace.needs.rows.iter();
                 let rows = rows.filter(|(address, is_needed)| {
-                    **is_needed
-                        || self.attempt_windows.is_prefetch_counted(&transaction.invocation.method, address.timeline)
+                    **is_needed || self.attempt_windows.is_prefetch_counted(&transaction, address.timeline)
                 });
                 let mut timelines = workspace.list_timelines();
                 timelines.extend(rows.map(|(address, _)| address.timeline));
@@ -266,9 +269,6 @@ impl Executor {
             return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
-        if verdict.is_ok() {
-            self.attempt_windows.record_used_timelines(&transaction, &workspace);
-        }
         claim.record_verdict(&mut workspace, &transaction.invocation, &transaction.idempotency_key, &verdict);
         let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
             return self.interrupt(context, transaction);

@@ -104,8 +104,13 @@ impl Executor {
         durability: Durability,
     ) {
         self.release_reservations(context, &mut transaction);
-        let is_decided =
-            matches!(body, ResponseBody::Committed { .. } | ResponseBody::Aborted { .. } | ResponseBody::Done);
+        let is_decided = matches!(
+            body,
+            ResponseBody::Committed { .. }
+                | ResponseBody::Aborted { .. }
+                | ResponseBody::Done
+                | ResponseBody::QueryResult(_)
+        );
         self.leave_attempt_windows(context, &mut transaction, is_decided);
         if self.is_message_unconsumed(context, &transaction) {
             transaction.invalidate_cache();

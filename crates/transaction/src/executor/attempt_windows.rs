@@ -4,7 +4,8 @@
 //! prepare to its answer. If one timeline is the bottleneck, its window fills first, so transactions without it do not wait.
 //! A transaction waits for the fullest of its windows, and then enters them all. See `journal/bug-collapse-after-burst.md`.
 //!
-//! Queries have a second set of windows, which they enter only while queries are slow. See `journal/bug-queries-starve-calls.md`.
+//! Queries have a second set of windows. Those follow the latency of each round, because the number of rounds says nothing
+//! about the load. See `journal/bug-query-windows-never-grow.md`.
 
 use std::time::Duration;
 
@@ -12,7 +13,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 use vatline_model::{Lane, TimelineId};
 
-use super::{Executor, Origin, Phase, Transaction};
+use super::{
+    Executor, Origin, Phase, Transaction, base_latencies::BaseLatencies, refused_queries::RefusedQueries, round::Round,
+};
 use crate::{
     admission::{CongestionWindow, Overload},
     cells::Workspace,
@@ -39,16 +42,11 @@ const MAX_GROWTH: f64 = 4.0;
 /// After this many target latencies, a transaction that waits for a lock leaves its windows to those without a conflict.
 const MAX_LATE_COUNT: u32 = 3;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
-/// Queries enter their windows from this many refusals or turns of slow ones on, until there has been none for [`CONGESTION_TIMEOUT`].
-const MIN_SLOW_QUERY_COUNT: u32 = 8;
-const CONGESTION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Refusals count for this long after the last turn of a slow query. Later ones may result from the windows alone.
-const MAX_REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 /// A query costs less than a commit, so its windows are this many times larger.
 const QUERY_SIZE_FACTOR: f64 = 4.0;
 
 /// `None` names the window of the node.
-type WindowKey = Option<TimelineId>;
+pub(super) type WindowKey = Option<TimelineId>;
 
 /// A transaction's part of the windows.
 #[derive(Debug)]
@@ -61,6 +59,8 @@ pub(super) struct AttemptShare {
     /// When it is next counted as late.
     late_at: Duration,
     late_count: u32,
+    /// For a query, the duration of its longest complete round.
+    max_round_latency: Duration,
 }
 
 impl AttemptShare {
@@ -88,11 +88,18 @@ impl AttemptShare {
     }
 }
 
+impl Transaction {
+    pub(super) fn record_round_latency(&mut self, latency: Duration) {
+        if let Some(share) = self.attempt_share.as_mut().filter(|share| share.is_query) {
+            (share.max_round_latency, share.late_count) = (share.max_round_latency.max(latency), 0);
+        }
+    }
+}
+
 /// The windows of calls and handlers, or those of queries.
 #[derive(Debug, Default)]
 struct WindowSet {
-    /// Scales the initial and the minimum size of each window.
-    size_factor: f64,
+    is_for_queries: bool,
     windows: FxHashMap<WindowKey, CongestionWindow>,
     /// The number of transactions in flight for each root that has any, and their sum.
     counts_by_root: FxHashMap<TimelineId, usize>,
@@ -104,9 +111,9 @@ struct WindowSet {
 pub(super) struct AttemptWindows {
     call_windows: WindowSet,
     query_windows: WindowSet,
-    slow_query_count: u32,
-    last_slow_query_at: Duration,
-    last_slow_turn_at: Duration,
+    /// Those of the first rounds of queries. Unlike a later reply, each includes a confirmation of the leadership.
+    pub base_latencies: BaseLatencies,
+    refused_queries: RefusedQueries,
     /// The methods that have returned without using a timeline from which they had fetched.
     overfetching_methods: FxHashSet<String>,
     pub timers: Timers<TaskId>,
@@ -115,20 +122,20 @@ pub(super) struct AttemptWindows {
 impl AttemptWindows {
     pub fn new() -> Self {
         Self {
-            call_windows: WindowSet { size_factor: 1.0, ..WindowSet::default() },
-            query_windows: WindowSet { size_factor: QUERY_SIZE_FACTOR, ..WindowSet::default() },
-            slow_query_count: 0,
-            last_slow_query_at: Duration::ZERO,
-            last_slow_turn_at: Duration::ZERO,
+            call_windows: WindowSet::default(),
+            query_windows: WindowSet { is_for_queries: true, ..WindowSet::default() },
+            base_latencies: BaseLatencies::default(),
+            refused_queries: RefusedQueries::default(),
             overfetching_methods: FxHashSet::default(),
             timers: Timers::new(),
         }
     }
 
-    /// Returns false if a call of `method` need not wait for the window of `timeline` only because it prefetches from there.
-    pub fn is_prefetch_counted(&self, method: &str, timeline: TimelineId) -> bool {
-        !self.overfetching_methods.contains(method)
-            || self.call_windows.windows.get(&Some(timeline)).is_none_or(CongestionWindow::has_room)
+    /// Returns false if `transaction` need not wait for the window of `timeline` only because it prefetches from there.
+    pub fn is_prefetch_counted(&self, transaction: &Transaction, timeline: TimelineId) -> bool {
+        let set = if transaction.is_query() { &self.query_windows } else { &self.call_windows };
+        !self.overfetching_methods.contains(&transaction.invocation.method)
+            || set.windows.get(&Some(timeline)).is_none_or(CongestionWindow::has_room)
     }
 
     /// `workspace` is that of a complete execution.
@@ -146,27 +153,8 @@ impl AttemptWindows {
         if is_query { &mut self.query_windows } else { &mut self.call_windows }
     }
 
-    fn count_slow_queries(&self, now: Duration) -> u32 {
-        if now < self.last_slow_query_at + CONGESTION_TIMEOUT { self.slow_query_count } else { 0 }
-    }
-
-    fn record_slow_query(&mut self, now: Duration) {
-        (self.slow_query_count, self.last_slow_query_at) = (self.count_slow_queries(now).saturating_add(1), now);
-    }
-
-    /// Precedes each turn. A query that waits for a failed node has none, so it is no sign of congestion.
-    pub fn record_turn(&mut self, context: &Context, transaction: &Transaction) {
-        let now = context.host.now.monotonic;
-        // The wait for a window must not keep that window in force.
-        let started_at =
-            transaction.attempt_share.as_ref().map_or(transaction.started_at, |share| share.started_at.unwrap_or(now));
-        if matches!(transaction.origin, Origin::Query { .. })
-            && transaction.lane == Lane::Inline
-            && now > started_at + context.services.timeouts().attempt_latency
-        {
-            self.last_slow_turn_at = now;
-            self.record_slow_query(now);
-        }
+    fn get_target_round_latency(&self, context: &Context, share: &AttemptShare) -> Duration {
+        context.services.timeouts().get_round_latency(self.base_latencies.estimate_round_latency(&share.timelines))
     }
 
     fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
@@ -175,7 +163,9 @@ impl AttemptWindows {
         self.get_window_set(share.is_query).start_transaction(context, root, share);
         if share.started_at.is_none() {
             share.started_at = Some(context.host.now.monotonic);
-            share.schedule_check(context, &mut self.timers, transaction.id);
+            if !share.is_query {
+                share.schedule_check(context, &mut self.timers, transaction.id);
+            }
         }
     }
 }
@@ -185,8 +175,11 @@ impl WindowSet {
         self.windows.entry(key).or_insert_with(|| {
             let node_size =
                 MIN_INITIAL_NODE_SIZE.max(INITIAL_TOTAL_SIZE / context.host.placement.get_node_count().max(1) as f64);
-            let size = self.size_factor * node_size * if key.is_some() { INITIAL_TIMELINE_FRACTION } else { 1.0 };
-            CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION)
+            let size_factor = if self.is_for_queries { QUERY_SIZE_FACTOR } else { 1.0 };
+            let size = size_factor * node_size * if key.is_some() { INITIAL_TIMELINE_FRACTION } else { 1.0 };
+            let mut window = CongestionWindow::new(&context.services.settings, size, size * MIN_SIZE_FRACTION);
+            window.has_burst_estimates = !self.is_for_queries;
+            window
         })
     }
 
@@ -247,24 +240,33 @@ impl Executor {
         timelines: impl Iterator<Item = TimelineId>,
     ) -> Option<Box<Transaction>> {
         let (root, now) = (transaction.get_root(), context.host.now.monotonic);
-        let is_query = matches!(transaction.origin, Origin::Query { .. });
+        let is_query = transaction.is_query();
         let is_limited = match transaction.origin {
             Origin::Call { .. } | Origin::Delivery { .. } => true,
-            Origin::Query { .. } => {
-                transaction.attempt_share.is_none()
-                    && self.attempt_windows.count_slow_queries(now) >= MIN_SLOW_QUERY_COUNT
-            }
+            Origin::Query { .. } => transaction.attempt_share.is_none(),
             Origin::Outcome { .. } | Origin::Upgrade { .. } => false,
         };
         if !is_limited || transaction.lane != Lane::Inline || transaction.window.is_some() {
             return Some(transaction);
         }
-        let mut timelines: SmallVec<_> = timelines.chain([root]).collect();
+        // A query still fetches from its healthy timelines, and an overload can be the reason why another is not healthy.
+        let is_counted = |&timeline: &_| !is_query || context.services.router.get_health(timeline) == Health::Healthy;
+        let mut timelines: SmallVec<_> = timelines.filter(is_counted).chain([root]).collect();
         timelines.sort_unstable();
         timelines.dedup();
-        let mut share = AttemptShare { timelines, is_query, started_at: None, late_at: Duration::MAX, late_count: 0 };
+        let mut share = AttemptShare {
+            timelines,
+            is_query,
+            started_at: None,
+            late_at: Duration::MAX,
+            late_count: 0,
+            max_round_latency: Duration::ZERO,
+        };
         let is_new = |&key: &WindowKey| !transaction.attempt_share.as_ref().is_some_and(|held| held.contains(key));
-        if share.timelines.len() == 1 || !share.iter_keys().any(|key| is_new(&key)) || !share.is_healthy(context) {
+        if share.timelines.len() == 1
+            || !share.iter_keys().any(|key| is_new(&key))
+            || !(is_query || share.is_healthy(context))
+        {
             return Some(transaction);
         }
         let windows = self.attempt_windows.get_window_set(is_query);
@@ -284,7 +286,8 @@ impl Executor {
             return Some(transaction);
         };
         let window = windows.get_window(context, key);
-        let is_refusable = !transaction.get_flow().is_message;
+        // A query that has left its windows during a stall was already admitted.
+        let is_refusable = !(transaction.get_flow().is_message || (is_query && transaction.round > 0));
         if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_refusable) {
             self.refuse_for_window(context, transaction, key, overload);
             return None;
@@ -305,10 +308,39 @@ impl Executor {
     ) {
         let Some(share) = transaction.attempt_share.take() else { return };
         let Some(started_at) = share.started_at else { return };
-        let latency = context.host.now.monotonic - started_at.min(transaction.first_conflict_at.unwrap_or(started_at));
-        let headroom = context.services.timeouts().attempt_latency.div_duration_f64(latency) - 1.0;
-        let growth = if is_complete { (headroom / 2.0).clamp(0.0, MAX_GROWTH) } else { 0.0 };
+        let (latency, target_latency) = if share.is_query {
+            (share.max_round_latency, self.attempt_windows.get_target_round_latency(context, &share))
+        } else {
+            let started_at = started_at.min(transaction.first_conflict_at.unwrap_or(started_at));
+            (context.host.now.monotonic - started_at, context.services.timeouts().attempt_latency)
+        };
+        let headroom = target_latency.div_duration_f64(latency) - 1.0;
+        // A slow link leaves little headroom, so the windows double with each round trip until a query is late in one.
+        let windows = &mut self.attempt_windows.query_windows;
+        let is_in_slow_start = share.is_query
+            && headroom > 0.0
+            && !share.iter_keys().any(|key| windows.get_window(context, key).has_been_late());
+        let growth = if is_complete { (headroom / 2.0).clamp(f64::from(is_in_slow_start), MAX_GROWTH) } else { 0.0 };
         self.release_share(context, transaction.get_root(), &share, growth);
+    }
+
+    /// Refuses the new `transaction` if it repeats a query whose window still has a long queue. Otherwise returns it.
+    pub(super) fn admit_repeated_query(
+        &mut self,
+        context: &mut Context,
+        transaction: Box<Transaction>,
+    ) -> Option<Box<Transaction>> {
+        let now = context.host.now.monotonic;
+        if transaction.is_query()
+            && let Some(key) = self.attempt_windows.refused_queries.find_window(now, &transaction.invocation)
+            && let Some(window) = self.attempt_windows.query_windows.windows.get(&key)
+            // Repeats get no burst allowance.
+            && let Err(overload) = window.check_queue_delay(now, Duration::MAX)
+        {
+            self.refuse_for_window(context, transaction, key, overload);
+            return None;
+        }
+        Some(transaction)
     }
 
     fn refuse_for_window(
@@ -318,10 +350,10 @@ impl Executor {
         key: WindowKey,
         overload: Overload,
     ) {
-        let is_query = matches!(transaction.origin, Origin::Query { .. });
-        let now = context.host.now.monotonic;
-        if is_query && now < self.attempt_windows.last_slow_turn_at + MAX_REFUSAL_PERIOD {
-            self.attempt_windows.record_slow_query(now);
+        let is_query = transaction.is_query();
+        if is_query {
+            let now = context.host.now.monotonic;
+            self.attempt_windows.refused_queries.record_refusal(now, &transaction.invocation, key);
         }
         let kind = if is_query { "queries" } else { "commits" };
         let cause = key.map_or_else(|| format!("{kind} across timelines"), |id| format!("{kind} in timeline {id}"));
@@ -359,8 +391,37 @@ impl Executor {
     }
 
     pub(super) fn review_attempt_windows(&mut self, context: &mut Context) {
+        let round_trip = context.host.timelines.get_round_trip();
+        self.attempt_windows.base_latencies.record_round_trip(context.host.now.monotonic, round_trip);
         while let Some(tasks) = self.attempt_windows.timers.pop_due(context.host.now.monotonic) {
             tasks.into_iter().for_each(|task| self.check_attempt_latency(context, task));
+        }
+    }
+
+    /// Like [`Self::check_attempt_latency`], for the `round` of a query.
+    pub(super) fn check_round_latency(&mut self, context: &mut Context, transaction: &mut Transaction, round: &Round) {
+        let Some(share) = transaction.attempt_share.as_mut().filter(|share| share.is_query) else { return };
+        let (age, attempt_latency) =
+            (context.host.now.monotonic - round.started_at, context.services.timeouts().attempt_latency);
+        let is_healthy = |timeline| context.services.router.get_health(timeline) == Health::Healthy;
+        if !round.iter_pending_timelines().all(is_healthy) || age >= attempt_latency * MAX_LATE_COUNT {
+            return self.leave_attempt_windows(context, transaction, false);
+        }
+        let is_first_sample = transaction.round == 1
+            && !round.iter_pending_timelines().all(|timeline| self.attempt_windows.base_latencies.has_sample(timeline));
+        let target_latency = if is_first_sample {
+            attempt_latency
+        } else {
+            self.attempt_windows.get_target_round_latency(context, share)
+        };
+        if share.late_count < MAX_LATE_COUNT && age >= target_latency * (share.late_count + 1) {
+            share.late_count += 1;
+            self.attempt_windows.query_windows.resize_windows(context, share, |window| {
+                // The queries of a mostly empty window have not caused the delay.
+                if window.get_utilization() >= 0.5 {
+                    window.record_late_attempt(share.get_width());
+                }
+            });
         }
     }
 
@@ -370,13 +431,13 @@ impl Executor {
         let (root, now) = (transaction.get_root(), context.host.now.monotonic);
         let Some(mut share) = transaction.attempt_share.take_if(|share| now >= share.late_at) else { return };
         share.late_count += 1;
-        let is_blocked =
-            matches!(transaction.phase, Phase::Fetching(_)) && (share.is_query || !transaction.reserved.is_empty());
+        let is_blocked = matches!(transaction.phase, Phase::Fetching(_)) && !transaction.reserved.is_empty();
         if !share.is_healthy(context) || (is_blocked && share.late_count >= MAX_LATE_COUNT) {
             return self.release_share(context, root, &share, 0.0);
         }
-        let windows = self.attempt_windows.get_window_set(share.is_query);
-        windows.resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
+        self.attempt_windows
+            .call_windows
+            .resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
         share.schedule_check(context, &mut self.attempt_windows.timers, task);
         transaction.attempt_share = Some(share);
     }

@@ -212,6 +212,10 @@ impl Executor {
                     pending.store_reply(timeline, rows, scans, &mut transaction.cache);
                 }
                 if let Some(validity) = validity {
+                    if round_number == 1 {
+                        let now = context.host.now.monotonic;
+                        self.attempt_windows.base_latencies.record_reply(now, timeline, now - round.started_at);
+                    }
                     transaction.record_snapshot_read(context, timeline, &pending.fetch, *validity);
                 }
                 if transaction.get_claim().is_some() {
@@ -255,6 +259,7 @@ impl Executor {
         if let Some(timeline) = round.poll(context.services, context.host) {
             return self.wait_for_timeline(context, transaction, timeline);
         }
+        self.check_round_latency(context, &mut transaction, &round);
         take_spare_vats(context.host, &mut transaction, &mut round);
         let is_late = transaction.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;
         if !round.missing_vats.is_empty() {
@@ -290,6 +295,7 @@ impl Executor {
         if !round.is_complete() {
             return self.suspend(context, transaction, Phase::Fetching(round));
         }
+        transaction.record_round_latency(context.host.now.monotonic - round.started_at);
         if transaction.is_restarting {
             return self.resume(context, transaction);
         }

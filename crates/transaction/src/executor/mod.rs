@@ -10,6 +10,7 @@ mod attempt_windows;
 mod attempts;
 mod background;
 mod backlog;
+mod base_latencies;
 mod fetch_window;
 mod fetching;
 mod growing_reservations;
@@ -20,6 +21,7 @@ mod large_commits;
 mod long_queries;
 mod queries;
 mod query_order;
+mod refused_queries;
 mod renewals;
 mod repeats;
 mod requests;
@@ -112,6 +114,8 @@ enum Phase {
         /// It is the window of a sequencer whose timeline the transaction does not use.
         has_foreign_sequencer: bool,
     },
+    /// A query waits until this timeline is no longer suspected.
+    AwaitingTimeline(TimelineId),
     CheckingDeploy,
     /// A query waits for the upgrades of outdated objects.
     Upgrading(Box<upgrades::Upgrades>),
@@ -207,6 +211,10 @@ struct Transaction {
 impl Transaction {
     fn get_root(&self) -> TimelineId {
         self.invocation.target.timeline
+    }
+
+    fn is_query(&self) -> bool {
+        matches!(self.origin, Origin::Query { .. })
     }
 
     fn get_claim(&self) -> Option<Claim> {

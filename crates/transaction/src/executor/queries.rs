@@ -66,6 +66,24 @@ impl Transaction {
         self.query.as_deref_mut().filter(|query| !matches!(query.step, QueryStep::Submitted))
     }
 
+    /// Returns a suspected timeline that a query needs, and for which it must wait before it enters its windows.
+    ///
+    /// Inside them, it would keep out the queries of healthy timelines. With fetches outside them, it would add to an
+    /// overload that has caused the suspicion.
+    pub(super) fn find_suspected_timeline(&self, context: &mut Context, needs: &Needs) -> Option<TimelineId> {
+        (self.is_query() && self.lane == Lane::Inline && self.reserved.is_empty()).then_some(())?;
+        let router = &mut context.services.router;
+        let rows = needs.rows.iter().map(|(address, &is_needed)| (address.timeline, is_needed));
+        let scans = needs.scans.iter().map(|((timeline, _), &is_needed)| (*timeline, is_needed));
+        let timelines = rows.chain(scans).filter_map(|(timeline, is_needed)| is_needed.then_some(timeline));
+        let suspected = timelines.clone().find(|&timeline| router.get_health(timeline) == Health::Suspected)?;
+        // The probes run in parallel, as those of a round do.
+        timelines.for_each(|timeline| _ = router.probe_timeline(context.host, timeline));
+        let is_failing =
+            needs.blocking_timeline.is_some_and(|timeline| router.get_health(timeline) == Health::Unavailable);
+        (!is_failing).then_some(suspected)
+    }
+
     pub(super) fn end_snapshot_reads(&mut self) {
         self.query.iter_mut().for_each(|query| query.step = QueryStep::Submitted);
     }

@@ -114,6 +114,10 @@ impl Round {
         self.pending.is_empty() && self.missing_vats.is_empty()
     }
 
+    pub fn iter_pending_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.pending.keys().copied()
+    }
+
     /// Returns true if the round waits for a vat, or has waited long for another timeline than `sequencer`.
     pub fn is_stalled_outside(&self, sequencer: TimelineId, services: &Services, host: &Host) -> bool {
         // A healthy timeline that has not answered by then has a lock in doubt.

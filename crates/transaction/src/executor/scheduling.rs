@@ -159,17 +159,16 @@ impl Executor {
             self.draining_handler = Some(handler.id);
         }
         let transaction = match turn {
-            QueuedTurn::New(transaction) => Some(transaction),
+            QueuedTurn::New(transaction) => self.admit_repeated_query(context, transaction),
             QueuedTurn::Resumed(id) => self.waiting.remove(&id),
         };
-        let cost = transaction.map_or(Duration::ZERO, |transaction| self.run_turn(context, transaction));
+        let cost = transaction.map_or(TURN_OVERHEAD, |transaction| self.run_turn(context, transaction));
         self.turns.record_service(flow, cost);
         true
     }
 
     /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
     fn run_turn(&mut self, context: &mut Context, transaction: Box<Transaction>) -> Duration {
-        self.attempt_windows.record_turn(context, &transaction);
         let start = context.host.engine.get_busy_time();
         self.advance(context, transaction);
         if context.services.settings.is_time_virtual {

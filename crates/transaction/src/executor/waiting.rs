@@ -4,6 +4,7 @@ use super::{Executor, JobId, Origin, Phase, Transaction};
 use crate::{
     Output,
     context::Context,
+    router::Health,
     timers::Timer,
     wire::{Reply, TaskId},
 };
@@ -29,7 +30,14 @@ impl Executor {
         }
         let is_waiting_for_vat = matches!(&phase, Phase::Fetching(round) if !round.missing_vats.is_empty());
         if is_waiting_for_vat
-            || matches!(phase, Phase::InBackground | Phase::Sleeping | Phase::CheckingDeploy | Phase::Upgrading(_))
+            || matches!(
+                phase,
+                Phase::InBackground
+                    | Phase::Sleeping
+                    | Phase::CheckingDeploy
+                    | Phase::Upgrading(_)
+                    | Phase::AwaitingTimeline(_)
+            )
         {
             self.leave_attempt_windows(context, &mut transaction, false);
         }
@@ -103,13 +111,16 @@ impl Executor {
             self.waiting.insert(id, transaction);
             return;
         }
-        if matches!(transaction.origin, Origin::Query { .. })
+        if transaction.is_query()
             && let Err(failure) = transaction.check_deadline(context.host)
         {
             return self.refuse(context, transaction, failure);
         }
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
             Phase::Sleeping => self.end_sleep(context, transaction),
+            Phase::AwaitingTimeline(timeline) if context.services.router.get_health(timeline) != Health::Suspected => {
+                self.resume(context, transaction)
+            }
             Phase::Fetching(round) => self.poll_fetches(context, transaction, round),
             Phase::Streaming(streamed) => self.poll_streamed_attempt(context, transaction, streamed),
             phase => self.suspend(context, transaction, phase),
