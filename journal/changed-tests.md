@@ -8,8 +8,8 @@ Testers, which are models and had written none of the changes, compared each cha
 | `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` | Its case of 6 nodes became an expected failure that matched almost any message | [Fixed](bug-hot-object-blocks-without-directory.md), and the case passes again |
 | `one_failed_mirror_costs_no_timeout_and_all_of_them_less_than_a_second` | The mirror is one timeline. The limit of 50 ms applies to its followers, and that of 1 s to its leader | Kept: it is a cost of the durable mirror, like the higher limits of hot calls in `costs.rs` |
 | `mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch` | A closure now has everything that the mirror has, so only a participant is absent | Renamed, with the same assertions and one more |
-| The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the root's leader was killed |
-| `costs.rs` | A query may take 10 trips instead of 6, and a hot one 13 instead of 9 | Kept: it is the cost of ordering queries without clocks |
+| The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the leader of the participant `A` was killed. The root is `B` |
+| `costs.rs` | A query may take 10 trips instead of 6, and a hot one 15 instead of 9 | Kept: it is the cost of ordering queries without clocks |
 | The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept in CI. [`strict availability`](fault-tests.md#strict-forms) lacks that excuse |
 | `rolled_back_code_cannot_leave_a_derived_field_stale` | It lost the refusal of writes with that mechanism, which admitted three stale values | Those are [fixed](bug-stale-field-after-rollback.md), with tests |
 
@@ -149,6 +149,15 @@ All 28 mutations then ran at 00d0459. Seeds caught 20, each by seed 383, and sce
 **`message-overtakes-undecided` and `outbox-ships-before-batches` survived** the scenarios of messages and streams, and the first also 200 s of seeds.
 Both disable the barrier that holds messages behind an undecided sender. By reading, the [lock of a channel](bug-message-order.md) now keeps later senders
 from committing, so only attempts that an earlier release prepared still need that barrier. `channel-not-locked` replaces both. No test was known to fail without the barrier. [One now does, and that reading was wrong](legacy-attempt-checks.md).
+
+## A second comparison, from 08092b6 to a6e7f8a
+
+The `strictness7` reviewer, a model that wrote none of them, read the changes to 90 files of fault tests and checkers, and ran nothing. It found nine weaker places.
+The `strict6` fixer, a model, then ran their strict forms.
+
+| Weaker place | Outcome |
+|---|---|
+| `WITHOUT_WITNESS` excused a mirror that lacks a chosen batch, even a retained one. This file had omitted that | Restored. It hid [a bug](bug-mirror-lacks-chosen-batch.md), which is fixed. The original exemption, for a forgotten batch, now has an expected failure |
 
 ## Large writers (f0a3a6b, a38eb58)
 
@@ -305,4 +314,4 @@ The `disks5` tester, a model, read both and ran neither. The restarts are as str
 ## A locator that matched two cells
 
 `the record shows a transaction by its turn, its id and its object` failed when the earlier page was still displayed, because two of its cells contain `created`.
-It now waits until no first match exists, so it still passes only without any such cell. This change has had no second reader.
+It now waits until no first match exists, so it still passes only without any such cell. The `strictness7` reviewer, a model, found it as strict.

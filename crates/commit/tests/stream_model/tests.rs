@@ -17,6 +17,7 @@ const PARTICIPANT: Role = Role::Participant(TimelineId(1));
 const ONE_BRANCH: &[(usize, &[u32])] = &[(0, &[1])];
 const TWO_BRANCHES: &[(usize, &[u32])] = &[(0, &[1, 2])];
 const TWO_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[1])];
+const DISJOINT_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[2])];
 const TWO_STREAMS: &[(usize, &[u32])] = &[(0, &[1]), (1, &[])];
 
 /// The faults that start a ballot.
@@ -63,6 +64,18 @@ fn two_branches_survive_any_fault() {
 #[test]
 fn two_attempts_apply_in_order() {
     check_exhaustively(Topology::new(TWO_ATTEMPTS));
+}
+
+#[test]
+fn mirror_catches_up_on_a_retained_batch_that_was_chosen_without_it() {
+    check_walks(Topology::new(DISJOINT_ATTEMPTS).with_faults(1, &[(Role::Sequencer, Suspicion)]), 0..1000);
+}
+
+#[test]
+#[should_panic(expected = "violates: the sequencer and a mirror that has refused no stream")]
+fn known_issue_mirror_catches_up_on_a_forgotten_batch() {
+    let topology = Topology::new(DISJOINT_ATTEMPTS).with_faults(1, &[(Role::Sequencer, Suspicion)]);
+    assert_search_satisfies(AFTER_MIRROR_OUTAGE, topology);
 }
 
 #[test]

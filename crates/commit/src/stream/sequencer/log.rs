@@ -54,7 +54,11 @@ impl StreamLog {
     }
 
     pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
-        self.batches.values().map(|retained| &retained.batch)
+        self.iter_batches_from(0)
+    }
+
+    pub fn iter_batches_from(&self, first_number: u64) -> impl Iterator<Item = &Arc<Batch>> {
+        self.batches.range(first_number..).map(|(_, retained)| &retained.batch)
     }
 
     /// Iterates over the pending batches whose number is below `end`.

@@ -175,8 +175,11 @@ impl Sequencer {
     /// Sends the pending batches to their mirrors again, and continues the recovery of those whose stream has ended.
     pub fn repeat_requests(&mut self, effects: &mut Vec<SequencerEffect>) {
         for log in self.logs.values_mut().filter(|log| log.chosen_count < log.batch_count) {
-            effects.extend(log.iter_pending(log.batch_count).filter_map(|batch| log.create_append(batch)));
-            match log.recovery.ballot.get_quorum() {
+            let quorum = log.recovery.ballot.get_quorum();
+            // The mirror may lack a batch that the participants have chosen, and accepts no later one without it.
+            let first_number = if quorum == Quorum::Participants { 0 } else { log.chosen_count };
+            effects.extend(log.iter_batches_from(first_number).filter_map(|batch| log.create_append(batch)));
+            match quorum {
                 _ if self.open_stream == Some(log.stream.id) => {}
                 Quorum::Witness => effects.push(log.create_offer()),
                 Quorum::Participants => log.repeat_proposals(effects),
