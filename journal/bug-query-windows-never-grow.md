@@ -92,6 +92,9 @@ With a target above that of streams, the windows of the calls shrank to one call
 the target to over 200 ms. A larger minimum for the windows of streams gave no clear gain. Refusals by the estimated delay hit a window that was still growing,
 so during a burst only the actual wait counts.
 
+The final build had at most 0.9 s without a commit in five runs. The median call of `scale/query_burst_stops_calls`, whose limit is 5 s, took
+0.3, 0.3, 1.2, 1.9, 3.6, 6.8 s with it, and 5.2, 8.7, 9.4 s without it.
+
 **Tests.** `calls_commit_in_each_second_of_a_lasting_query_overload` needs a higher cost for each byte than the simulator's default. Its load committed no call after the
 first second without the fix, and commits 29 to 55 of 60 with it. `wide_queries_on_slow_links_are_not_refused_after_a_pause` is the former test of the known issue,
 unchanged. It includes what `refusals_of_wide_queries_end_after_a_pause` checked 9 s later. Only the script covers the refusal of repeats.
@@ -102,6 +105,6 @@ Queries get smaller windows when calls saturate the cluster, or when their round
 ### Still open
 
 `history/slow_queries_throttle_quick_queries` refuses about 150 of 3,000 queries instead of 1,687. With twice the lowest reply time in the target it refused none, in one run.
-An untested explanation is that the first rounds of its load are late while the transport's congestion window grows.
+Its control passed in one run. The cause of the remaining refusals is not confirmed.
 
 With twice the test's cost for each byte, the simulator committed no call under the same 3,000 queries a second, also with an early version of the fix.
