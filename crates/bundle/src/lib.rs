@@ -88,7 +88,7 @@ pub struct Class {
     pub export_name: String,
     /// The methods that are callable through a reference, including inherited ones, in ascending order of name.
     pub methods: Vec<Method>,
-    /// The declared instance fields, including inherited ones and parameter properties, in initialization order.
+    /// The declared instance fields, including inherited ones and parameter properties, in the order of their keys.
     pub fields: Vec<Field>,
 }
 

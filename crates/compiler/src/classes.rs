@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ptr};
 
 use oxc::{ast::ast::*, span::Span};
-use vatline_bundle::{Field, ValueType, compute_class_id};
+use vatline_bundle::{Field, ValueType, compute_class_id, format_initializer_name};
 use vatline_model::ClassId;
 
 use crate::{
@@ -197,8 +197,4 @@ pub(crate) fn get_property_name(class_name: &str, member: &MemberExpression) -> 
 
 pub(crate) fn format_private_name(class_name: &str, name: &str) -> String {
     format!("#{class_name}.{name}")
-}
-
-pub(crate) fn format_initializer_name(class_name: &str, field_name: &str) -> String {
-    format!("#initialize {class_name}.{field_name}")
 }

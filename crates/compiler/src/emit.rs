@@ -16,11 +16,11 @@ use oxc::{
     span::{SourceType, Span},
     transformer::{TransformOptions, Transformer},
 };
-use vatline_bundle::{Module, Position, SourceMap, format_reader_name};
+use vatline_bundle::{Module, Position, SourceMap, format_initializer_name, format_reader_name};
 
 use crate::{
     CompileError, blocking,
-    classes::{ClassTable, format_initializer_name, format_private_name, get_class_name, is_stored_field},
+    classes::{ClassTable, format_private_name, get_class_name, is_stored_field},
     corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},

@@ -1,5 +1,7 @@
 //! Describes a field's initializer, so that objects can still get its value after a deploy has changed or removed it.
 
+use std::collections::BTreeSet;
+
 use oxc::{ast::ast::*, span::GetSpan, syntax::constant_value::ConstantValue};
 use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Initializer, Initializers, hash_sources};
 
@@ -33,15 +35,42 @@ pub(crate) fn describe_initializers<'a>(
     class: &PersistentClass<'a>,
     fields: &[FieldShape],
 ) -> Initializers {
-    let mut initializers = Initializers::new();
+    let mut sequence = Vec::new();
     for &owner in class.lineage.iter().rev() {
         for (name, value) in list_initializers(owner.1) {
             let field = fields.iter().find(|field| field.name == name && field.origin == FieldOrigin::Initializer);
-            initializers
-                .extend(field.map(|field| (name, describe_initializer(graph, (class, fields), owner, field, value))));
+            let Some(field) = field else { continue };
+            sequence.push((name, describe_initializer(graph, (class, fields), owner, field, value)));
         }
     }
+    for index in 0..sequence.len() {
+        let (name, initializer) = &sequence[index];
+        if let Some(overridden_index) = sequence[..index].iter().rposition(|(other, _)| other == name)
+            && sequence[overridden_index + 1..=index].iter().any(|(_, reader)| reader.uses_field(name))
+        {
+            sequence[index].1 = combine_initializers([&sequence[overridden_index].1, initializer]);
+        }
+    }
+    let mut initializers = Initializers::new();
+    initializers.extend(sequence);
     initializers
+}
+
+/// Describes a field that has the value of each of `initializers` in turn.
+fn combine_initializers(initializers: [&Initializer; 2]) -> Initializer {
+    let (mut sources, mut dependencies, mut inputs) = (String::new(), String::new(), BTreeSet::new());
+    for initializer in initializers {
+        match initializer {
+            Initializer::Constant(source) => sources += &format!("{:?}", source.as_bytes()),
+            Initializer::Computed { hash, dependency_hash, used_fields } => {
+                sources += &format!("{hash:?}");
+                dependencies += &format!("{dependency_hash:?}");
+                inputs.extend(used_fields.iter().cloned());
+            }
+        }
+    }
+    let [hash, dependency_hash] = [sources, dependencies].map(|text| hash_sources([&*text]));
+    Initializer::Computed { hash, dependency_hash, used_fields: inputs }
 }
 
 /// Describes `value`, the initializer of `field` in `owner`. `fields` are all those of `class`.

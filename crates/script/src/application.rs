@@ -146,8 +146,10 @@ pub struct Class {
     pub migrate: Option<Value>,
     /// The function of each [`bundle::Initializer::Constant`] of earlier code, by its source.
     pub earlier_initializers: FxHashMap<String, Value>,
-    /// The declared fields, in initialization order.
+    /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
+    /// Each initializer with the index of its field, in initialization order. It includes the overridden ones.
+    pub initializers: Vec<(usize, Value)>,
     /// By atom. Any other string is the name of an undeclared field.
     members: FxHashMap<u32, ClassMember>,
     /// By atom.
@@ -164,7 +166,7 @@ pub struct FieldName {
     pub atom: OwnedAtom,
     pub column: Key,
     pub counter_column: Key,
-    pub initializer: Option<Value>,
+    pub has_initializer: bool,
     /// Whether an absent column means `undefined`, as opposed to an absent property.
     pub is_undefined_omitted: bool,
     /// Whether the class has a method or an accessor with this name; see `execution/hidden_fields.rs`.
@@ -174,11 +176,11 @@ pub struct FieldName {
 impl FieldName {
     pub fn new_undeclared(atom: OwnedAtom, column: Key) -> Self {
         let counter_column = layout::get_counter_column(&column);
-        Self { atom, column, counter_column, initializer: None, is_undefined_omitted: false, is_hidden: false }
+        Self { atom, column, counter_column, has_initializer: false, is_undefined_omitted: false, is_hidden: false }
     }
 
     pub fn is_declared(&self) -> bool {
-        self.is_undefined_omitted || self.initializer.is_some()
+        self.is_undefined_omitted || self.has_initializer
     }
 }
 
@@ -384,7 +386,7 @@ fn index_class(
     let mut fields = Vec::new();
     for field in &class.fields {
         let name = Rc::new(FieldName {
-            initializer: field.initializer.as_ref().map(|name| prototype.get_named(name)).transpose()?,
+            has_initializer: field.initializer.is_some(),
             is_undefined_omitted: field.initializer.is_none(),
             ..FieldName::new_undeclared(find_field_key(context, &prototype, &field.name)?, field.name.as_bytes().into())
         });
@@ -410,6 +412,7 @@ fn index_class(
         },
         static_version,
         earlier_initializers: load_earlier_initializers(context, helpers, bundle, &class.name)?,
+        initializers: list_initializers(helpers, bundle, class, &prototype)?,
         generations,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
@@ -418,6 +421,35 @@ fn index_class(
         members,
         methods,
     })
+}
+
+/// Returns [`Class::initializers`].
+fn list_initializers(
+    helpers: &Helpers,
+    bundle: &Bundle,
+    class: &bundle::Class,
+    prototype: &Value,
+) -> JsResult<Vec<(usize, Value)>> {
+    let mut member_names = Vec::new();
+    for key in helpers.list_inherited_keys.apply(std::slice::from_ref(prototype))?.elements()? {
+        let key = key?;
+        if key.get_kind() == Kind::String {
+            member_names.push(key.to_text()?);
+        }
+    }
+    let lineage = std::iter::successors(Some(class), |class| bundle.get_class(class.parent?));
+    let mut initializers = Vec::new();
+    for owner in Vec::from_iter(lineage.take(bundle.classes.len())).into_iter().rev() {
+        let prefix = bundle::format_initializer_name(&owner.name, "");
+        for name in &member_names {
+            if let Some(field_name) = name.strip_prefix(&prefix)
+                && let Some(index) = class.fields.iter().position(|field| field.name == field_name)
+            {
+                initializers.push((index, prototype.get_named(name)?));
+            }
+        }
+    }
+    Ok(initializers)
 }
 
 fn load_earlier_initializers(

@@ -47,6 +47,18 @@ pub(super) struct InitializerChange<'a> {
     pub new: &'a Initializers,
 }
 
+/// Returns the name of the generated prototype method that evaluates the initializer of `field_name` in `class_name`.
+/// A class has these methods in initialization order.
+pub fn format_initializer_name(class_name: &str, field_name: &str) -> String {
+    format!("#initialize {class_name}.{field_name}")
+}
+
+impl Initializer {
+    pub fn uses_field(&self, name: &str) -> bool {
+        matches!(self, Self::Computed { used_fields, .. } if used_fields.contains(name))
+    }
+}
+
 impl Shape {
     pub fn iter_initialized_names(&self) -> impl Iterator<Item = &str> {
         self.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)

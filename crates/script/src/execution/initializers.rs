@@ -40,15 +40,19 @@ impl<'a> Runner<'a> {
         state.is_migrating.set(false);
         state.used_columns.take();
         state.assigned_columns.take();
+        let mut is_new = Vec::with_capacity(class.fields.len());
         for field in &class.fields {
             let name = String::from_utf8_lossy(&field.column);
-            if let Some(initializer) = &field.initializer
-                && class.generations.needs_initializer(stored, &name)
-                && !(class.generations.is_optional(&name) && self.has_tombstone(instance, &name))
-                && self.get_field(instance, field.atom.as_atom())?.is_none()
-            {
-                self.define_field(instance, field.atom.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
-            }
+            is_new.push(
+                field.has_initializer
+                    && class.generations.needs_initializer(stored, &name)
+                    && !(class.generations.is_optional(&name) && self.has_tombstone(instance, &name))
+                    && self.get_field(instance, field.atom.as_atom())?.is_none(),
+            );
+        }
+        for (index, initializer) in class.initializers.iter().filter(|(index, _)| is_new[*index]) {
+            let value = initializer.call(&instance.value, &[])?;
+            self.define_field(instance, class.fields[*index].atom.as_atom(), Some(value))?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ pub fn format_version(version: u32, members: &str, steps: &str) -> String {
 }
 
 /// Deploys `sources` over an `Item` with `members`. Returns an idle object, and one that was called after each.
-fn store_twins(members: &str, sources: &[String]) -> (Cluster, [Reference; 2]) {
+pub fn store_twins(members: &str, sources: &[String]) -> (Cluster, [Reference; 2]) {
     let (mut cluster, idle) = store_item(members);
     let called = cluster.create_item();
     for source in sources {

@@ -17,6 +17,7 @@ mod harness;
 mod identity;
 mod idle_objects;
 mod indirect_changes;
+mod initializers;
 mod libraries;
 mod library_state;
 mod limits;
