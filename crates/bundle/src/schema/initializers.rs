@@ -63,6 +63,10 @@ impl Shape {
     pub fn iter_initialized_names(&self) -> impl Iterator<Item = &str> {
         self.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
     }
+
+    fn has_initializer(&self, name: &str) -> bool {
+        self.iter_initialized_names().any(|other| other == name)
+    }
 }
 
 impl Comparison<'_> {
@@ -80,8 +84,11 @@ impl Comparison<'_> {
             (self.differences.details.earlier_initializers)
                 .retain(|earlier| !is_deleted(&earlier.field_name) || self.path.uses_name(&earlier.field_name));
             let missed_steps = MigrationPath::new(self.stored, current, deployed);
-            let new_fields = shape.iter_extra_fields(deployed).filter(|field| !new_steps.may_change(field));
-            new_fields.for_each(|field| self.compare_initializer_inputs(field, &missed_steps));
+            for field in shape.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer) {
+                if !deployed.has_initializer(&field.name) {
+                    self.compare_initializer_inputs(field, &missed_steps, &new_steps);
+                }
+            }
         }
     }
 
@@ -138,7 +145,7 @@ impl Comparison<'_> {
         let is_corrected = !new_steps.has_migration
             && deployed.strip_migration_details() != shape.strip_migration_details()
             && self.path.uses_name(&field.name);
-        let lacks_initializer = |stored: &&Shape| stored.iter_initialized_names().all(|name| name != field.name);
+        let lacks_initializer = |stored: &&Shape| !stored.has_initializer(&field.name);
         let older_shapes: Vec<_> = self.stored.shapes.iter().filter(lacks_initializer).collect();
         // Format 1 did not record the fields of earlier deploys, so any of its objects may need the first initializer.
         let may_be_missed = !older_shapes.is_empty()
@@ -184,13 +191,31 @@ impl Comparison<'_> {
         });
     }
 
-    /// Checks that the initializer of the new `field` reads nothing that `missed_steps` change, since it precedes them.
-    fn compare_initializer_inputs(&mut self, field: &FieldShape, missed_steps: &MigrationPath) {
+    fn may_lack_field(&self, name: &str) -> bool {
+        let mut fields = self.stored.shapes.iter().map(|shape| shape.get_field(name));
+        fields.any(|field| field.is_none_or(|field| field.origin == FieldOrigin::None))
+    }
+
+    /// Checks that the new initializer of `field` reads nothing that a pending step changes, since it precedes them all.
+    fn compare_initializer_inputs(
+        &mut self,
+        field: &FieldShape,
+        missed_steps: &MigrationPath,
+        new_steps: &MigrationPath,
+    ) {
         let Reader { shape, initializers, .. } = *self.reader;
-        if let Some(Initializer::Computed { used_fields, .. }) = initializers.new.get(&field.name)
-            && let Some(input) =
-                shape.fields.iter().find(|input| used_fields.contains(&input.name) && missed_steps.may_change(input))
-        {
+        let Some(initializer) = initializers.new.get(&field.name) else { return };
+        if new_steps.may_assign(&field.name) || !self.may_lack_field(&field.name) {
+            return;
+        }
+        let is_outdated = |input: &&FieldShape| {
+            input.name != field.name
+                && initializer.uses_field(&input.name)
+                && missed_steps.statements.iter().chain(&self.path.statements).any(|statement| {
+                    statement.may_change(input) && !statement.has_effect(FieldEffect::SelfAssignment, &input.name)
+                })
+        };
+        if let Some(input) = shape.fields.iter().find(is_outdated) {
             let problem = format!(
                 "the initializer of {} reads {}, which older objects have yet to migrate",
                 self.describe_field(field),

@@ -22,8 +22,9 @@ fn a_new_field_that_a_constructor_sets_indirectly_needs_a_migration() {
     ] {
         let (mut cluster, item) = store_item("");
         cluster.expect_refusal(&format_item(members), "Item.limit is new and has no initializer");
+        let step = if members.contains("isReady") { "this.isReady = this.isReady;" } else { "" };
         cluster.deploy(&format_item(&format!(
-            "static version = 2; {members} migrate() {{ this.limit = 1; }} getLimit() {{ return this.limit; }}"
+            "static version = 2; {members} migrate() {{ this.limit = 1; {step} }} getLimit() {{ return this.limit; }}"
         )));
         crate::harness::expect_json(cluster.harness.call_on(item, "getLimit", &[]), "1");
         store_item("").0.deploy(&format_item(&members.replace("limit!", "limit?").replace("declare limit", "limit?")));

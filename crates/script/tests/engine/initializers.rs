@@ -36,3 +36,50 @@ fn an_overridden_initializer_is_kept_for_idle_objects_if_another_one_reads_it() 
     let (mut cluster, items) = store_twins("", &sources);
     items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"rate": 2, "fee": 20}"#));
 }
+
+#[test]
+fn a_new_initializer_that_reads_a_field_of_a_new_step_needs_an_assignment() {
+    for (stored_members, members, step, assignment, expected) in [
+        (
+            "price = 7;",
+            "price = { cents: 0 }; fee = this.price.cents * 2;",
+            "this.price = { cents: this.price * 100 };",
+            "this.fee = this.price.cents * 2;",
+            r#"{"price": {"cents": 700}, "fee": 1400}"#,
+        ),
+        (
+            "price = 7;",
+            "cost = 0; fee = this.cost * 2;",
+            "this.cost = this.price; delete this.price;",
+            "this.fee = this.cost * 2;",
+            r#"{"cost": 7, "fee": 14}"#,
+        ),
+        (
+            "price = 7; fee?: number;",
+            "price = 0; fee: number = this.price;",
+            "this.price *= 100;",
+            "this.fee = this.fee;",
+            r#"{"price": 700, "fee": 7}"#,
+        ),
+        (
+            "price = 7;",
+            "price = 0; fee = [this.price];",
+            "this.price *= 100; this.fee.push(1);",
+            "this.fee = [this.price, 1];",
+            r#"{"price": 700, "fee": [700, 1]}"#,
+        ),
+    ] {
+        let (mut cluster, item) = store_item(stored_members);
+        cluster.expect_refusal(&format_version(2, members, step), "the initializer of Item.fee reads Item.");
+        cluster.deploy(&format_version(2, members, &format!("{step} {assignment}")));
+        cluster.expect_fields(item, expected);
+    }
+}
+
+#[test]
+fn a_new_initializer_can_read_a_field_that_no_step_changes() {
+    let (mut cluster, item) = store_item("price = 7;");
+    let steps = "this.price = this.price; this.tax = this.price + 1;";
+    cluster.deploy(&format_version(2, "price = 0; tax = 0; fee = this.price * 2;", steps));
+    cluster.expect_fields(item, r#"{"price": 7, "tax": 8, "fee": 14}"#);
+}

@@ -102,7 +102,8 @@ fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
         let expected = cluster.harness.call_on(item, "get", &[]).unwrap();
         cluster.deploy(&format_item(&format_members(new)));
         expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "`migrate`");
-        cluster.deploy(&format_item(&format!("static version = 2; migrate() {{ this.a; }} {}", format_members(old))));
+        let step = if old.contains("= this.a") { "this.a; this.b = this.b;" } else { "this.a;" };
+        cluster.deploy(&format_item(&format!("static version = 2; migrate() {{ {step} }} {}", format_members(old))));
         assert_eq!(cluster.harness.call_on(item, "get", &[]), Ok(expected), "{old}");
     }
 }
