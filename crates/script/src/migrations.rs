@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{
-    Bundle, ClassHistory, Content, FieldOrigin, FieldShape, Generation, GenerationId, GenerationState, Guard,
-    MigrationPath, PendingMigration, Shape, ValueType, compute_class_id,
+    Bundle, ClassHistory, FieldOrigin, FieldShape, Generation, GenerationId, GenerationState, MigrationPath,
+    PendingMigration, Shape, compute_class_id,
 };
 use vatline_model::ClassId;
 
@@ -132,7 +132,7 @@ impl Generations {
     /// Returns the fields that an object with `stored` has even if they have no cell, because they can be `undefined`.
     pub fn list_optional_fields(&self, stored: &Header) -> BTreeSet<String> {
         let shapes = self.history.get_generation(stored.generation).map_or(&[][..], |generation| &generation.shapes);
-        let is_optional = |field: &&FieldShape| field.origin == FieldOrigin::None || names_undefined(field);
+        let is_optional = |field: &&FieldShape| field.origin == FieldOrigin::None || field.names_undefined();
         let is_meant = |name: &String| {
             shapes.last().is_some_and(|shape| shape.get_field(name).is_some()) || self.is_deleted_by_migration(name)
         };
@@ -156,7 +156,10 @@ impl Generations {
 
     /// Returns whether the type of the deployed field `name` names `undefined`.
     pub fn is_optional(&self, name: &str) -> bool {
-        self.history.get_deployed_shape().and_then(|shape| shape.get_field(name)).is_some_and(names_undefined)
+        self.history
+            .get_deployed_shape()
+            .and_then(|shape| shape.get_field(name))
+            .is_some_and(FieldShape::names_undefined)
     }
 }
 
@@ -167,17 +170,13 @@ pub fn hash_initializers<'a>(field_names: impl Iterator<Item = &'a str>) -> [u8;
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-fn names_undefined(field: &FieldShape) -> bool {
-    matches!(&field.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
-}
-
 fn list_lost_initializers(history: &ClassHistory) -> BTreeSet<String> {
     let is_deployed = |name: &str| {
         history.get_deployed_shape().is_some_and(|shape| shape.iter_initialized_names().any(|other| other == name))
     };
     let fields = history.generations.iter().flat_map(|generation| &generation.shapes).flat_map(|shape| &shape.fields);
     let is_lost = |field: &&FieldShape| {
-        field.origin == FieldOrigin::Initializer && names_undefined(field) && !is_deployed(&field.name)
+        field.origin == FieldOrigin::Initializer && field.names_undefined() && !is_deployed(&field.name)
     };
     fields.filter(is_lost).map(|field| field.name.clone()).collect()
 }
@@ -185,7 +184,8 @@ fn list_lost_initializers(history: &ClassHistory) -> BTreeSet<String> {
 /// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
 fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeMap<String, u32>> {
     let deployed = history.get_deployed_shape();
-    let is_optional = |name: &str| deployed.and_then(|deployed| deployed.get_field(name)).is_some_and(names_undefined);
+    let is_optional =
+        |name: &str| deployed.and_then(|deployed| deployed.get_field(name)).is_some_and(FieldShape::names_undefined);
     let has_initializer = |field: &&FieldShape| field.origin == FieldOrigin::Initializer;
     let mut absences = FxHashMap::<_, BTreeMap<_, _>>::default();
     for generation in history.generations.iter().rev() {

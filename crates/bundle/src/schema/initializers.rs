@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 use vatline_model::DeployNumber;
 
 use super::{
-    FieldEffect, FieldOrigin, FieldShape, GenerationState, MigrationPath, MigrationStatement, Shape,
+    Content, FieldEffect, FieldOrigin, FieldShape, GenerationState, MigrationPath, MigrationStatement, Shape,
+    ValueType,
     assignability::{Unchecked, can_read_field},
     comparison::{Comparison, Reader},
     format_field_name,
 };
+use crate::Guard;
 
 /// By the name of the field.
 pub type Initializers = BTreeMap<String, Initializer>;
@@ -59,6 +61,12 @@ impl Initializer {
     }
 }
 
+impl FieldShape {
+    pub fn names_undefined(&self) -> bool {
+        matches!(&self.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
+    }
+}
+
 impl Shape {
     pub fn iter_initialized_names(&self) -> impl Iterator<Item = &str> {
         self.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
@@ -85,9 +93,15 @@ impl Comparison<'_> {
                 .retain(|earlier| !is_deleted(&earlier.field_name) || self.path.uses_name(&earlier.field_name));
             let missed_steps = MigrationPath::new(self.stored, current, deployed);
             for field in shape.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer) {
-                if !deployed.has_initializer(&field.name) {
-                    self.compare_initializer_inputs(field, &missed_steps, &new_steps);
+                match deployed.get_field(&field.name) {
+                    Some(FieldShape { origin: FieldOrigin::Initializer, .. }) => {}
+                    Some(_) if field.names_undefined() => self.keep_undefined(field),
+                    _ => {
+                        self.compare_initializer_inputs(field, &missed_steps, &new_steps);
+                        self.compare_earlier_readers(field, &missed_steps, &new_steps);
+                    }
                 }
+                self.require_defined_result(field);
             }
         }
     }
@@ -189,6 +203,69 @@ impl Comparison<'_> {
                 && initializers.new.get(&field.name) == Some(&earlier.initializer);
             earlier.field_name != field.name || (is_continued && !is_restored)
         });
+    }
+
+    /// Records that the optional `field`, which gains an initializer, stays `undefined` in the existing objects.
+    fn keep_undefined(&mut self, field: &FieldShape) {
+        if self.may_lack_field(&field.name) {
+            self.differences.details.earlier_initializers.push(EarlierInitializer {
+                field_name: field.name.clone(),
+                // The deployed code stores no cell for `undefined`, so its own objects need the record too.
+                last_deploy: DeployNumber(self.reader.initializers.deployed_number.0 + 1),
+                initializer: Initializer::Constant("undefined".into()),
+            });
+        }
+    }
+
+    /// Makes the engine verify `field` if a pending step assigned it when it could be `undefined`. The initializer would
+    /// replace that value in a called object, but it precedes the step in an idle one.
+    fn require_defined_result(&mut self, field: &FieldShape) {
+        let later_generations = self.reader.history.generations.iter().filter(|later| later.is_ahead_of(self.stored));
+        let was_optional = |shape: &Shape| {
+            shape.get_field(&field.name).is_some_and(|earlier| earlier.origin == FieldOrigin::None)
+                && shape.has_migration_of(&field.name)
+        };
+        if !field.names_undefined()
+            && self.path.may_assign(&field.name)
+            && later_generations.flat_map(|later| &later.shapes).any(was_optional)
+        {
+            self.differences.converted_fields.insert(field.name.clone());
+        }
+    }
+
+    /// Checks that no pending step or initializer of earlier code would see the new initializer of `field`.
+    fn compare_earlier_readers(&mut self, field: &FieldShape, missed_steps: &MigrationPath, new_steps: &MigrationPath) {
+        let (Reader { shape, initializers, .. }, name) = (self.reader, field.name.as_str());
+        let count_self_assignments = |path: &MigrationPath| {
+            path.statements.iter().filter(|statement| statement.has_effect(FieldEffect::SelfAssignment, name)).count()
+        };
+        if count_self_assignments(&self.path) > count_self_assignments(missed_steps) {
+            return;
+        }
+        let gets_initializer = self.may_lack_field(name)
+            && (self.stored.declares_field(name)
+                || self.differences.details.earlier_initializers.iter().all(|earlier| earlier.field_name != name));
+        let paths = [missed_steps, &self.path];
+        let is_read = gets_initializer && paths.iter().all(|path| path.uses_name(name) && !path.overwrites_field(name));
+        let is_deleted = paths.iter().all(|path| path.may_delete(name)) && !new_steps.may_assign(name);
+        let is_pending_reader = |(reader_name, initializer): &(&String, &Initializer)| {
+            gets_initializer
+                && initializer.uses_field(name)
+                && self.path.uses_initial_value(reader_name, shape)
+                && self.stored.shapes.iter().any(|stored| !stored.has_initializer(reader_name))
+        };
+        let reader = match initializers.deployed.iter().find(is_pending_reader) {
+            Some((reader_name, _)) => format!("the initializer of {}", self.describe_name(reader_name)),
+            None if is_read || is_deleted => "an older step".into(),
+            None => return,
+        };
+        let (version, member) = (self.stored.get_header_version(), format_field_name(name));
+        self.differences.conflicts.push(format!(
+            "{} gains an initializer, which objects of version {version} would run before {reader} that uses the field; \
+             omit the initializer, and assign the field in the constructor and in a new step, or, if their result is \
+             right, add `this.{member} = this.{member}` to a step that they run",
+            self.describe_field(field)
+        ));
     }
 
     fn may_lack_field(&self, name: &str) -> bool {

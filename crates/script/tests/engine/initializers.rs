@@ -1,6 +1,8 @@
 //! The order of initializers in an upgrade, among themselves and relative to the steps.
 
-use crate::{cluster::*, idle_objects::*};
+use vatline_model::ErrorCode;
+
+use crate::{cluster::*, harness::*, idle_objects::*};
 
 fn format_hierarchy(base_members: &str, members: &str) -> String {
     format!(
@@ -82,4 +84,83 @@ fn a_new_initializer_can_read_a_field_that_no_step_changes() {
     let steps = "this.price = this.price; this.tax = this.price + 1;";
     cluster.deploy(&format_version(2, "price = 0; tax = 0; fee = this.price * 2;", steps));
     cluster.expect_fields(item, r#"{"price": 7, "tax": 8, "fee": 14}"#);
+}
+
+#[test]
+fn an_initializer_that_would_precede_an_older_step_is_refused() {
+    for (stored_members, members, step, expected) in [
+        ("plan?: string;", "plan?: string;", "this.plan ??= 'unlimited';", "unlimited"),
+        ("", "plan?: string;", "if (!this.plan) this.plan = 'unlimited';", "unlimited"),
+        ("", "plan: string;", "this.plan ??= 'unlimited';", "unlimited"),
+        ("plan = 'free';", "plan?: string;", "delete this.plan;", "trial"),
+        ("plan = 'free';", "", "delete this.plan;", "trial"),
+    ] {
+        let step = format!("if (from < 2) {{ {step} }}");
+        let (mut cluster, items) = store_twins(stored_members, &[format_version(2, members, &step)]);
+        for version in [2, 3] {
+            let source = format_version(version, "plan: string = 'trial';", &step);
+            cluster.expect_refusal(&source, "Item.plan gains an initializer");
+        }
+        let members = "plan: string; constructor() { super(); this.plan = 'trial'; }";
+        cluster.deploy(&format_version(3, members, &format!("{step} if (from < 3) this.plan ??= 'trial';")));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, &format!(r#"{{"plan": "{expected}"}}"#)));
+    }
+}
+
+#[test]
+fn a_self_assignment_lets_an_initializer_precede_an_older_step() {
+    let step = "if (from < 2) this.count = (this.count ?? 0) + 1;";
+    for version in [2, 3] {
+        let (mut cluster, items) = store_twins("", &[format_version(2, "count?: number;", step)]);
+        cluster.expect_refusal(&format_version(version, "count = 0;", step), "`this.count = this.count`");
+        let steps = format!("{step} if (from < 2) this.count = this.count;");
+        cluster.deploy(&format_version(version, "count = 0;", &steps));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"count": 1}"#));
+    }
+}
+
+#[test]
+fn an_initializer_that_would_precede_an_older_initializer_is_refused() {
+    let fee = "fee: number = this.rate ?? 3;";
+    for (members, step, expected) in [
+        ("rate: number; constructor() { super(); this.rate = 8; }", "this.rate ??= 8;", r#"{"rate": 8, "fee": 3}"#),
+        ("rate: number = 3;", "if (from < 2) this.rate = this.rate;", r#"{"rate": 3, "fee": 3}"#),
+    ] {
+        let (mut cluster, items) = store_twins("rate?: number;", &[format_item(&format!("rate?: number; {fee}"))]);
+        cluster.expect_refusal(&format_item(&format!("rate = 8; {fee}")), "before the initializer of Item.fee");
+        cluster.deploy(&format_version(2, &format!("{members} {fee}"), step));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, expected));
+    }
+}
+
+#[test]
+fn an_optional_field_that_gains_an_initializer_stays_undefined_in_idle_objects() {
+    let step = "if (from < 2) this.plan ??= 'unlimited';";
+    let later_step = "if (from < 3) this.plan ??= 'unlimited';";
+    for versions in [
+        &[(2, "plan?: string;", step), (2, "plan?: string = 'trial';", step)][..],
+        &[(2, "plan?: string;", ""), (2, "plan?: string = 'trial';", ""), (3, "plan = 'trial';", later_step)],
+    ] {
+        let sources = versions.iter().map(|&(version, members, steps)| format_version(version, members, steps));
+        let (mut cluster, items) = store_twins("", &Vec::from_iter(sources));
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"plan": "unlimited"}"#));
+        let created = cluster.create_item();
+        cluster.expect_fields(created, r#"{"plan": "trial"}"#);
+    }
+}
+
+#[test]
+fn an_older_step_can_overwrite_a_later_initializer_except_with_undefined() {
+    let step = "if (from < 2) this.plan = this.tier;";
+    let (mut cluster, without_tier) = store_item("tier?: string; setTier() { this.tier = 'paid'; }");
+    let with_tier = cluster.create_item();
+    cluster.harness.call_on(with_tier, "setTier", &[]).unwrap();
+    cluster.deploy(&format_version(2, "tier?: string; plan?: string;", step));
+    let source = format_version(2, "tier?: string; plan = 'trial'; getPlan() { return this.plan; }", step);
+    cluster.deploy(&source);
+    cluster.deploy(&source);
+    expect_json(cluster.harness.call_on(with_tier, "getPlan", &[]), r#""paid""#);
+    expect_failure(cluster.harness.call_on(without_tier, "getPlan", &[]), ErrorCode::InvalidValue, "Item.plan");
+    cluster.deploy(&source.replace("this.tier;", "this.tier ?? 'trial';"));
+    expect_json(cluster.harness.call_on(without_tier, "getPlan", &[]), r#""trial""#);
 }
