@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 
 use oxc::{ast::ast::*, span::GetSpan, syntax::constant_value::ConstantValue};
-use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Initializer, Initializers, hash_sources};
+use vatline_bundle::{
+    Bound, CONSTRUCTOR_INPUT, Content, FieldOrigin, FieldShape, Initializer, Initializers, hash_sources,
+};
 
 use crate::{
     classes::{PersistentClass, get_class_name, get_literal_default, get_member_name, is_stored_field},
     graph::{Definition, Graph},
     name_uses::{Code, NameCollector},
     shapes::evaluate_number,
+    super_arguments::{SuperArgument, find_super_argument},
     syntax::{list_fields, list_methods},
 };
 
@@ -36,11 +39,21 @@ pub(crate) fn describe_initializers<'a>(
     fields: &[FieldShape],
 ) -> Initializers {
     let mut sequence = Vec::new();
-    for &owner in class.lineage.iter().rev() {
+    for (owner_index, &owner) in class.lineage.iter().enumerate().rev() {
         for (name, value) in list_initializers(owner.1) {
             let field = fields.iter().find(|field| field.name == name && field.origin == FieldOrigin::Initializer);
             let Some(field) = field else { continue };
-            sequence.push((name, describe_initializer(graph, (class, fields), owner, field, value)));
+            let default = describe_initializer(graph, (class, fields), owner, field, value);
+            let initializer = match find_super_argument(graph, class, owner_index, &name) {
+                Some(SuperArgument::Constant(source)) => Initializer::Constant(source),
+                Some(SuperArgument::Computed) => {
+                    let used_fields = [CONSTRUCTOR_INPUT.into()].into();
+                    let argument = Initializer::Computed { hash: [0; 8], dependency_hash: [0; 8], used_fields };
+                    combine_initializers([&default, &argument])
+                }
+                None => default,
+            };
+            sequence.push((name, initializer));
         }
     }
     for index in 0..sequence.len() {
@@ -101,6 +114,11 @@ fn describe_initializer<'a>(
 struct ConstantPrinter<'a, 'b> {
     graph: &'b Graph<'a>,
     node_count: usize,
+}
+
+/// Returns `value`, an expression of the module at `module_index`, as JavaScript, or `None` unless it is a constant.
+pub(crate) fn print_constant<'a>(graph: &Graph<'a>, module_index: usize, value: &'a Expression<'a>) -> Option<String> {
+    ConstantPrinter { graph, node_count: 0 }.print_value(module_index, value)
 }
 
 fn print_string(text: &str) -> String {

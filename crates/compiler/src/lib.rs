@@ -29,6 +29,7 @@ mod persistence;
 mod remote_dependencies;
 mod shapes;
 mod sources;
+mod super_arguments;
 mod syntax;
 mod version_conditions;
 

@@ -437,12 +437,15 @@ fn list_initializers(
             member_names.push(key.to_text()?);
         }
     }
+    // A subclass can override an initializer method, which keeps the index that it has in its own class.
+    let last_indexes: FxHashMap<_, _> = member_names.iter().zip(0..).collect();
     let lineage = std::iter::successors(Some(class), |class| bundle.get_class(class.parent?));
     let mut initializers = Vec::new();
     for owner in Vec::from_iter(lineage.take(bundle.classes.len())).into_iter().rev() {
         let prefix = bundle::format_initializer_name(&owner.name, "");
-        for name in &member_names {
+        for (member_index, name) in member_names.iter().enumerate() {
             if let Some(field_name) = name.strip_prefix(&prefix)
+                && last_indexes[name] == member_index
                 && let Some(index) = class.fields.iter().position(|field| field.name == field_name)
             {
                 initializers.push((index, prototype.get_named(name)?));

@@ -14,6 +14,9 @@ use super::{
 };
 use crate::Guard;
 
+/// Among the `used_fields` of a parameter property that gets a computed argument of `super`. No field has this name.
+pub const CONSTRUCTOR_INPUT: &str = "constructor";
+
 /// By the name of the field.
 pub type Initializers = BTreeMap<String, Initializer>;
 
@@ -284,6 +287,11 @@ impl Comparison<'_> {
         let Some(initializer) = initializers.new.get(&field.name) else { return };
         if new_steps.may_assign(&field.name) || !self.may_lack_field(&field.name) {
             return;
+        }
+        if initializer.uses_field(CONSTRUCTOR_INPUT) {
+            let name = self.describe_field(field);
+            let problem = format!("{name} gets an argument of `super` that is no constant, so stored objects lack it");
+            self.require_migration(problem, "assign the new field");
         }
         let is_outdated = |input: &&FieldShape| {
             input.name != field.name

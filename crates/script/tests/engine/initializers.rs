@@ -164,3 +164,54 @@ fn an_older_step_can_overwrite_a_later_initializer_except_with_undefined() {
     cluster.deploy(&source.replace("this.tier;", "this.tier ?? 'trial';"));
     expect_json(cluster.harness.call_on(without_tier, "getPlan", &[]), r#""trial""#);
 }
+
+#[test]
+fn a_new_parameter_property_gets_the_constant_that_a_subclass_passes() {
+    for (middle_members, members, limit) in [
+        ("", "", 5),
+        ("", "constructor() { super(); }", 5),
+        ("", "constructor() { super(undefined); }", 5),
+        ("", "constructor() { super(9); }", 9),
+        ("", "constructor() { super(2 * LIMIT); }", 8),
+        ("", "constructor(LIMIT = 7) { super(LIMIT); }", 7),
+        ("", "constructor(limit?: number) { super(limit); }", 5),
+        ("constructor() { super(9); }", "", 9),
+        ("constructor(name: string) { super(); }", "constructor() { super('a'); }", 5),
+        ("constructor(name: string, limit: number) { super(limit); }", "constructor() { super('a', 9); }", 9),
+        ("constructor(name: string, ...rest: any[]) { super(...rest); }", "constructor() { super('a', 9); }", 9),
+    ] {
+        let format_source = |base_members, middle_members, members| {
+            let item = format_item(members).replacen("Persistent", "Middle", 1);
+            format!(
+                "const LIMIT = 4; class Base extends Persistent {{ {base_members} }}
+                 class Middle extends Base {{ {middle_members} }} {item}"
+            )
+        };
+        let base_members = "constructor(public limit = 5) { super(); }";
+        let mut cluster = Cluster::new(&format_source("", "", ""));
+        let [idle, called] = [cluster.create_item(), cluster.create_item()];
+        cluster.deploy(&format_source(base_members, middle_members, members));
+        let expected = format!(r#"{{"limit": {limit}}}"#);
+        [called, cluster.create_item()].into_iter().for_each(|item| cluster.expect_fields(item, &expected));
+        cluster.deploy(&format_source(base_members, "", "constructor() { super(1); }"));
+        cluster.expect_fields(idle, &expected);
+    }
+}
+
+#[test]
+fn a_new_parameter_property_with_a_computed_argument_needs_an_assignment() {
+    for constructor in [
+        "constructor(size = 3) { super(size * 3); }",
+        "constructor(limit: number) { super(limit); }",
+        "constructor(limit = 3) { limit *= 3; super(limit); }",
+        "constructor(limit = Math.abs(9)) { super(limit); }",
+        "constructor() { super(...[9]); }",
+        "constructor(isSmall = false) { if (isSmall) super(); else super(9); }",
+    ] {
+        let format_source = |members: &str| format_hierarchy("constructor(public limit = 5) { super(); }", members);
+        let (mut cluster, item) = store_item("");
+        cluster.expect_refusal(&format_source(constructor), "Item.limit gets an argument of `super`");
+        cluster.deploy(&format_source(&format!("{constructor} static version = 2; migrate() {{ this.limit = 9; }}")));
+        cluster.expect_fields(item, r#"{"limit": 9}"#);
+    }
+}
