@@ -158,6 +158,7 @@ The `strict6` fixer, a model, then ran their strict forms.
 | Weaker place | Outcome |
 |---|---|
 | `WITHOUT_WITNESS` excused a mirror that lacks a chosen batch, even a retained one. This file had omitted that | Restored. It hid [a bug](bug-mirror-lacks-chosen-batch.md), which is fixed. The original exemption, for a forgotten batch, now has an expected failure |
+| `backup.rs` no longer cut the power of each frame's sender. This file had called its successor as strict | Restored beside it, and passes. No frame now gives a restore that commits an aborted call, so only the successor requires one |
 
 ## Large writers (f0a3a6b, a38eb58)
 

@@ -302,6 +302,31 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     assert!(reverted_count.get() > 0 && silent_count.get() > 0, "counts={:?}", [reverted_count, silent_count]);
 }
 
+#[test]
+fn restore_commits_no_aborted_call_unreported_after_a_power_loss_at_any_frame() {
+    sweep_frames(submit_transfer, |simulation, &Interruption { program, sender, .. }| {
+        simulation.cluster.crash_node(sender, Crash::PowerLoss);
+        let task = simulation.clients.submit_outcome_request(simulation.time(), program);
+        let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
+        let backup = take_disturbed_backup(simulation, &nodes, read_catalog(&mut start_cluster()?)?, |_| {})?;
+        let outcome = simulation.wait_for_task(task, TIMEOUT)?;
+        simulation.run_for(Duration::from_secs(2))?;
+
+        let statuses = read_statuses(simulation, &backup)?;
+        let has_status = |expected| statuses.values().any(|status| *status == Some(expected));
+        assert!(!has_status(CutStatus::Undecided), "statuses={statuses:?}");
+        let mut restored = restore_backup(2, backup)?;
+        restored.run_for(Duration::from_secs(3))?;
+        let length = get_length(&mut restored, B, 0)?;
+        println!("outcome={outcome:?} length={length} statuses={statuses:?}");
+        assert_eq!(get_length(&mut restored, A, 0)?, length);
+        if length == 1 && outcome == (ResponseBody::Outcome { is_committed: false }) {
+            assert!(has_status(CutStatus::Reverted), "statuses={statuses:?}");
+        }
+        Ok(())
+    });
+}
+
 /// Cuts the replicas of `HOT` off from the other nodes while a purchase is in a pending batch.
 fn take_backup_with_pending_batch(simulation: &mut Simulation) -> Result<Backup, Violation> {
     let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(simulation)?);
