@@ -1,6 +1,6 @@
 //! What the failure of mirrors, relays, the witness or the sequencer may cost a stream, in time and in messages.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use vatline_model::{
     ErrorCode, NodeId, TimelineId,
@@ -172,23 +172,32 @@ impl NodeFault {
     }
 }
 
-#[test]
-fn failed_follower_of_the_mirror_costs_no_timeout_and_its_leader_or_all_its_nodes_less_than_a_second() -> TestResult {
-    for (fault, indexes) in
-        NodeFault::ALL.into_iter().flat_map(|fault| [1..2, 2..3, 0..1, 0..2, 0..3].map(|range| (fault, range)))
-    {
+/// `indexes` selects from [`list_mirror_nodes`].
+fn check_mirror_faults(indexes: Range<usize>, limit: Duration) -> TestResult {
+    for fault in NodeFault::ALL {
         println!("fault={fault:?} indexes={indexes:?}");
         let mut simulation = start_separated_cluster()?;
         let (initial_count, tasks) =
             (count_streamed_commits(&simulation), submit_purchases(&mut simulation, 600, CALL_INTERVAL));
         simulation.run_for(50 * MILLISECOND)?;
-        let limit = if indexes.contains(&0) { SECOND } else { 50 * MILLISECOND };
-        list_mirror_nodes(&simulation)[indexes].iter().for_each(|&node| fault.inject(&mut simulation, node));
+        list_mirror_nodes(&simulation)[indexes.clone()].iter().for_each(|&node| fault.inject(&mut simulation, node));
         expect_commits_within(&mut simulation, &tasks, limit)?;
         assert!(count_streamed_commits(&simulation) >= initial_count + 500);
         verify_purchases(&mut simulation)?;
     }
     Ok(())
+}
+
+#[test]
+fn failed_follower_of_the_mirror_costs_no_timeout_and_its_leader_or_all_its_nodes_less_than_a_second() -> TestResult {
+    [1..2, 2..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, 50 * MILLISECOND))?;
+    [0..1, 0..2, 0..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, SECOND))
+}
+
+#[test]
+#[should_panic(expected = "exceeds limit=50ms")]
+fn known_issue_failed_mirror_leader_costs_no_timeout() {
+    check_mirror_faults(0..1, 50 * MILLISECOND).unwrap();
 }
 
 /// With the hot timeline, its calls must go on. Without it, the other cells of those calls must be released.
