@@ -160,6 +160,7 @@ The `strict6` fixer, a model, then ran their strict forms.
 | `WITHOUT_WITNESS` excused a mirror that lacks a chosen batch, even a retained one. This file had omitted that | Restored. It hid [a bug](bug-mirror-lacks-chosen-batch.md), which is fixed. The original exemption, for a forgotten batch, now has an expected failure |
 | `backup.rs` no longer cut the power of each frame's sender. This file had called its successor as strict | Restored beside it, and passes. No frame now gives a restore that commits an aborted call, so only the successor requires one |
 | A failed leader of the mirror may cost 1 s instead of 50 ms | An expected failure. It costs 342 to 394 ms |
+| `outbox-ships-before-batches.patch` was deleted, although its rule remains | Restored. A new scenario with a retried dead letter loses a message with it, and passes without it |
 
 ## Large writers (f0a3a6b, a38eb58)
 

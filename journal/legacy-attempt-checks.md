@@ -23,4 +23,4 @@ Without the barrier it passes an undecided message, which is then lost. `retried
 catches the restored mutation `message-overtakes-undecided`.
 
 A first version tried to prepare a send without its lock, as 0.2.0 did. No operation of `Turn` removes that lock, and the simulator cannot open an old
-data directory. So the test reaches the same branch through the retry. No test covers the delay of a new leader's first shipment until its batches are restored.
+data directory. So the test reaches the same branch through the retry. A later scenario with a retry, in `stream_faults.rs`, covers the delay of a new leader's first shipment until its batches are restored.

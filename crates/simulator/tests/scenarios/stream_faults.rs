@@ -7,7 +7,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::DirectoryRequest,
-        transaction::{PreparedAttempt, TransactionReport, TransactionRequest},
+        transaction::{NodeDeadLetters, PreparedAttempt, TransactionReport, TransactionRequest},
     },
     client::ResponseBody,
 };
@@ -289,6 +289,39 @@ fn new_leader_lets_no_message_overtake_those_of_a_pending_batch() -> TestResult 
     simulation.run_for(2 * SECOND)?;
     assert_eq!(get_length(&mut simulation, B, 200)?, 2);
     simulation.verify()
+}
+
+/// A retry takes no lock of its channel, so it is in the outbox while the batch is pending. If the new leader shipped it
+/// before it has restored the batch, the receiver would skip the batch's message.
+#[test]
+fn new_leader_lets_no_retried_dead_letter_overtake_the_messages_of_a_pending_batch() -> TestResult {
+    let mut simulation = start_separated_cluster()?;
+    let leader = get_first_leader(&simulation, HOT);
+    let [failing_send, send] = [Step::Throw, append(HOT, 200)].map(|step| {
+        let handler = simulation.generator.create_program(vec![step]);
+        Step::Send { sender: get_field(HOT, 1).object, destination: HOT, delay_ms: 0, handler }
+    });
+    let count_dead_letters =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.dead_letters_total);
+    simulation.submit_call(HOT, vec![failing_send]);
+    assert!(simulation.run_until(TIMEOUT, |simulation| count_dead_letters(simulation) == 1)?);
+    warm_up_stream(&mut simulation)?;
+    let list = AdminRequest::Transaction(TransactionRequest::ListNodeDeadLetters { limit: 1, after_id: None });
+    let id = simulation.request_admin::<NodeDeadLetters>(Route::Node(leader), &list)?.letters.remove(0).id;
+
+    list_mirror_nodes(&simulation).into_iter().for_each(|mirror| simulation.cluster.set_paused(mirror, true));
+    let task = submit_purchase(&mut simulation, 0, Duration::ZERO, vec![send]);
+    wait_for_batch(&mut simulation)?;
+    let retry = TransactionRequest::ResolveDeadLetter { timeline: HOT, id, is_discarded: false };
+    let retry_task = simulation.submit_admin(Route::Node(leader), &AdminRequest::Transaction(retry));
+    assert!(matches!(simulation.wait_for_task(retry_task, TIMEOUT)?, ResponseBody::Admin(_)));
+    assert!(simulation.clients.get_task(task).result.is_none(), "the batch is no longer pending");
+    simulation.cluster.crash_node(leader, Crash::Process);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(TIMEOUT)?;
+    // The first dead letter was counted by the crashed node.
+    assert_eq!((get_length(&mut simulation, HOT, 200)?, count_dead_letters(&simulation)), (1, 1));
+    Ok(())
 }
 
 fn list_majority(simulation: &Simulation, timeline: TimelineId) -> Vec<NodeId> {
