@@ -161,6 +161,7 @@ The `strict6` fixer, a model, then ran their strict forms.
 | `backup.rs` no longer cut the power of each frame's sender. This file had called its successor as strict | Restored beside it, and passes. No frame now gives a restore that commits an aborted call, so only the successor requires one |
 | A failed leader of the mirror may cost 1 s instead of 50 ms | An expected failure. It costs 342 to 394 ms |
 | `outbox-ships-before-batches.patch` was deleted, although its rule remains | Restored. A new scenario with a retried dead letter loses a message with it, and passes without it |
+| The client of `failed_relay_is_replaced` avoids a silent node | The original client is an expected failure: after a pause, one of the last calls took 624 ms instead of 100. That call was not traced |
 
 ## Large writers (f0a3a6b, a38eb58)
 

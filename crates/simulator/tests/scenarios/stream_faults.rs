@@ -658,15 +658,25 @@ fn submit_relayed_calls(simulation: &mut Simulation, count: u32, is_contended: b
     })
 }
 
+/// The relay can also lead a root, and each request to it costs a timeout unless the client avoids it.
 #[test]
 fn failed_relay_is_replaced() -> TestResult {
+    check_relay_faults(true)
+}
+
+#[test]
+#[should_panic(expected = "exceeds limit=100ms")]
+fn known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node() {
+    check_relay_faults(false).unwrap();
+}
+
+fn check_relay_faults(are_silent_nodes_avoided: bool) -> TestResult {
     for (fault, is_contended) in
         NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
     {
         println!("fault={fault:?} is_contended={is_contended}");
         let (mut simulation, _) = start_relay_cluster()?;
-        // The relay can also lead a root, and each request to it would cost a timeout of the client.
-        simulation.clients.are_silent_nodes_avoided = true;
+        simulation.clients.are_silent_nodes_avoided = are_silent_nodes_avoided;
         let tasks = submit_relayed_calls(&mut simulation, 2000, is_contended);
         simulation.run_for(300 * MILLISECOND)?;
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
