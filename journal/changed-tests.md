@@ -162,6 +162,7 @@ The `strict6` fixer, a model, then ran their strict forms.
 | A failed leader of the mirror may cost 1 s instead of 50 ms | An expected failure. It costs 342 to 394 ms |
 | `outbox-ships-before-batches.patch` was deleted, although its rule remains | Restored. A new scenario with a retried dead letter loses a message with it, and passes without it |
 | The client of `failed_relay_is_replaced` avoids a silent node | The original client is an expected failure: after a pause, one of the last calls took 624 ms instead of 100. That call was not traced |
+| Two ignored searches of the stream model no longer finish | Partly restored. With 60 s for each fault, 10 of 13 finished for two streams, and are now in CI. For two attempts 1 of the 7 that were tried finished. None found a violation |
 
 ## Large writers (f0a3a6b, a38eb58)
 

@@ -84,6 +84,14 @@ fn two_streams_are_released_in_order() {
 }
 
 #[test]
+fn two_streams_survive_most_faults() {
+    let expensive_faults = [(Role::Sequencer, Deposal), (Role::Sequencer, Suspicion), (Role::Mirror, Timeout)];
+    let mut topology = Topology::new(TWO_STREAMS).with_any_faults(1);
+    topology.faults.retain(|fault| !expensive_faults.contains(fault));
+    check_exhaustively(topology);
+}
+
+#[test]
 #[ignore = "has never finished: it exceeds 14 GB"]
 fn two_attempts_survive_any_fault() {
     check_exhaustively(Topology::new(TWO_ATTEMPTS).with_any_faults(1));
