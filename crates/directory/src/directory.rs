@@ -117,8 +117,12 @@ impl Directory {
         seed_members.sort_by_key(|member| member.id);
         let seeds: Vec<_> = seed_members.iter().map(|member| member.id).collect();
         let values = replicator.take_recovered_node_values();
-        let registration =
-            Registration::load(replicator, &values).map_err(|error| StartError::UnreadableMap(error.to_string()))?;
+        let records =
+            values.iter().filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record.clone());
+        let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
+        let changes = context.map.apply_records(records).map_err(describe_error)?;
+        let registration = Registration::load(replicator, node_id, &values, &context.map)
+            .map_err(|error| StartError::UnreadableMap(error.to_string()))?;
         let mut directory = Self {
             gossip: Gossip::new(context.now, seeds.clone()),
             exchanges: Exchanges::new(&mut context),
@@ -138,10 +142,6 @@ impl Directory {
             deploy_check: DeployCheck::Idle,
             next_deploy_check: Duration::ZERO,
         };
-        let records =
-            values.into_iter().filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record);
-        let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
-        let changes = directory.context.map.apply_records(records).map_err(describe_error)?;
         if !changes.records.is_empty() {
             directory.handle_changes(replicator, &changes);
         } else if is_founder {

@@ -31,16 +31,27 @@ pub fn register_disk(
     stored_first_covered_vat: Option<TimelineId>,
     has_kept_replicas: bool,
 ) {
+    let first_covered_vat =
+        is_first_disk(timelines, node, incarnation).then_some(ROOT_TIMELINE).or(stored_first_covered_vat);
+    record_disk(map, node, incarnation, first_covered_vat, has_kept_replicas);
+}
+
+/// `first_covered_vat` and `has_kept_replicas` count only if `map` has no disk of `node`.
+fn record_disk(
+    map: &mut ClusterMap,
+    node: NodeId,
+    incarnation: Incarnation,
+    first_covered_vat: Option<TimelineId>,
+    has_kept_replicas: bool,
+) {
     let next_timeline = TimelineId(map.timeline_count());
     let mut disks = match map.get_disks(node) {
         Some(disks) if disks.is_current(incarnation) => return,
         Some(disks) => NodeDisks { first_covered_vat: next_timeline, is_recovering: true, ..disks.clone() },
         None => {
-            let first_covered_vat = stored_first_covered_vat
-                .or_else(|| is_first_disk(timelines, node, incarnation).then_some(ROOT_TIMELINE));
             // An earlier release did not record whether the disk of an added node was its first.
             let is_complete =
-                first_covered_vat == Some(ROOT_TIMELINE) || (stored_first_covered_vat.is_some() && has_kept_replicas);
+                first_covered_vat == Some(ROOT_TIMELINE) || (first_covered_vat.is_some() && has_kept_replicas);
             NodeDisks {
                 registrations: Vec::new(),
                 first_covered_vat: first_covered_vat.unwrap_or(next_timeline),
@@ -79,11 +90,7 @@ fn encode_row(first_disk: Option<Incarnation>) -> Row {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::Arc, time::Duration};
-
-    use vatline_model::{Now, admin::directory::Member};
-    use vatline_replication::{Config, Replicator};
-    use vatline_storage::{LogOptions, LogSequence, MemoryStore, SimulatedDisk, open_log};
+    use vatline_model::admin::directory::Member;
 
     use super::*;
     use crate::planning::build_founding_map;
@@ -91,10 +98,6 @@ mod tests {
     /// An earlier release gave the disks of added nodes, like those that replace another, only the later vats.
     #[test]
     fn move_to_disks_of_an_earlier_release_continues_unless_they_lack_replicas() {
-        let log = open_log(SimulatedDisk::new(1).share(), LogOptions::for_simulation(1), LogSequence::FIRST).unwrap();
-        let (now, store) = (Now { monotonic: Duration::ZERO, wall: Duration::ZERO }, Arc::new(MemoryStore::new()));
-        let mut replicator = Replicator::open(now, Config::new(NodeId(1), 1), store, &log.get_handle()).unwrap();
-        let incarnation = replicator.get_incarnation();
         let nodes = [1, 2, 3, 4, 5, 6].map(NodeId);
         let members = nodes.map(|id| Member {
             id,
@@ -110,7 +113,7 @@ mod tests {
             assignment.is_pinned = true;
             map.set_assignment(ROOT_TIMELINE, assignment);
             for &node in &destination {
-                register_disk(&mut map, &mut replicator, node, incarnation, Some(TimelineId(5)), has_kept_replicas);
+                record_disk(&mut map, node, Incarnation(1), Some(TimelineId(5)), has_kept_replicas);
             }
             assert_eq!(map.get_assignment(ROOT_TIMELINE).unwrap().goal() == destination, has_kept_replicas);
         }
