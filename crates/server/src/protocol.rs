@@ -70,6 +70,9 @@ impl Handler for Dispatcher {
         if Gossip::owns_frame(frame) {
             return self.gossip.handle_frame(peer, frame, &mut self.secrets, &mut self.access.confirmations);
         }
+        if self.has_lost_secrets() {
+            return Ok(());
+        }
         self.node.handle_frame(self.clock.advance_to(now), peer, frame).map_err(|error| error.to_string())
     }
 
@@ -115,6 +118,12 @@ impl Dispatcher {
             sampler: RequestSampler::new(),
             server_requests: Vec::new(),
         }
+    }
+
+    /// Returns true while the node uses older secrets than it has once stored. It is then cut off from peers and calls.
+    #[inline]
+    fn has_lost_secrets(&self) -> bool {
+        self.applied_secrets_version < self.secrets.required_version()
     }
 }
 
@@ -205,8 +214,11 @@ impl ProtocolThread {
     }
 
     fn run_node(&mut self, pacer: &mut Pacer, batches: &mut Vec<LogBatch>) {
+        let has_lost_secrets = self.dispatcher.has_lost_secrets();
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
         let mut perform = |effect: Effect<'_>| match effect {
+            // An empty frame still dials the peer, which then announces its secrets.
+            Effect::SendFrame { peer, .. } if has_lost_secrets => self.transport.send_frame(peer, &[]),
             Effect::SendFrame { peer, frame } => self.transport.send_frame(peer, frame),
             Effect::Respond { connection, response } => {
                 sampler.record_response(connection, &response);
@@ -349,6 +361,7 @@ impl ProtocolThread {
 
     /// Returns the node's report with the server's in the field `server`.
     fn build_report(&mut self) -> serde_json::Value {
+        let has_lost_secrets = self.dispatcher.has_lost_secrets();
         let Dispatcher { node, clock, sampler, .. } = &mut self.dispatcher;
         let now = clock.read_now();
         let mut document = serde_json::json!(node.get_report(now));
@@ -357,7 +370,7 @@ impl ProtocolThread {
         }
         document["record"] = serde_json::json!(self.record.get_report());
         document["server"] = serde_json::json!(ServerReport {
-            is_ready: node.is_ready() && self.shutdown.deadline.is_none(),
+            is_ready: node.is_ready() && !has_lost_secrets && self.shutdown.deadline.is_none(),
             uptime_seconds: now.monotonic.as_secs_f64(),
             cpu_seconds_total: process::get_process_cpu_seconds(),
             protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),

@@ -214,7 +214,7 @@ struct Startup {
 
 impl Startup {
     fn recover_node(self) -> anyhow::Result<ProtocolThread> {
-        let Self { config, options, secrets, node_socket, console } = self;
+        let Self { config, options, mut secrets, node_socket, console } = self;
         let mut clock = Clock::new();
         let mut directory_options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
         directory_options.cache_bytes = config.storage.block_cache_bytes;
@@ -236,6 +236,7 @@ impl Startup {
             }
             result => result?,
         };
+        secrets.attach_data_directory(&config)?;
         let founding_permit = FoundingPermit::load(&config, &known_members, condition)?;
 
         let (engine_console, memory) = (console.clone(), options.memory.clone());

@@ -85,6 +85,10 @@ fn needs_credential(body: &RequestBody) -> bool {
     matches!(body, RequestBody::Admin(_)) || body.get_call().is_some_and(|call| is_operator_call(call.kind))
 }
 
+fn has_target_token(body: &RequestBody) -> bool {
+    body.get_call().is_some() || matches!(body, RequestBody::Query { .. } | RequestBody::Outcome { .. })
+}
+
 /// Returns true if `request` shows no application data, and changes nothing without the authority's signature.
 fn is_diagnostic(request: &AdminRequest) -> bool {
     matches!(
@@ -190,7 +194,13 @@ impl Dispatcher {
         mut request: Request,
     ) {
         let (request_id, is_call) = (request.request_id, request.body.get_call().is_some());
-        let refusal = unseal_request(&self.id_keys, &mut request.body).err().or_else(|| {
+        let is_blocked = self.has_lost_secrets() && has_target_token(&request.body);
+        let refusal = if is_blocked {
+            Some(build_unconfirmed_failure())
+        } else {
+            unseal_request(&self.id_keys, &mut request.body).err()
+        };
+        let refusal = refusal.or_else(|| {
             self.sampler.record_request(now, connection, &request);
             self.node.handle_request(self.clock.advance_to(now), connection, credential, request);
             self.node.take_token_refusal()
@@ -229,13 +239,14 @@ impl ProtocolThread {
             self.send_body(connection, request_id, ResponseBody::Refused(Failure::new(ErrorCode::Overloaded, message)));
         }
         while self.dispatcher.access.confirmations.count_waiters() > 0 {
+            let has_lost_secrets = self.dispatcher.has_lost_secrets();
             let (Dispatcher { node, gossip, access, applied_secrets_version, .. }, now) =
                 (&mut self.dispatcher, Instant::now());
             if let Some(round_id) = access.confirmations.poll_probe(now) {
                 gossip.send_probes(node.list_quorum_peers(), round_id);
             }
             let has_majority = |nodes: &[_]| node.has_timeline_majority(nodes);
-            let is_disk_checked = node.replicator().is_ready();
+            let is_disk_checked = node.replicator().is_ready() && !has_lost_secrets;
             let results =
                 access.confirmations.take_results(now, *applied_secrets_version, is_disk_checked, has_majority);
             if results.is_empty() {

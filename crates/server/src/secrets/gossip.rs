@@ -75,6 +75,7 @@ impl Gossip {
     ) -> Result<(), String> {
         match postcard::from_bytes(&frame[1..]).map_err(|error| format!("malformed frame of secrets: {error}"))? {
             Message::Announcement { version } => self.handle_version(peer, version, installed),
+            Message::Probe { .. } if installed.secrets().version < installed.required_version() => {}
             Message::Probe { round_id } => {
                 self.outbox.push((peer, Message::ProbeAnswer { round_id, version: installed.secrets().version }));
             }

@@ -14,6 +14,7 @@ use vatline_model::{NodeId, admin::server::SecretsReport};
 
 use super::{
     Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, ownership::read_own_update, parse_secret_json,
+    version_file::VersionFile,
 };
 use crate::{
     certificates::{Identity, NodeTls, build_https_config},
@@ -63,6 +64,10 @@ pub struct InstalledSecrets {
     secrets: Secrets,
     /// The content of the file at `path`, or `None` before the first rotation.
     stored: Option<SecretsUpdate>,
+    /// `None` until the data directory is open.
+    version_file: Option<VersionFile>,
+    /// The highest version that the node had stored before this start.
+    required_version: u64,
     identity: Identity,
     tls: NodeTls,
     http: watch::Sender<Arc<HttpSecrets>>,
@@ -102,6 +107,8 @@ impl InstalledSecrets {
             http_config: config.http.clone(),
             secrets,
             stored,
+            version_file: None,
+            required_version: 0,
             identity,
             tls,
             http: watch::Sender::new(Arc::new(http)),
@@ -109,6 +116,28 @@ impl InstalledSecrets {
             write_result: Ok(()),
             is_changed: true,
         })
+    }
+
+    /// Compares the secrets with the version in `config.data_directory`, which must be open, and keeps that current.
+    pub fn attach_data_directory(&mut self, config: &Config) -> anyhow::Result<()> {
+        let version_file = self.version_file.insert(VersionFile::new(config));
+        self.required_version = version_file.read_version();
+        if self.secrets.version < self.required_version {
+            tracing::warn!(
+                "the secrets have version={}, but {} requires version={}; the node does not vote or run calls until it has \
+                 them from a peer, or starts with a copy of {} from the cluster directory",
+                self.secrets.version,
+                version_file.path.display(),
+                self.required_version,
+                self.path.display()
+            );
+        }
+        version_file.raise_version(self.secrets.version)
+    }
+
+    #[inline]
+    pub fn required_version(&self) -> u64 {
+        self.required_version
     }
 
     pub fn secrets(&self) -> &Secrets {
@@ -161,7 +190,7 @@ impl InstalledSecrets {
         let stored_identity = new_identity.or_else(|| self.stored.as_ref()?.identity.clone());
         let stored =
             SecretsUpdate { cluster_id: Some(self.cluster_id.clone()), secrets: signed, identity: stored_identity };
-        self.start_write(stored.clone())?;
+        self.start_write(stored.clone(), secrets.version)?;
         tracing::info!(version = secrets.version, "installed the cluster's secrets");
         self.http.send_replace(Arc::new(http));
         (self.secrets, self.stored, self.identity, self.tls, self.is_changed) =
@@ -185,12 +214,14 @@ impl InstalledSecrets {
         Ok(http)
     }
 
-    fn start_write(&mut self, stored: SecretsUpdate) -> std::io::Result<()> {
+    fn start_write(&mut self, stored: SecretsUpdate, version: u64) -> std::io::Result<()> {
+        let version_file = self.version_file.clone();
         let (previous_writer, path) = (self.writer.take(), self.path.clone());
         self.writer = Some(thread::Builder::new().name("secrets".into()).spawn(move || {
             previous_writer.map(JoinHandle::join);
             stored
                 .write_file(&path)
+                .and_then(|()| version_file.map_or(Ok(()), |file| file.raise_version(version)))
                 .map_err(|error| format!("{error:#}"))
                 .inspect_err(|error| tracing::error!("{error}"))
         })?);

@@ -8,6 +8,7 @@
 //! - A node installs only a higher version, and only if an authority that it trusts has signed it. So neither a node's
 //!   files nor the operator's credential suffice to change the secrets.
 //! - A node confirms that it has missed no version before it serves an operator or finally refuses a secret.
+//! - A node that has lost a version that it had stored does not vote, run calls or confirm secrets until it has it again.
 //! - A node's private key never passes through another node.
 //! - The operator stores a version before any node gets it, so an interrupted rotation can always continue.
 
@@ -16,6 +17,7 @@ mod gossip;
 mod installed;
 mod ownership;
 mod rotation;
+mod version_file;
 
 use std::{fs::File, path::Path};
 

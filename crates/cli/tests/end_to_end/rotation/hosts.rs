@@ -92,3 +92,66 @@ fn a_node_with_the_old_certificate_is_refused_until_it_has_its_file_and_new_node
     wait_until(|| count_reachable_nodes(&cluster) == 4 && query_status(&new_config) == Some(200));
     load.stop_and_verify(&cluster);
 }
+
+/// Returns the HTTP status of a call with `token` on `node`, or `None` if the node does not listen.
+fn fetch_call_status(cluster: &TestCluster, node: u64, token: &str) -> Option<u16> {
+    let address = cluster.read_node(node)["http_address"].as_str().unwrap().to_owned();
+    let body = json!({"ref": token, "method": "recordSale", "timeout_ms": 4000}).to_string();
+    let ca_certificate = ClientConfig::load(&cluster.path).unwrap().ca_certificate;
+    post_request(&address, &ca_certificate, "/v1/call", &body).ok().map(|(status, _)| status)
+}
+
+/// Checks that `node` neither accepts nor finally refuses any of `tokens`.
+fn assert_unavailable(cluster: &TestCluster, node: u64, tokens: [&str; 2]) {
+    for token in tokens {
+        wait_until(|| {
+            let status = fetch_call_status(cluster, node, token);
+            status.inspect(|status| assert!(*status >= 500, "status={status}")).is_some()
+        });
+    }
+}
+
+#[test]
+fn a_node_that_lost_its_secrets_forms_no_majority_with_one_that_missed_them() {
+    let (cluster, [first, second, third]) = start_cluster();
+    let old_root = cluster.run(&["rotate", "token", "root"]);
+    let path = get_host_directory(&cluster, 2).join("secrets-2.json");
+    drop(third);
+    let new_root = cluster.run(&["rotate", "token", "root"]);
+    drop((first, second));
+    fs::remove_file(&path).unwrap();
+    let _processes = [2, 3].map(|node| start_node(&cluster, node));
+    [2, 3].into_iter().for_each(|node| assert_unavailable(&cluster, node, [&old_root, &new_root]));
+
+    let first = start_node(&cluster, 1);
+    wait_until(|| [2, 3].into_iter().all(|node| fetch_call_status(&cluster, node, &new_root) == Some(200)));
+    wait_until(|| list_node_values(&cluster, "version").windows(2).all(|pair| pair[0] == pair[1]));
+    drop(first);
+    wait_until(|| fetch_call_status(&cluster, 2, &new_root) == Some(200));
+    wait_until(|| fetch_call_status(&cluster, 2, &old_root) == Some(403));
+}
+
+#[test]
+fn a_sole_node_that_lost_its_secrets_serves_again_with_its_file_or_after_a_rotation() {
+    let cluster = TestCluster::new();
+    cluster.run(&["cluster", "init", "--hosts", &format!("localhost:{}", reserve_ports(2))]);
+    let mut process = start_node(&cluster, 1);
+    let old_root = cluster.run(&["deploy", MARKET_PATH]);
+    let mut new_root = cluster.run(&["rotate", "token", "root"]);
+    let path = get_host_directory(&cluster, 1).join("secrets-1.json");
+    for is_file_copied in [true, false] {
+        drop(process);
+        fs::remove_file(&path).unwrap();
+        process = start_node(&cluster, 1);
+        assert_unavailable(&cluster, 1, [&old_root, &new_root]);
+        if is_file_copied {
+            drop(process);
+            fs::copy(cluster.path.join("nodes/1/secrets-1.json"), &path).unwrap();
+            process = start_node(&cluster, 1);
+        } else {
+            new_root = cluster.run(&["rotate", "token", &new_root]);
+        }
+        wait_until(|| fetch_call_status(&cluster, 1, &new_root) == Some(200));
+        wait_until(|| fetch_call_status(&cluster, 1, &old_root) == Some(403));
+    }
+}
