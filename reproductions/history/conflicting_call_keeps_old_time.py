@@ -30,7 +30,7 @@ export default class Root extends Persistent {
 async def check_product():
     async with start_cluster(SOURCE, 3) as cluster:
         ledger = await cluster.fetch_result(cluster.root, "createLedger")
-        duration = (await cluster.send_call(cluster.root, "createReport", ledger, None)).latency
+        duration = min([(await cluster.send_call(cluster.root, "createReport", ledger, None)).latency for _ in range(3)])
         report, sales = asyncio.create_task(cluster.send_call(cluster.root, "createReport", ledger, 10**15 if IS_CONTROL else None)), []
         while not report.done():
             sales.append(asyncio.create_task(cluster.send_call(ledger, "addEntry")))
@@ -41,7 +41,9 @@ async def check_product():
             return False, f"expected a commit; got {reply}"
         assert IS_CONTROL or reply.latency > 2.5 * duration, f"the report did not conflict twice: duration={duration:.2f} s reply={reply}"
         age = answer_time - reply.body["result"] / 1000
-        return age < 1.5 * duration, f"expected the age of one execution, which takes duration={duration:.2f} s; got age={age:.2f} s"
+        # The third execution starts in the second half of the latency, and the second in the first, whatever `duration` is.
+        max_age = min(1.5 * duration, float("inf") if IS_CONTROL else reply.latency / 2)
+        return age < max_age, f"expected the age of one execution, below max_age={max_age:.2f} s; got age={age:.2f} s"
 
 
 run_script(check_product)
