@@ -131,7 +131,8 @@ impl<'a> Outage<'a> {
             // Until a node has noticed the loss, it may shed calls for that timeline's full queue. It may do so again
             // after the outage, when a paused node forwards its HTTP requests.
             let is_shedding_allowed = |e: &Exchange| {
-                !(first_quarter..end).contains(&e.start) || (!self.is_strict && self.may_target_stopped_node(e))
+                !(first_quarter..end).contains(&e.start)
+                    || (!self.is_strict && self.is_sent_to_stopped_node(e) && self.may_target_stopped_node(e))
             };
             let exchanges = operation
                 .exchanges
@@ -221,8 +222,12 @@ impl<'a> Outage<'a> {
     /// only after the outage, if at all.
     fn may_target_stopped_node(&self, exchange: &Exchange) -> bool {
         exchange.is_http
-            && (!self.is_strict || exchange.node.is_some_and(|node| self.stopped_nodes.contains(&node)))
+            && (!self.is_strict || self.is_sent_to_stopped_node(exchange))
             && (exchange.answer == Answer::Unknown || (exchange.start..exchange.end).contains(&self.times[4]))
+    }
+
+    fn is_sent_to_stopped_node(&self, exchange: &Exchange) -> bool {
+        exchange.node.is_some_and(|node| self.stopped_nodes.contains(&node))
     }
 
     fn has_missed_its_node(&self, operation: &Operation) -> bool {

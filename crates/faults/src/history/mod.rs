@@ -213,7 +213,7 @@ pub struct Fault {
     pub is_clock_step: bool,
     /// The time within which commits should resume. It is reported and never asserted.
     pub target_ms: Option<u64>,
-    /// The nodes that were hit. Only `strict availability` needs those that stopped serving their metrics.
+    /// The nodes that were hit. Only the checks of availability need those that stopped serving their metrics.
     pub nodes: Vec<u32>,
     /// What one of the nodes that were hit is expected to have been doing.
     pub role: Option<Role>,

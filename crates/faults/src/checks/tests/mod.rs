@@ -710,21 +710,23 @@ fn detects_node_that_missed_a_rotation() {
 fn accepts_overload_of_a_recovered_timeline_only_from_a_paused_gateway() {
     let during_outage = SECOND / 2;
     let after_outage = 12 * SECOND;
-    for corrupted_exchange in [(true, during_outage), (false, after_outage)] {
+    let (paused_node, running_node) = (Some(1), Some(2));
+    for corrupted_exchange in [(paused_node, during_outage), (None, after_outage), (running_node, after_outage)] {
         assert_detected("availability", |builder, is_corrupted| {
             builder.add_outage(|builder, second| match second {
                 5 => {
                     let message = "the queue in timeline 11 is full".into();
                     let refusal = Answer::Refused(Failure { code: ErrorCode::Overloaded, message });
                     builder.abandon(transfer(&[(1, 1)], None), refusal);
-                    let (is_http, duration) = if is_corrupted { corrupted_exchange } else { (true, after_outage) };
+                    let (node, duration) = if is_corrupted { corrupted_exchange } else { (paused_node, after_outage) };
                     let exchange = &mut builder.0.operations.last_mut().unwrap().exchanges[0];
-                    (exchange.is_http, exchange.end) = (is_http, exchange.start + duration);
+                    (exchange.is_http, exchange.node, exchange.end) = (node.is_some(), node, exchange.start + duration);
                 }
                 6 => _ = builder.commit(transfer(&[(1, 1)], None)),
                 11 => _ = builder.abort(purchase(), ErrorCode::TimelineUnavailable, "timeline=11"),
                 _ => {}
             });
+            builder.0.faults[0].nodes.extend(paused_node);
         });
     }
 }
