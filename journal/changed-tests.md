@@ -165,6 +165,7 @@ The `strict6` fixer, a model, then ran their strict forms.
 | Two ignored searches of the stream model no longer finish | Partly restored. With 60 s for each fault, 10 of 13 finished for two streams, and are now in CI. For two attempts 1 of the 7 that were tried finished. None found a violation |
 | `history/conflicting_call_keeps_old_time` took its threshold from one sample | It takes the least of three, and the time must also be in the second half of the call. It remains a timing check, and was not run on a build with the bug. The scenario in `retries.rs` is exact |
 | `availability` excused `overloaded` for any HTTP request across the end of an outage | It does so only for a request to a stopped node. The form without that excuse remains `history/strict_fault_tests` |
+| Five limits of `costs.rs` rose | A hot purchase on 30 nodes has its limit of 20 trips again. The other four are expected failures |
 
 ## Large writers (f0a3a6b, a38eb58)
 

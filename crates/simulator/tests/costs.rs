@@ -172,8 +172,8 @@ fn query_has_bounded_cost() {
     assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });
 }
 
-#[test]
-fn query_of_a_hot_row_has_bounded_trips() {
+/// Returns the median and the p99 of the queries' trips, and the p99 of the purchases' trips.
+fn measure_hot_query_trips() -> [f64; 3] {
     let Marketplace { mut runner, sales } = Marketplace::new(9, true);
     let is_query = |index: u32| index.is_multiple_of(4);
     let mut requests = (0..3600).zip(sales.iter().cycle()).map(|(index, &sale)| ScheduledRequest {
@@ -190,6 +190,12 @@ fn query_of_a_hot_row_has_bounded_trips() {
         [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME))
     });
     println!("median={median} p99={p99} purchase_p99={purchase_p99}");
+    [median, p99, purchase_p99]
+}
+
+#[test]
+fn query_of_a_hot_row_has_bounded_trips() {
+    let [median, p99, purchase_p99] = measure_hot_query_trips();
     assert!(median.round() <= 11.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
 }
 
@@ -200,5 +206,32 @@ fn hot_purchase_on_9_nodes_has_bounded_cost() {
 
 #[test]
 fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 23.0, frame_count: 22.0, entry_count: 3.5 });
+    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 22.0, entry_count: 3.5 });
+}
+
+#[test]
+#[should_panic(expected = "must be from 75 to 100% of max")]
+fn known_issue_ordinary_purchase_has_the_cost_of_release_0_2_0() {
+    let cost = measure_isolated_cost(create_purchase);
+    assert_within_bounds(cost, Cost { trip_count: 9.0, frame_count: 53.0, entry_count: 9.0 });
+}
+
+#[test]
+#[should_panic(expected = "must be from 75 to 100% of max")]
+fn known_issue_query_has_the_cost_of_release_0_2_0() {
+    let cost = measure_isolated_cost(create_query);
+    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 22.0, entry_count: 0.0 });
+}
+
+#[test]
+#[should_panic(expected = "too many trips")]
+fn known_issue_query_of_a_hot_row_has_the_trips_of_release_0_2_0() {
+    let [median, p99, purchase_p99] = measure_hot_query_trips().map(f64::round);
+    assert!(median <= 9.0 && p99 <= purchase_p99, "too many trips: median={median} p99={p99}");
+}
+
+#[test]
+#[should_panic(expected = "must be from 75 to 100% of max")]
+fn known_issue_hot_purchase_on_9_nodes_has_the_cost_of_release_0_2_0() {
+    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 });
 }
