@@ -110,6 +110,8 @@ pub(crate) struct Queues {
     pub snapshot_requests: IndexSet<(TimelineId, ReplicaId), FxBuildHasher>,
     /// Replicas that have changed since the last checkpoint.
     pub dirty_replicas: Vec<TimelineId>,
+    /// Replicas that await the proof in `replica/copy_verification.rs`.
+    pub unverified_copies: VecDeque<TimelineId>,
     /// The led timelines, in the order in which cache eviction visits them.
     pub eviction_order: IndexSet<TimelineId, FxBuildHasher>,
 }

@@ -98,6 +98,9 @@ pub(crate) struct CopyCheck {
     /// The disks on which `met_nodes` had that chance. It is stored apart.
     #[serde(skip)]
     pub met_disks: Vec<DiskId>,
+    /// The timelines with the proof in `replica/copy_verification.rs`. It is stored apart.
+    #[serde(skip)]
+    pub verified_timelines: BTreeSet<TimelineId>,
     /// See [`crate::Replicator::set_generations_at_copy`].
     pub first_later_vat: Option<TimelineId>,
     /// Indexed by timeline id, and empty without `first_later_vat`. It is stored apart, because `met_nodes` changes often.
@@ -254,7 +257,15 @@ impl Peers {
     /// Like [`Self::can_refute_copy`], for the `disk` of a voter. Another disk of its node has not witnessed what the
     /// original of this disk has sent to that voter.
     pub fn can_disk_refute_copy(&self, disk: DiskId, timeline: TimelineId) -> bool {
+        if !self.is_copy_unverified(timeline) {
+            return self.can_refute_copy(disk.0, timeline);
+        }
         self.find_copy_check(disk.0, timeline).is_some_and(|check| !check.met_disks.contains(&disk))
+    }
+
+    /// Returns true if this node's disk is a copy, and `timeline` is not in [`CopyCheck::verified_timelines`].
+    pub fn is_copy_unverified(&self, timeline: TimelineId) -> bool {
+        self.copy_check.as_ref().is_some_and(|check| !check.verified_timelines.contains(&timeline))
     }
 
     fn find_copy_check(&self, node: NodeId, timeline: TimelineId) -> Option<&CopyCheck> {

@@ -78,7 +78,7 @@ impl Replica {
             && self.list_logged_voters().iter().any(|&disk| context.peers.can_disk_refute_copy(disk, self.timeline))
     }
 
-    pub(super) fn may_lack_original_commits(&self, context: &Context) -> bool {
+    pub fn may_lack_original_commits(&self, context: &Context) -> bool {
         context.peers.can_original_know(self.timeline, self.member.generation)
             && context.peers.can_original_know(self.timeline, self.membership().generation)
     }

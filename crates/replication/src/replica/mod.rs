@@ -8,6 +8,7 @@
 //!   know to be committed, also after a restart.
 
 mod confirmation;
+mod copy_verification;
 mod election;
 mod leader;
 mod leader_check;
@@ -87,6 +88,8 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
+    /// The answers for `copy_verification.rs`.
+    verification_survey: Option<Box<survey::Survey>>,
     /// A committed membership that another replica has reported. It only decides which members are awaited.
     reported_membership: Option<Arc<Membership>>,
     /// The Raft id of the last replica that has passed the check in `leader_check.rs`.
@@ -101,6 +104,9 @@ impl Replica {
         let mut log = EntryLog::new(run);
         while log.apply_next_payload(commit_index).is_some() {}
         context.peers.watch_membership(&log.applied.membership);
+        if context.peers.is_copy_unverified(timeline) {
+            context.queues.unverified_copies.push_back(timeline);
+        }
         let config = raft::Config {
             id: member.id.to_raft_id(),
             // A range of one value makes the only random number that `raft` draws a constant.
@@ -133,6 +139,7 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
+            verification_survey: None,
             reported_membership: None,
             checked_leader_id: raft::INVALID_ID,
             exempt_candidates: Vec::new(),
@@ -308,6 +315,7 @@ impl Replica {
             &ReplicaMessage::SurveyReply { boot_id, last, fence } => {
                 self.fence = self.fence.max(fence);
                 if boot_id == context.outbox.boot_id {
+                    self.record_verification_answer(sender, last);
                     self.handle_survey_reply(context, sender, last);
                 }
                 false

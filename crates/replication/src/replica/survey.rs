@@ -78,7 +78,7 @@ impl Replica {
             && self.has_lost_voter(context)
     }
 
-    fn has_lost_voter(&self, context: &Context) -> bool {
+    pub(super) fn has_lost_voter(&self, context: &Context) -> bool {
         self.other_members().any(|member| member.is_voter && context.peers.is_lost(member))
     }
 

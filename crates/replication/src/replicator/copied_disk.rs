@@ -10,6 +10,7 @@ use super::Replicator;
 use crate::{GroupMember, membership::DiskId};
 
 const REPORT_INTERVAL_TICK_COUNT: u32 = 20;
+const VERIFICATIONS_PER_TICK: usize = 256;
 
 /// Returns the key of the node value that holds [`crate::peers::Peers::copy_check`].
 pub(super) fn get_met_nodes_key() -> Key {
@@ -26,7 +27,46 @@ pub(super) fn get_met_disks_key() -> Key {
     Key::from(&b"\x7fmet-disks"[..])
 }
 
+/// Returns the key of the node value that holds [`crate::peers::CopyCheck::verified_timelines`].
+pub(super) fn get_verified_timelines_key() -> Key {
+    Key::from(&b"\x7fverified"[..])
+}
+
+/// One visit of each replica in `Queues::unverified_copies`. Its results are stored together.
+#[derive(Default)]
+pub(super) struct VerificationPass {
+    remaining_count: usize,
+    has_unstored_results: bool,
+}
+
 impl Replicator {
+    pub(super) fn tick_copy_verification(&mut self) {
+        let (context, pass) = (&mut self.context, &mut self.liveness.verification_pass);
+        if pass.remaining_count == 0 {
+            pass.remaining_count = context.queues.unverified_copies.len();
+        }
+        for _ in 0..pass.remaining_count.min(VERIFICATIONS_PER_TICK) {
+            pass.remaining_count -= 1;
+            let timeline = context.queues.unverified_copies.pop_front().expect("the queue has remaining_count ids");
+            let replica = self.replicas.get_mut(&timeline).filter(|_| context.peers.is_copy_unverified(timeline));
+            let Some(replica) = replica.filter(|replica| replica.may_lack_original_commits(context)) else { continue };
+            if !replica.verify_copy(context) {
+                context.queues.unverified_copies.push_back(timeline);
+            } else if let Some(check) = &mut context.peers.copy_check {
+                pass.has_unstored_results |= check.verified_timelines.insert(timeline);
+            }
+        }
+        if pass.remaining_count == 0 && std::mem::take(&mut pass.has_unstored_results) {
+            self.store_verified_timelines();
+        }
+    }
+
+    fn store_verified_timelines(&mut self) {
+        let timelines = self.context.peers.copy_check.as_ref().map(|check| &check.verified_timelines);
+        let encoded = timelines.map(|timelines| postcard::to_stdvec(timelines).expect("ids are serializable").into());
+        self.put_node_value(get_verified_timelines_key(), encoded);
+    }
+
     /// Returns true if the replica of `timeline` is a copy that votes for nobody, because another voter has lost its disk.
     pub fn is_unverifiable_copy(&self, timeline: TimelineId) -> bool {
         self.replicas.get(&timeline).is_some_and(|replica| replica.is_unverifiable_copy(&self.context))
@@ -89,6 +129,8 @@ impl Replicator {
 
     pub(super) fn reset_met_nodes(&mut self, is_disk_copied: bool) {
         self.context.peers.copy_check = is_disk_copied.then(Default::default);
+        self.context.queues.unverified_copies.extend(self.replicas.keys());
+        self.store_verified_timelines();
         self.store_met_nodes();
     }
 

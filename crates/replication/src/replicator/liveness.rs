@@ -7,7 +7,7 @@ use std::{borrow::Cow, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
 
-use super::{Replicator, disk_check::DiskCheck};
+use super::{Replicator, copied_disk::VerificationPass, disk_check::DiskCheck};
 use crate::{
     cluster_clock::ClusterClock,
     identity::BootHistory,
@@ -31,6 +31,7 @@ pub(super) struct Liveness {
     pub disk_check: DiskCheck,
     /// For how many ticks the disk has been a copy that has not caught up.
     pub copy_tick_count: u32,
+    pub verification_pass: VerificationPass,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -282,6 +283,7 @@ impl Replicator {
             self.send_inquiries();
             self.send_copy_probes();
             self.review_pending_return();
+            self.tick_copy_verification();
         }
         self.creations.handle_tick();
         self.tick_disk_check();

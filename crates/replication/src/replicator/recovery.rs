@@ -14,7 +14,7 @@ use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
 use super::{
     Replicator,
     checkpoint::Checkpoints,
-    copied_disk::{get_generations_key, get_met_disks_key, get_met_nodes_key},
+    copied_disk::{get_generations_key, get_met_disks_key, get_met_nodes_key, get_verified_timelines_key},
     history::DetachedRuns,
     refuted::RefutedReplica,
     returned_disk::ReturnedDisk,
@@ -198,6 +198,7 @@ impl Replicator {
         let returned_disk = returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         let met_nodes = all_values.remove(&get_met_nodes_key()).unwrap_or_default();
         let met_disks = all_values.remove(&get_met_disks_key()).unwrap_or_default();
+        let verified = all_values.remove(&get_verified_timelines_key()).unwrap_or_default();
         let generations = all_values.remove(&get_generations_key()).unwrap_or_default();
         let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
         checkpoints.replaced_timelines = replaced_timelines;
@@ -206,6 +207,7 @@ impl Replicator {
         let mut peers = Peers::new(config.node, config.suspicion_tick_count, peers);
         peers.copy_check = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
         if let Some(check) = &mut peers.copy_check {
+            check.verified_timelines = verified.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
             // Without the value, the first heartbeat of each peer records its disk again.
             check.met_disks = met_disks.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         }

@@ -210,3 +210,50 @@ fn idle_copies_of_all_disks_catch_up_and_then_replace_any_disk() {
         cluster.verify_replicas();
     }
 }
+
+/// Restarts `node` on a current copy of its disk, and lets it catch up.
+fn move_disk(cluster: &mut Cluster, node: NodeId) {
+    cluster.crash_node(node);
+    cluster.get_machine(node).is_disk_copied = true;
+    cluster.start_node(node);
+    cluster.run_for(ms(3_000));
+}
+
+#[test]
+fn former_copy_needs_no_disk_that_became_a_voter_after_its_verification() {
+    for mut cluster in [start_cluster(3, 1, |_| {}), start_idle_cluster(3, 1, |_| {})] {
+        move_disk(&mut cluster, NODE_1);
+        cluster.crash_node(NODE_1);
+        replace_disk(&mut cluster, NODE_3, Disk::new(9), false);
+        cluster.start_node(NODE_3);
+        cluster.run_for(ms(1_000));
+        let discarded_incarnation = cluster.get_replicator(NODE_3).get_incarnation();
+        replace_disk(&mut cluster, NODE_3, Disk::new(10), false);
+        cluster.run_for(ms(100));
+        cluster.start_node(NODE_1);
+        cluster.run_for(ms(3_000));
+        // Only node 2 knows the discarded disk.
+        _ = cluster.get_replicator(NODE_1).transfer_leadership(TIMELINE, NODE_2);
+        cluster.run_for(ms(1_000));
+        let status = cluster.get_replicator(NODE_1).get_replica_status(TIMELINE).unwrap();
+        assert_eq!(status.membership.find_member(NODE_3).unwrap().incarnation, discarded_incarnation);
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+        cluster.step_probability = 0.05;
+        cluster.wait_for_commits(ms(5_000));
+        cluster.heal_faults();
+        cluster.verify_replicas();
+    }
+}
+
+#[test]
+fn copy_of_a_verified_copy_is_unverified() {
+    let mut cluster = start_cluster(3, 1, |_| {});
+    move_disk(&mut cluster, NODE_2);
+    cluster.crash_node(NODE_3);
+    let old_disk = cluster.get_machine(NODE_2).disk.duplicate();
+    cluster.run_for(ms(2_000));
+    let current_disk = replace_disk(&mut cluster, NODE_1, Disk::new(9), false);
+    replace_disk(&mut cluster, NODE_2, old_disk, true);
+    check_outage_and_recovery(cluster, current_disk);
+}

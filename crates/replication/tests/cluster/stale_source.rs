@@ -60,8 +60,8 @@ fn copy_checks_a_candidate_after_a_snapshot_from_a_stale_replica() {
     check_no_commit_until_refutation(cluster, NODE_4);
 }
 
-#[test]
-fn copy_checks_a_candidate_after_catching_up_with_a_deposed_leader() {
+/// Returns a cluster in which node 3 is an old copy that reaches a deposed leader. Only node 6, which is down, can refute it.
+fn start_copy_beside_deposed_leader() -> Cluster {
     let mut cluster = start_cluster(6, 1, |_| {});
     run_move(&mut cluster, 1, &[1, 2, 3, 4, 5]);
     cluster.crash_node(NODE_3);
@@ -77,7 +77,23 @@ fn copy_checks_a_candidate_after_catching_up_with_a_deposed_leader() {
     cluster.run_for(ms(2_000));
     cluster.get_machine(NODE_1).is_paused = false;
     cluster.cut_links.retain(|&(sender, recipient)| sender != NODE_3 && recipient != NODE_3);
-    check_no_commit_until_refutation(cluster, NODE_3);
+    cluster
+}
+
+#[test]
+fn copy_checks_a_candidate_after_catching_up_with_a_deposed_leader() {
+    check_no_commit_until_refutation(start_copy_beside_deposed_leader(), NODE_3);
+}
+
+#[test]
+fn deposed_leader_and_empty_disk_do_not_verify_a_copy() {
+    let mut cluster = start_copy_beside_deposed_leader();
+    let last_commit_time = cluster.timelines[&TIMELINE].last_commit_time;
+    cluster.run_for(ms(3_000));
+    cluster.get_machine(NodeId(6)).disk = Disk::new(9);
+    cluster.start_node(NodeId(6));
+    cluster.run_for(ms(10_000));
+    assert_eq!(cluster.timelines[&TIMELINE].last_commit_time, last_commit_time);
 }
 
 #[test]
