@@ -18,6 +18,12 @@ struct WitnessedDirectory {
     _parent: TempDir,
 }
 
+fn commit_record(opened: &mut DataDirectory) -> Result<(), StorageError> {
+    let mut batch = LogBatch::new(opened.log.get_handle().get_durable_sequence().next());
+    batch.append_bytes(b"record");
+    opened.log.commit_batches(&[batch]).map(drop)
+}
+
 impl WitnessedDirectory {
     fn new(is_replicated: bool) -> Self {
         let parent = tempfile::tempdir().unwrap();
@@ -31,10 +37,8 @@ impl WitnessedDirectory {
     }
 
     fn append_record(&self) -> Result<DiskCondition, StorageError> {
-        let DataDirectory { condition, mut log, .. } = DataDirectory::open(&self.path, &self.options)?;
-        let mut batch = LogBatch::new(log.get_handle().get_durable_sequence().next());
-        batch.append_bytes(b"record");
-        log.commit_batches(&[batch]).map(|_| condition)
+        let mut opened = DataDirectory::open(&self.path, &self.options)?;
+        commit_record(&mut opened).map(|()| opened.condition)
     }
 
     fn append_and_take_snapshot(&self) -> LogSnapshot {
@@ -163,5 +167,41 @@ fn start_that_replaces_the_boot_record_and_syncs_nothing_causes_no_refusal() {
     directory.append_record().unwrap();
     fs::write(directory.path.join("active/boot.json"), "").unwrap();
     drop(DataDirectory::open(&directory.path, &directory.options).unwrap());
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+}
+
+/// Sets the change time of each entry of `active`, as `chmod -R` does.
+fn reapply_permissions(directory: &WitnessedDirectory) {
+    // Change times have the resolution of the kernel's tick.
+    std::thread::sleep(std::time::Duration::from_millis(30));
+    for entry in fs::read_dir(directory.path.join("active")).unwrap().map(Result::unwrap) {
+        fs::set_permissions(entry.path(), entry.metadata().unwrap().permissions()).unwrap();
+    }
+}
+
+#[test]
+fn change_of_mode_before_the_last_sync_marks_no_copy_and_hides_none() {
+    let directory = WitnessedDirectory::new(true);
+    let run_with_change_of_mode = |clears_copy_flag: bool| {
+        let mut opened = DataDirectory::open(&directory.path, &directory.options).unwrap();
+        if clears_copy_flag {
+            DataDirectory::clear_copy_flag(&directory.path).unwrap();
+        }
+        reapply_permissions(&directory);
+        commit_record(&mut opened).unwrap();
+    };
+    let old_snapshot = directory.append_and_take_snapshot();
+    run_with_change_of_mode(false);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
+
+    // After the last sync, it cannot be told from a restore of the data and the witness in place.
+    reapply_permissions(&directory);
+    run_with_change_of_mode(false);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+    run_with_change_of_mode(true);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
+
+    run_with_change_of_mode(false);
+    directory.restore_snapshot(&old_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
 }

@@ -3,6 +3,9 @@
 //! Each start creates a marker file with a random name, and records its inode and change time. No file-level tool can
 //! reproduce a change time. A backup from an earlier run also lacks the current marker, so restoring it over the live
 //! files creates its own marker anew. A rollback of the block device passes this check; see `log/witness.rs`.
+//!
+//! A change of owner or mode also sets the change time. So the log's witness notes the time that the running node sees
+//! at each sync, and that one is valid too. A restore before that sync leaves a log that ends before the witness.
 
 use std::{
     fs::{self, File},
@@ -27,7 +30,7 @@ struct BootRecord {
     state: BootState,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct BootState {
     /// Set when a start finds a copy, and kept until replication has taken note.
     pub is_copy: bool,
@@ -39,9 +42,17 @@ pub(super) struct BootState {
     /// The record is missing or invalid.
     #[serde(skip)]
     pub is_branch_unknown: bool,
+    /// The marker's change time, if nothing else indicates a copy.
+    #[serde(skip)]
+    pub unexpected_change_time: Option<(i64, i64)>,
 }
 
 impl BootState {
+    /// Takes the marker's `change_time` at the last sync that the log's witness has.
+    pub fn accept_change_time(&mut self, change_time: (i64, i64)) {
+        self.is_copy &= self.unexpected_change_time != Some(change_time);
+    }
+
     pub fn begin_branch(&mut self, branch_id: u64) {
         self.ancestor_branch_ids.push(std::mem::replace(&mut self.branch_id, branch_id));
     }
@@ -63,27 +74,54 @@ struct Fingerprint {
 
 /// The result has `is_copy` if `directory` is a copy, or was found to be one since the flag was last cleared.
 pub(super) fn read_boot_state(directory: &Path) -> Result<BootState, StorageError> {
-    let record = files::read_optional(&directory.join(RECORD_NAME))?;
-    let Some(record) = record.and_then(|json| serde_json::from_slice::<BootRecord>(&json).ok()) else {
-        return Ok(BootState { is_copy: true, branch_id: 0, ancestor_branch_ids: Vec::new(), is_branch_unknown: true });
+    let Some(record) = read_record(directory)? else {
+        return Ok(BootState { is_copy: true, is_branch_unknown: true, ..BootState::default() });
     };
-    let fingerprint = read_fingerprint(directory, &record.marker_name);
-    let is_copy = record.state.is_copy || !fingerprint.is_ok_and(|fingerprint| fingerprint == record.fingerprint);
-    Ok(BootState { is_copy, ..record.state })
+    let Ok(fingerprint) = read_fingerprint(directory, &record.marker_name) else {
+        return Ok(BootState { is_copy: true, ..record.state });
+    };
+    if record.state.is_copy || fingerprint == record.fingerprint {
+        return Ok(record.state);
+    }
+    let marker_change_time = fingerprint.marker_change_time;
+    let has_same_inodes = fingerprint == Fingerprint { marker_change_time, ..record.fingerprint };
+    Ok(BootState {
+        is_copy: true,
+        unexpected_change_time: has_same_inodes.then_some(marker_change_time),
+        ..record.state
+    })
 }
 
-/// Replaces the marker. The previous one stays valid until the new record is durable.
-pub(super) fn record_boot(directory: &Path, state: BootState) -> Result<(), StorageError> {
+/// Replaces the marker, and returns the new one. The previous one stays valid until the new record is durable.
+pub(super) fn record_boot(directory: &Path, state: BootState) -> Result<File, StorageError> {
     let marker_name = format!("{MARKER_PREFIX}{:016x}", super::generate_id(directory)?);
-    let fingerprint = File::create_new(directory.join(&marker_name))
-        .and_then(|marker| marker.sync_all())
-        .and_then(|()| read_fingerprint(directory, &marker_name))
+    let (marker, fingerprint) = File::create_new(directory.join(&marker_name))
+        .and_then(|marker| marker.sync_all().map(|()| marker))
+        .and_then(|marker| Ok((marker, read_fingerprint(directory, &marker_name)?)))
         .map_err(StorageError::wrap_io("create a boot marker in", directory))?;
     files::sync_directory(directory)?;
     let record = BootRecord { marker_name, fingerprint, state };
-    let json = serde_json::to_vec(&record).expect("a boot record is serializable");
-    files::write_durably(&directory.join(RECORD_NAME), &json)?;
-    remove_other_markers(directory, &record.marker_name).map_err(StorageError::wrap_io("remove markers in", directory))
+    write_record(directory, &record)?;
+    remove_other_markers(directory, &record.marker_name)
+        .map_err(StorageError::wrap_io("remove markers in", directory))?;
+    Ok(marker)
+}
+
+/// Keeps the marker, which the log's witness has open.
+pub(super) fn clear_copy_flag(directory: &Path) -> Result<(), StorageError> {
+    let Some(mut record) = read_record(directory)? else { return Ok(()) };
+    record.state.is_copy = false;
+    write_record(directory, &record)
+}
+
+/// Returns `None` if the record is missing or invalid.
+fn read_record(directory: &Path) -> Result<Option<BootRecord>, StorageError> {
+    Ok(files::read_optional(&directory.join(RECORD_NAME))?.and_then(|json| serde_json::from_slice(&json).ok()))
+}
+
+fn write_record(directory: &Path, record: &BootRecord) -> Result<(), StorageError> {
+    let json = serde_json::to_vec(record).expect("a boot record is serializable");
+    files::write_durably(&directory.join(RECORD_NAME), &json)
 }
 
 fn read_fingerprint(directory: &Path, marker_name: &str) -> io::Result<Fingerprint> {

@@ -106,8 +106,7 @@ impl DataDirectory {
     /// Ends the reports of [`DiskCondition::Copied`] for the open directory at `path`. Call it once replication has
     /// made the condition durable in its own records, or has resolved it.
     pub fn clear_copy_flag(path: &Path) -> Result<(), StorageError> {
-        let active_path = path.join(ACTIVE_NAME);
-        boot::record_boot(&active_path, BootState { is_copy: false, ..boot::read_boot_state(&active_path)? })
+        boot::clear_copy_flag(&path.join(ACTIVE_NAME))
     }
 
     /// Durably records whether the open directory at `path` has data that no other node has. That overrides
@@ -156,7 +155,8 @@ impl DataDirectory {
             tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
         }
         log.get_handle().set_unreplicated(path.join(UNREPLICATED_NAME).exists());
-        state.is_copy |= detect_rollback(path, options, &mut log, &mut state)?;
+        let is_rolled_back = detect_rollback(path, options, &mut log, &mut state)?;
+        state.is_copy |= is_rolled_back;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
@@ -166,13 +166,17 @@ impl DataDirectory {
         } else {
             DiskCondition::Intact
         };
-        boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, ..state })?;
+        let marker =
+            boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, ..state })?;
+        if let Some(witness) = &mut log.witness {
+            witness.boot_marker = Some(marker);
+        }
         Ok(Self { condition, log, store: Arc::new(store) })
     }
 }
 
 /// Attaches the witness to `log`, and returns true if it has seen records that `log` lacks. `state` gets a new branch
-/// unless the witness confirms its present one.
+/// unless the witness confirms its present one, and is no copy for a change of the marker that the witness has seen.
 fn detect_rollback(
     path: &Path,
     options: &DataDirectoryOptions,
@@ -187,6 +191,7 @@ fn detect_rollback(
     let witnessed_log = read_witness(&witness_path).inspect_err(log_error).ok().flatten();
     let mut is_rolled_back = false;
     if let Some(witnessed) = &witnessed_log {
+        state.accept_change_time(witnessed.marker_change_time);
         let durable_sequence = log.get_handle().get_durable_sequence();
         let witnessed_sequence = witnessed.get_expected_sequence(state.branch_id);
         is_rolled_back = durable_sequence < witnessed_sequence;
