@@ -446,8 +446,10 @@ impl Directory {
         } else {
             self.context.led_timelines.remove(&timeline);
         }
-        if timeline == TimelineId::DIRECTORY {
-            self.leader = None;
+        if timeline == TimelineId::DIRECTORY
+            && let Some(mut leader) = self.leader.take()
+        {
+            leader.loss_check.cancel_survey(&mut self.exchanges);
         }
         if timeline == TimelineId::DIRECTORY || self.context.map.moving_timelines().contains(&timeline) {
             self.context.wake_now();
@@ -498,7 +500,7 @@ impl Directory {
             self.hosting.handle_map_verified(&self.context, replicator);
         }
         if let Some(leader) = &mut self.leader {
-            leader.tick(&mut self.context, replicator);
+            leader.tick(&mut self.context, &mut self.exchanges, replicator);
         }
     }
 

@@ -12,6 +12,7 @@
 mod commands;
 mod disks;
 mod health;
+mod loss_check;
 mod moves;
 mod repeats;
 mod spares;
@@ -19,6 +20,7 @@ mod spares;
 use std::{collections::BTreeMap, time::Duration};
 
 use health::Health;
+use loss_check::LossCheck;
 use spares::Spares;
 pub use spares::encode_free_spare;
 use vatline_model::{
@@ -28,6 +30,7 @@ use vatline_model::{
 
 use crate::{
     context::Context,
+    exchanges::Exchanges,
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
@@ -52,6 +55,7 @@ pub struct Leader {
     map: ClusterMap,
     spares: Spares,
     health: Health,
+    pub loss_check: LossCheck,
     /// Replies to the commands that arrived since the last proposal.
     replies: Replies,
     proposal: Option<Proposal>,
@@ -89,6 +93,7 @@ impl Leader {
             map,
             spares,
             health,
+            loss_check: LossCheck::default(),
             replies: Replies::new(),
             proposal: None,
             next_version_time: context.now,
@@ -108,7 +113,8 @@ impl Leader {
         command: Command,
     ) {
         let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
-        let is_paused = matches!(command, Command::GrantSpares { .. }) && context.now < self.grants_paused_until;
+        let is_paused = matches!(command, Command::GrantSpares { .. })
+            && (context.now < self.grants_paused_until || self.loss_check.is_pending(&self.map));
         if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
             let writes_rows = matches!(
                 command,
@@ -144,10 +150,11 @@ impl Leader {
         self.proposal.as_ref().filter(|proposal| proposal.is_committed).map(|proposal| &proposal.delta)
     }
 
-    pub fn tick(&mut self, context: &mut Context, timelines: &mut impl Timelines) {
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &mut impl Timelines) {
         if let Some(proposal) = self.proposal.take_if(|proposal| proposal.is_committed) {
             self.publish_proposal(context, timelines, proposal);
         }
+        self.loss_check.tick(context, exchanges, timelines, &mut self.map);
         let dead_nodes = self.health.tick(context, &self.map);
         if !dead_nodes.is_empty() {
             tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");

@@ -16,7 +16,8 @@ pub struct NodeDisks {
     pub registrations: Vec<(TimelineId, Incarnation)>,
     /// No disk but the current one can have hosted this vat or a later one.
     pub first_covered_vat: TimelineId,
-    /// The current disk has replaced another, and still lacks some of the node's replicas.
+    /// The current disk has replaced another, and still lacks some of the node's replicas. Or it is a copy that the
+    /// return of a missing disk could refute; see `leader/loss_check.rs`.
     pub is_recovering: bool,
 }
 

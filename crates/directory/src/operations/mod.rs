@@ -2,7 +2,7 @@
 
 mod deploy;
 mod locate;
-mod status;
+pub(crate) mod status;
 
 use std::time::Duration;
 

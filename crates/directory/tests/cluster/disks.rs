@@ -66,6 +66,40 @@ fn vats_that_were_created_while_disks_were_missing_survive_their_return() {
 }
 
 #[test]
+fn vats_that_were_created_beside_an_unverifiable_copy_survive_the_return_of_the_missing_disk() {
+    for is_copy_old in [true, false] {
+        let (mut cluster, mut vats, nodes) = start_cluster(2, 1);
+        let (empty_node, copied_node) = (nodes[0], nodes[1]);
+        let other_nodes: Vec<_> = (1..=6).map(NodeId).filter(|node| !nodes.contains(node)).collect();
+        crash_nodes(&mut cluster, &other_nodes);
+        cluster.crash_node(copied_node);
+        if is_copy_old {
+            // Only `empty_node` witnesses this run.
+            let old_disk = cluster.save_disk(copied_node);
+            cluster.start_node(copied_node);
+            cluster.run_for(3 * SECOND);
+            cluster.crash_node(copied_node);
+            cluster.restore_disk(copied_node, old_disk);
+        }
+        cluster.crash_node(empty_node);
+        cluster.run_for(SECOND);
+        other_nodes.iter().for_each(|&node| cluster.start_node(node));
+        cluster.start_node_on_copy(copied_node);
+        let disks = start_on_empty_disks(&mut cluster, &[empty_node]);
+        let first_new_vat = TimelineId(cluster.get_status().timeline_count);
+        vats.extend(cluster.create_vats(other_nodes[0], 400, None));
+        assert!(vats.iter().any(|&vat| vat >= first_new_vat));
+        return_disks(&mut cluster, &[empty_node], disks);
+        cluster.check_vats(&vats);
+        let report = cluster.get_process(copied_node).replicator.get_report();
+        assert_eq!(report.old_disk_detections_total, u64::from(is_copy_old));
+
+        let later_vats = cluster.create_vats(empty_node, 1000, None);
+        assert!(later_vats.iter().any(|&vat| nodes.iter().all(|node| cluster.get_replicas(vat).contains(node))));
+    }
+}
+
+#[test]
 fn balancing_moves_no_majority_to_disks_that_replace_missing_ones() {
     let (mut cluster, vats, nodes) = start_cluster(2, 60);
     crash_nodes(&mut cluster, &nodes);
