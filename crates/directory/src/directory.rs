@@ -480,6 +480,7 @@ impl Directory {
             let bundle = deploy.application.bundle.clone();
             context.events.push_back(Event::InstallDeploy { deploy: deploy.number, bundle });
         }
+        replicator.set_member_disks(context.map.iter_current_disks());
         self.hosting.registration.update_coverage(context, replicator);
         for &timeline in &changes.timelines {
             self.hosting.handle_assignment(context, replicator, timeline);

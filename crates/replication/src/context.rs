@@ -20,6 +20,7 @@ use crate::{
     entry::WriteBatch,
     fence_ceiling::FenceCeiling,
     followers::Followers,
+    membership::DiskId,
     message::{Delivery, LogPosition},
     outbox::Outbox,
     peers::Peers,
@@ -64,6 +65,8 @@ pub(crate) struct Context {
     pub is_ready: bool,
     /// The disk was a copy at this start or an earlier one, and some replica has not finished its survey since.
     pub is_disk_copied: bool,
+    /// See [`crate::Replicator::set_member_disks`].
+    pub member_disks: Vec<DiskId>,
     pub sync_progress: SyncProgress,
     pub is_disk_stalled: bool,
     /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
@@ -146,6 +149,7 @@ impl Context {
             queues: Queues::default(),
             is_ready: false,
             is_disk_copied: config.is_disk_copied,
+            member_disks: Vec::new(),
             sync_progress: SyncProgress::default(),
             is_disk_stalled: false,
             logged_fence: Timestamp::default(),

@@ -4,7 +4,7 @@
 //! found that timeline, and no other disk can found it a second time.
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 use vatline_replication::Incarnation;
 
 use super::{ClusterMap, get_majority};
@@ -35,6 +35,13 @@ impl ClusterMap {
             registration.map(|&(_, incarnation)| incarnation)
         };
         nodes.iter().map(find_disk).collect()
+    }
+
+    /// Iterates over the members that have registered a disk, each with its latest.
+    pub fn iter_current_disks(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
+        let members = self.members().filter(|membership| membership.state != MemberState::Removed);
+        let nodes = members.map(|membership| membership.member.id);
+        nodes.filter_map(|node| Some((node, self.get_disks(node)?.registrations.last()?.1)))
     }
 
     /// See [`NodeDisks::is_recovering`].

@@ -318,3 +318,24 @@ fn copy_does_not_vote_as_a_member_that_its_original_has_hosted() {
         assert_eq!(cluster.read_row(vat, &key), row, "seed={seed}");
     }
 }
+
+#[test]
+fn empty_disk_does_not_confirm_a_copy_with_unreplicated_vats() {
+    for [copied_node, other_node] in [[1, 2], [2, 1]].map(|ids| ids.map(NodeId)) {
+        let mut cluster = Cluster::start(2, 1);
+        let vats = cluster.create_vats(NodeId(1), 4, None);
+        cluster.run_for(5 * SECOND);
+        cluster.crash_node(other_node);
+        let disk = cluster.save_disk(other_node);
+        cluster.erase_disk(other_node);
+        cluster.start_node(other_node);
+        for _ in 0..2 {
+            cluster.crash_node(copied_node);
+            cluster.start_node_on_copy(copied_node);
+            cluster.run_for(10 * SECOND);
+            assert!(!cluster.get_process(copied_node).replicator.replicas().any(|status| status.is_leader));
+        }
+        return_disks(&mut cluster, &[other_node], vec![disk]);
+        cluster.check_vats(&vats);
+    }
+}

@@ -75,7 +75,15 @@ impl Replica {
         context.is_disk_copied
             && self.is_surveying()
             && self.may_lack_original_commits(context)
-            && self.has_lost_voter(context)
+            && self.lacks_witness(context)
+    }
+
+    /// Returns true if a disk that could refute a copy is absent: another voter's, or any member's if there is no other voter.
+    fn lacks_witness(&self, context: &Context) -> bool {
+        if self.other_members().any(|member| member.is_voter) {
+            return self.has_lost_voter(context);
+        }
+        context.member_disks.iter().any(|&disk| context.peers.can_disk_refute_copy(disk, self.timeline))
     }
 
     pub(super) fn has_lost_voter(&self, context: &Context) -> bool {
@@ -84,7 +92,7 @@ impl Replica {
 
     /// See [`crate::Replicator::is_unverifiable_copy`].
     pub fn is_unverifiable_copy(&self, context: &Context) -> bool {
-        self.is_vote_withheld(context) && self.has_lost_voter(context)
+        self.is_vote_withheld(context) && self.lacks_witness(context)
     }
 
     /// Returns true if this replica may help to elect a log that ends at `last`.

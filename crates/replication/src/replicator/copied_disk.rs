@@ -67,7 +67,7 @@ impl Replicator {
         self.put_node_value(get_verified_timelines_key(), encoded);
     }
 
-    /// Returns true if the replica of `timeline` is a copy that votes for nobody, because another voter has lost its disk.
+    /// Returns true if the replica of `timeline` is a copy that votes for nobody, because another node has lost its disk.
     pub fn is_unverifiable_copy(&self, timeline: TimelineId) -> bool {
         self.replicas.get(&timeline).is_some_and(|replica| replica.is_unverifiable_copy(&self.context))
     }
@@ -83,8 +83,8 @@ impl Replicator {
         {
             tracing::error!(
                 %first_timeline,
-                "the data directory is a copy that may lack commits, and another voter's is missing, damaged or old, so \
-                 this replica does not vote; start that voter on its current data directory, or run `vatline backup --salvage`"
+                "the data directory is a copy that may lack commits, and another node's is missing, damaged or old, so \
+                 this replica does not vote; start that node on its current data directory, or run `vatline backup --salvage`"
             );
         }
     }

@@ -6,6 +6,7 @@
 use vatline_model::NodeId;
 
 use super::Replicator;
+use crate::Incarnation;
 
 const WARNING_INTERVAL_TICK_COUNT: u32 = 20;
 
@@ -37,6 +38,14 @@ impl Replicator {
                 unmapped_nodes.iter().chain(copy_witnesses).copied().filter(|node| *node != own_node).collect();
         }
         self.context.peers.watch_nodes(check.consulted_nodes.iter().copied());
+    }
+
+    /// Names the members' current disks in this node's map. The copy of an unreplicated vat must have met each, because
+    /// another disk has not witnessed its original. Call it before the first input, and whenever they change.
+    pub fn set_member_disks(&mut self, disks: impl Iterator<Item = (NodeId, Incarnation)>) {
+        if self.context.is_disk_copied {
+            self.context.member_disks = disks.collect();
+        }
     }
 
     /// Returns true if every peer that could object to the disk has had the chance.
