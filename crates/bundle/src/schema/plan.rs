@@ -391,6 +391,14 @@ fn add_shape(history: &mut ClassHistory, target: Generation, shape: Shape) {
         }
     }
     generation.shapes.retain(|other| *other != shape);
+    // Each edit of another class can change the details. The first and the last variant remain, for rollbacks.
+    let migrations = shape.strip_migration_details();
+    let is_variant = |other: &Shape| other.fields == shape.fields && other.strip_migration_details() == migrations;
+    if let Some(first_index) = generation.shapes.iter().position(is_variant)
+        && let Some(last_index) = generation.shapes.iter().rposition(is_variant).filter(|index| *index > first_index)
+    {
+        generation.shapes.extract_if(first_index + 1..last_index, |other| is_variant(other)).for_each(drop);
+    }
     generation.shapes.push(shape);
     history.current = Some(generation.id);
 }

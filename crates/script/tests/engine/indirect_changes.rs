@@ -119,3 +119,18 @@ fn pending_arguments_reach_only_parameters_with_their_meaning() {
         }
     }
 }
+
+#[test]
+fn edits_of_a_method_that_a_step_calls_do_not_grow_the_bundle() {
+    let format_source = |total: u32| {
+        let members = "static version = 2; total = 0; peer!: Ref<Peer>;
+            async migrate(from: number) { if (from < 2) this.total = await this.peer.getTotal(); }";
+        format!("export class Peer extends Persistent {{ getTotal() {{ return {total}; }} }} {}", format_item(members))
+    };
+    let mut cluster = Cluster::new(&format_source(100));
+    let [early_byte_count, late_byte_count] = [101..105, 105..140].map(|totals| {
+        totals.for_each(|total| cluster.deploy(&format_source(total)));
+        cluster.plan_deploy(&format_source(999)).unwrap().application.bundle.len()
+    });
+    assert!(late_byte_count < early_byte_count + 50, "{early_byte_count} bytes grew to {late_byte_count}");
+}
