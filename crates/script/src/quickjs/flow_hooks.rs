@@ -49,6 +49,8 @@ pub trait FlowObserver {
     fn set_identity(&self, object: &Value, fingerprint: u32);
     /// Reports that a labeled value has affected something that cannot have a label.
     fn record_lost_label(&self);
+    /// Reports that a fingerprint omits a part of its operands. `fingerprint` is that of the part, if it has one.
+    fn record_omission(&self, fingerprint: Option<NonZeroU32>);
 }
 
 impl Context {
@@ -131,7 +133,8 @@ unsafe extern "C" fn track_flow(
             3 => return Ok(observer.get_identity(&value).unwrap_or(0)),
             4 => observer.set_identity(&value, argument as u32),
             5 => observer.record_lost_label(),
-            _ => observer.add_leaf(argument as u32, &value),
+            6 => observer.add_leaf(argument as u32, &value),
+            _ => observer.record_omission(NonZeroU32::new(argument as u32)),
         }
         Ok(0)
     });

@@ -721,3 +721,58 @@ fn local_race_aborts_although_its_trace_exceeds_the_heap_limit() {
         "race on",
     );
 }
+
+const UPDATE_NET: &str = "if (n > 1) net += 10 * n; else net -= n;";
+
+#[test]
+fn racing_value_that_a_label_omits_aborts() {
+    for fee in [
+        "Math.round((1e9 + this.log.push(0)) * (net * 1e-9))",
+        "Number(`${this.log.push(0)}:FEE`.replace(/\\w+/g, (word) => word === 'FEE' ? String(net) : 'id').slice(3))",
+        "Array(300).fill(net).at(this.log.push(0))",
+    ] {
+        let body = format!(
+            "let net = 0; return await runAll(async (n) => {{
+               await finishInReverse(n); {UPDATE_NET} const fee = {fee}; return this.total += fee;
+             }});"
+        );
+        let result = create_harness(&body, false).call("run", &[]);
+        assert_eq!(result.map_err(|failure| failure.code), Err(ErrorCode::UnawaitedCall), "fee={fee}");
+    }
+}
+
+/// The next call starts a migration whose functions run `step` in reverse order.
+fn create_migrating_harness(step: &str) -> Harness {
+    let members = "total = 0; balances = []; touch() {} getBalances() { return this.balances; }";
+    let mut harness = Harness::new(&format!("export default class Root extends Persistent {{ {members} }}"));
+    harness.expect_success("touch");
+    let source = format!(
+        "import {{ Persistent, create }} from 'vatline';
+         export class Peer extends Persistent {{ touch() {{}} }}
+         export default class Root extends Persistent {{
+           static version = 2; {members}
+           async migrate() {{
+             const peer = await create(Peer, []);
+             let net = 0, hasChanged = false;
+             this.balances = await Promise.all([1, 2, 3].map(async (n) => {{
+               for (let index = n; index < 4; index++) await peer.touch();
+               {step}
+             }}));
+           }}
+         }}"
+    );
+    let bundle = vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap();
+    harness.engine.install_deploy(DeployNumber(2), &bundle.encode()).unwrap();
+    harness
+}
+
+#[test]
+fn racing_local_value_aborts_a_migration() {
+    let mut harness = create_migrating_harness(&format!("{UPDATE_NET} return this.total += net;"));
+    harness.expect_failure("touch", ErrorCode::UnawaitedCall, "race on");
+}
+
+#[test]
+fn harmless_local_race_in_a_migration_commits() {
+    create_migrating_harness("hasChanged = n > 0; return this.total += n;").expect_result("getBalances", "[1, 3, 6]");
+}

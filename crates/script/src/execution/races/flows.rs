@@ -14,7 +14,11 @@
 //! - An execution with labels never commits.
 //! - Two executions are compared only if they have had the same sources and sinks, and have found no others.
 
-use std::{cell::RefCell, num::Wrapping, rc::Rc};
+use std::{
+    cell::RefCell,
+    num::{NonZeroU32, Wrapping},
+    rc::Rc,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -26,6 +30,7 @@ use crate::{
         Runner, Step,
         collections::CollectionOperation,
         counters::Attachment,
+        scheduler::Frame,
         tables::{Delivery, Handle},
     },
     quickjs::{FlowObserver, Instruction, Role, Value},
@@ -35,11 +40,13 @@ use crate::{
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
     Equal,
+    /// Their labels are equal, but can stand for different values.
+    Imprecise,
     /// Local state has changed an output.
     Different,
     /// They differ, and the cause can also be the order of persistent writes. Or an execution with labels has failed.
     Unexplained,
-    /// An execution with labels has exceeded a limit.
+    /// An execution with labels has exceeded a limit, or has had strands in an upgrade, whose accesses get no labels.
     Unknown,
 }
 
@@ -91,6 +98,11 @@ pub struct Flow {
     part_hashes: FxHashMap<Part, [Wrapping<u64>; 2]>,
     /// Whether a label was lost, or a forced outcome may have been that of another job.
     is_inexact: bool,
+    /// Of the operands that labels have omitted outside strands.
+    omission_hash: Wrapping<u64>,
+    /// Whether a fingerprint has omitted something that `omission_hash` does not cover.
+    is_imprecise: bool,
+    has_concurrent_upgrade: bool,
     branches: Branches,
     /// Those of a serial execution, which this one repeats.
     forced_branches: Branches,
@@ -139,6 +151,9 @@ pub fn compare_flows<E>(
     let mut flows: [Option<Flow>; 2] = [None, None];
     for index in [0, 1].into_iter().cycle() {
         let flow = execute(index == 1, Flow { roles: roles.clone(), ..Flow::default() })?;
+        if flow.has_concurrent_upgrade {
+            return Ok(Verdict::Unknown);
+        }
         flows[index].insert(flow).collect_roles(roles);
         if flows.iter().all(|flow| flow.as_ref().is_some_and(|flow| flow.roles == *roles)) {
             break;
@@ -149,7 +164,10 @@ pub fn compare_flows<E>(
         let forced_branches = std::mem::take(&mut serial.branches);
         concurrent = execute(false, Flow { roles: roles.clone(), forced_branches, ..Flow::default() })?;
     }
+    let is_imprecise =
+        serial.is_imprecise || concurrent.is_imprecise || serial.omission_hash != concurrent.omission_hash;
     Ok(match (serial.has_same_outputs(&concurrent), serial.is_inexact || concurrent.is_inexact) {
+        (true, _) if is_imprecise => Verdict::Imprecise,
         (true, _) => Verdict::Equal,
         (false, false) => Verdict::Different,
         (false, true) => Verdict::Unexplained,
@@ -179,9 +197,10 @@ impl Runner<'_> {
         self.get_flow().map(|flow| action(&mut flow.borrow_mut()))
     }
 
-    /// Must be called for each new `strand`, before it runs.
-    pub(super) fn record_strand_path(&self, state: &State, strand: u32) {
+    /// Must be called for each new `strand` of `frame`, before it runs.
+    pub(super) fn record_strand_path(&self, state: &State, frame: &Frame, strand: u32) {
         self.change_flow(|flow| {
+            flow.has_concurrent_upgrade |= frame.is_within_upgrade;
             let parent = flow.strand_paths.entry(state.find_running_strand()).or_default();
             parent.1 += 1;
             let path = compute_hash(*parent).0;
@@ -198,13 +217,21 @@ impl Runner<'_> {
         (strand, state.get_local_strand(strand, frame.depth) != strand)
     }
 
+    /// Returns the fingerprint of the arguments of the running strand. It is part of no output, so it may be imprecise.
+    fn compute_job_fingerprint(&self) -> u32 {
+        let was_imprecise = self.change_flow(|flow| flow.is_imprecise) == Some(true);
+        let fingerprint = self.context.compute_argument_fingerprint();
+        self.change_flow(|flow| flow.is_imprecise = was_imprecise);
+        fingerprint
+    }
+
     /// Must be called for each operation that the running code submits.
     #[inline]
     pub(in crate::execution) fn record_caller_arguments(&self) {
         if self.has_labels()
             && let (strand @ 1.., false) = self.locate_strand()
         {
-            let fingerprint = self.context.compute_argument_fingerprint();
+            let fingerprint = self.compute_job_fingerprint();
             self.change_flow(|flow| flow.caller_arguments.insert(strand, fingerprint));
         }
     }
@@ -212,7 +239,7 @@ impl Runner<'_> {
     /// Records the outcome of a branch on `label`. `decide` gets the one that is forced, if any.
     pub(in crate::execution) fn take_branch(&self, label: u32, decide: impl FnOnce(Option<bool>) -> bool) -> bool {
         let Some(cell) = self.get_flow() else { return decide(None) };
-        let ((strand, is_in_callee), arguments) = (self.locate_strand(), self.context.compute_argument_fingerprint());
+        let ((strand, is_in_callee), arguments) = (self.locate_strand(), self.compute_job_fingerprint());
         let mut flow = cell.borrow_mut();
         let Flow { branches, forced_branches, strand_paths, caller_arguments, is_inexact, .. } = &mut *flow;
         let job_key = (label, compute_hash((arguments, caller_arguments.get(&strand).filter(|_| is_in_callee))).0);
@@ -390,5 +417,14 @@ impl FlowObserver for Runner<'_> {
 
     fn record_lost_label(&self) {
         self.change_flow(|flow| flow.is_inexact = true);
+    }
+
+    fn record_omission(&self, fingerprint: Option<NonZeroU32>) {
+        // A sum would not show that two strands have exchanged their operands.
+        let fingerprint = fingerprint.filter(|_| self.locate_strand().0 == 0);
+        self.change_flow(|flow| match fingerprint {
+            Some(fingerprint) => flow.omission_hash += compute_hash(fingerprint),
+            None => flow.is_imprecise = true,
+        });
     }
 }

@@ -151,7 +151,7 @@ impl Runner<'_> {
                 detector.locals.get_or_insert_default();
             }
             let strand = state.strands.add(start, frame.depth, function.is_undefined());
-            self.record_strand_path(state, strand);
+            self.record_strand_path(state, frame, strand);
             strand
         });
         strand.unwrap_or(0)

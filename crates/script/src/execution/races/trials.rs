@@ -175,7 +175,7 @@ impl Trials<'_> {
             return Ok(false);
         }
         Ok(match self.compare_outputs(schedule)? {
-            Verdict::Equal | Verdict::Unknown => false,
+            Verdict::Equal | Verdict::Imprecise | Verdict::Unknown => false,
             Verdict::Different => true,
             Verdict::Unexplained => locals.has_hidden_race,
         })
