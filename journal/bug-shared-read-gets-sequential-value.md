@@ -62,6 +62,6 @@ With three million loop iterations they took 9 to 13 s and 4 to 5 s. Other calls
 
 The comparison is inconclusive if jobs with equal arguments take different branches on equal labels, if a forced branch leads to an exception, or if a label is lost: in an exception, a failed `tryCall` with strands,
 or a strand's copy of what another has written. A race at a guard or between assignments then aborts, even a harmless one. Any other is judged by its counts, and can commit its sequential value
-(`applications/unexplained_difference_hides_local_value`). Aborting those too would abort each such pool. Only counts apply if the labels exceed a limit.
+(`applications/unexplained_difference_hides_local_value`). Aborting those too would abort each such pool. Only counts apply if the labels exceed a limit, [are imprecise](bug-equal-labels-hide-local-value.md), or [would be within an upgrade](bug-migration-commits-sequential-local-value.md).
 
 Values with equal labels are not told apart, such as two random ids. A native function that the patch does not list can drop the labels within an array, which aborts the call.

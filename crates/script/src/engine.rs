@@ -136,7 +136,7 @@ impl Engine for ScriptEngine {
         let start = self.busy_clock.start_execution();
         let settings = Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() };
         let (mut console_lines, mut retained_bytes) = (Vec::new(), 0);
-        let execution = run_checked(turn, |turn, replay| {
+        let execution = run_checked(turn, self.limits.label_timeout, |turn, replay| {
             let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
             application.context.budget().heap_account.replace(account);
             let (execution, replay) =

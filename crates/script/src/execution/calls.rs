@@ -15,7 +15,7 @@ use super::{
 use crate::{
     application::{Class, Method},
     limits::{MAX_DELAY_MS, MAX_STORED_VALUE_BYTES},
-    quickjs::{Atom, JsResult, Kind, Thrown, Value},
+    quickjs::{Atom, FlowObserver, JsResult, Kind, Thrown, Value},
 };
 
 /// The approximate encoded size of a message without its method and arguments.
@@ -120,6 +120,9 @@ impl<'a> Runner<'a> {
     pub(super) fn create_sender(&self, target: &Value, options: &Value) -> JsResult<Value> {
         let target = self.require_target(target, "send")?;
         let [delay_ms] = self.parse_options(options, ["delayMs"], "send")?;
+        if delay_ms.get_mark() != 0 {
+            self.record_lost_label();
+        }
         let delay_ms = match delay_ms.get_kind() {
             Kind::Undefined => 0,
             // A deadline that has passed means at once, as it does for `setTimeout`.

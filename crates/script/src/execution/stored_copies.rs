@@ -38,7 +38,11 @@ impl Runner<'_> {
     /// Returns `copy` with the labels of `source`, which are marks too; see `races/flows.rs`.
     #[inline]
     pub(super) fn copy_labels(&self, source: &Value, copy: Value) -> JsResult<Value> {
-        if self.has_labels() { self.run_unrecorded(|| self.copy_nested_marks(source, copy)) } else { Ok(copy) }
+        if !self.has_labels() {
+            return Ok(copy);
+        }
+        self.record_copied_order(source);
+        self.run_unrecorded(|| self.copy_nested_marks(source, copy))
     }
 
     fn copy_nested_marks(&self, source: &Value, copy: Value) -> JsResult<Value> {

@@ -2,7 +2,7 @@
 
 use std::{thread::JoinHandle, time::Duration};
 
-pub(super) fn read_thread_cpu_time() -> Duration {
+pub fn read_thread_cpu_time() -> Duration {
     read_clock(libc::CLOCK_THREAD_CPUTIME_ID).expect("clock_gettime(CLOCK_THREAD_CPUTIME_ID) failed")
 }
 

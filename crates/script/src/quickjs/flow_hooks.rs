@@ -21,6 +21,7 @@ unsafe extern "C" {
     fn JS_GetFlowInstruction(runtime: *mut qjs::JSRuntime) -> Option<Instruction>;
     fn JS_TakeFlowOutput(runtime: *mut qjs::JSRuntime) -> Option<NonZeroU32>;
     fn JS_FingerprintValue(context: *mut qjs::JSContext, value: qjs::JSValue, reports_leaves: bool) -> u32;
+    fn JS_HasUnorderedArray(context: *mut qjs::JSContext, value: qjs::JSValue) -> bool;
     fn JS_FingerprintArguments(context: *mut qjs::JSContext) -> u32;
 }
 
@@ -94,6 +95,12 @@ impl Context {
     pub fn compute_result_fingerprint(&self, result: &Value) -> u32 {
         // SAFETY: the context and the value are live.
         unsafe { JS_FingerprintValue(self.as_raw(), result.as_raw(), true) }
+    }
+
+    /// Returns whether `value` contains a local array in the order in which strands have pushed, if labels are followed.
+    pub fn has_unordered_array(&self, value: &Value) -> bool {
+        // SAFETY: the context and the value are live.
+        unsafe { JS_HasUnorderedArray(self.as_raw(), value.as_raw()) }
     }
 
     /// Covers the innermost async function, and the functions that it is calling.

@@ -29,7 +29,7 @@ mod write_barrier;
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
-pub use cpu_clock::read_other_thread_cpu_time;
+pub use cpu_clock::{read_other_thread_cpu_time, read_thread_cpu_time};
 pub use flow_hooks::{FlowObserver, Role};
 pub use race_hooks::{Instruction, LocalEvent, ObjectAccess, StrandEvent};
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};

@@ -1,7 +1,10 @@
 //! The interface of `patches/bytecode-queries.patch`, `patches/strands.patch`, `patches/watched-objects.patch` and
 //! `patches/write-tracing.patch`.
 
-use std::{ffi::c_int, num::NonZeroUsize};
+use std::{
+    ffi::c_int,
+    num::{NonZeroU8, NonZeroUsize},
+};
 
 use rquickjs_sys as qjs;
 
@@ -23,6 +26,7 @@ unsafe extern "C" {
     fn JS_GetTracedInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_GetLatestInstruction(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_IsLibraryJob(runtime: *mut qjs::JSRuntime) -> bool;
+    fn JS_GetCommutativeOpcode(context: *mut qjs::JSContext) -> Option<NonZeroU8>;
     fn JS_MayTestResult(context: *mut qjs::JSContext) -> bool;
     fn JS_FindSumStore(context: *mut qjs::JSContext) -> Option<Instruction>;
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
@@ -86,6 +90,13 @@ impl Context {
     pub fn may_test_result(&self) -> bool {
         // SAFETY: the context is live.
         unsafe { JS_MayTestResult(self.as_raw()) }
+    }
+
+    /// Identifies the statement, such as `count++;` or `isChanged = true;`, for which the running instruction accesses a
+    /// variable. The order of statements with one opcode changes no value.
+    pub fn get_commutative_opcode(&self) -> Option<NonZeroU8> {
+        // SAFETY: the context is live.
+        unsafe { JS_GetCommutativeOpcode(self.as_raw()) }
     }
 
     /// Returns whether an async function or a job of a package is running, rather than a function that the application called.

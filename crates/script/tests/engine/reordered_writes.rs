@@ -502,8 +502,16 @@ fn library_state_counts_unless_only_its_own_async_functions_write_it() {
 
 /// Returns a harness whose functions execute `step` out of order, and whose traced executions exceed the heap limit.
 fn create_untraceable_harness(step: &str) -> Harness {
-    let limits =
-        Limits { heap_bytes: 16 << 20, cpu_time: Duration::from_secs(60), ..Limits::for_lane(Lane::Background) };
+    let limits = Limits {
+        heap_bytes: 16 << 20,
+        cpu_time: Duration::from_secs(60),
+        label_timeout: Duration::MAX,
+        ..Limits::for_lane(Lane::Background)
+    };
+    create_limited_harness(step, limits)
+}
+
+fn create_limited_harness(step: &str, limits: Limits) -> Harness {
     let source = "export default class Root extends Persistent {
           total = 0; log = []; touch() {}
           async run() {
@@ -730,6 +738,7 @@ fn racing_value_that_a_label_omits_aborts() {
         "Math.round((1e9 + this.log.push(0)) * (net * 1e-9))",
         "Number(`${this.log.push(0)}:FEE`.replace(/\\w+/g, (word) => word === 'FEE' ? String(net) : 'id').slice(3))",
         "Array(300).fill(net).at(this.log.push(0))",
+        "this.log.push(0) < net ? 5 : 1",
     ] {
         let body = format!(
             "let net = 0; return await runAll(async (n) => {{
@@ -775,4 +784,61 @@ fn racing_local_value_aborts_a_migration() {
 #[test]
 fn harmless_local_race_in_a_migration_commits() {
     create_migrating_harness("hasChanged = n > 0; return this.total += n;").expect_result("getBalances", "[1, 3, 6]");
+}
+
+#[test]
+fn result_that_loses_its_label_commits() {
+    const ADD_ROW: &str = "rows.push({ n, balance: this.total += n });";
+    const ADD_ENTRY: &str = "doneCount++; this.log.push({ n, balance: this.total += n });";
+    for (step, result) in [
+        (ADD_ROW, "await peer.echo({ rows })"),
+        (ADD_ROW, "rows.map((row, index) => [index, row.balance])"),
+        (ADD_ROW, "(() => { let text = ''; for (const row of rows) text += `${row.balance};`; return text; })()"),
+        (ADD_ENTRY, "this.log.sort((first, second) => first.n - second.n)"),
+        ("sum += n; return [n, this.total += n];", "results.sort((first, second) => first[1] - second[1])"),
+        ("sum += n; return [n, 3 - (this.total += n)];", "results.filter((result) => result[1])"),
+        ("const balance = this.total += n; return 'at #'.replace(/#/g, () => balance);", "results"),
+        ("hasChanged = true; send(peer, { delayMs: 1000 * ++this.total }).echo(n);", "hasChanged"),
+        ("--doneCount; send(peer, { delayMs: 1000 * ++this.total }).echo(n);", "doneCount"),
+    ] {
+        assert_sequential_result(&format!(
+            "let doneCount = 0, sum = 0, hasChanged = false;
+             const rows = [], results = await runAll(async (n) => {{ await finishInReverse(n); {step} }});
+             return {result};"
+        ));
+    }
+}
+
+#[test]
+fn counter_or_flag_aborts_if_its_order_changes_a_value() {
+    for step in [
+        "value = count++;",
+        "value = ++count;",
+        "count++; value = count;",
+        "value = count; count++;",
+        "if (n === 3) count = 5; else count++;",
+        "value = Number(flag); flag = true;",
+        "if (n === 3) flag = false; else flag = true;",
+    ] {
+        for keyword in ["let", "var"] {
+            let body = format!(
+                "{keyword} count = 0, flag = false;
+                 await runAll(async (n) => {{ await finishInReverse(n); let value = 0; {step} this.log.push(this.total += 100 * n + value); }});
+                 return [count, flag];"
+            );
+            let result = create_harness(&body, false).call("run", &[]);
+            assert_eq!(result.map_err(|failure| failure.code), Err(ErrorCode::UnawaitedCall), "body={body}");
+        }
+    }
+}
+
+#[test]
+fn only_counts_decide_after_label_timeout() {
+    let (step, limits) =
+        ("if (n > 1) fee += n; else fee -= n; this.log.push(this.total += n)", Limits::for_lane(Lane::Background));
+    create_limited_harness(step, limits).expect_result("run", "[1, 3, 6]");
+    let limits = Limits { label_timeout: Duration::ZERO, ..limits };
+    create_limited_harness(step, limits).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    create_limited_harness("if (n > fee) fee = n; this.log.push(this.total += n)", limits)
+        .expect_result("run", "[1, 3, 6]");
 }

@@ -64,6 +64,12 @@ struct Branches {
     by_strand: FxHashMap<(u32, u64), SmallVec<[bool; 8]>>,
 }
 
+impl Branches {
+    fn hash_conditions(&self) -> Wrapping<u64> {
+        self.by_label.keys().map(compute_hash).sum()
+    }
+}
+
 /// A persistent location that has been written.
 #[derive(Default)]
 struct History {
@@ -160,12 +166,15 @@ pub fn compare_flows<E>(
         }
     }
     let [mut concurrent, mut serial] = flows.map(Option::unwrap_or_default);
+    let serial_condition_hash = serial.branches.hash_conditions();
     if !serial.has_same_outputs(&concurrent) && !serial.branches.by_label.is_empty() {
         let forced_branches = std::mem::take(&mut serial.branches);
         concurrent = execute(false, Flow { roles: roles.clone(), forced_branches, ..Flow::default() })?;
     }
-    let is_imprecise =
-        serial.is_imprecise || concurrent.is_imprecise || serial.omission_hash != concurrent.omission_hash;
+    let is_imprecise = serial.is_imprecise
+        || concurrent.is_imprecise
+        || serial.omission_hash != concurrent.omission_hash
+        || serial_condition_hash != concurrent.branches.hash_conditions();
     Ok(match (serial.has_same_outputs(&concurrent), serial.is_inexact || concurrent.is_inexact) {
         (true, _) if is_imprecise => Verdict::Imprecise,
         (true, _) => Verdict::Equal,
@@ -306,6 +315,13 @@ impl Runner<'_> {
                 *live_hash += compute_hash(output) - replaced_hash;
             }
             (output, _) => flow.output_hash += output.map(compute_hash).unwrap_or_default(),
+        }
+    }
+
+    /// Must be called for the `source` of each copy, which does not know that strands have ordered its arrays.
+    pub(in crate::execution) fn record_copied_order(&self, source: &Value) {
+        if self.locate_strand().0 == 0 && self.context.has_unordered_array(source) {
+            self.record_lost_label();
         }
     }
 

@@ -6,7 +6,7 @@
 //! A **guard** of a write is an instruction at which the writer has tested the location, such as the lookup in a cache or the
 //! comparison with a maximum. A strand that sees the write there makes the same conditional update, which is no observation.
 
-use std::num::Wrapping;
+use std::num::{NonZeroU8, Wrapping};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -275,6 +275,10 @@ struct Owner {
     /// Of any member. It stands for the reads of a member before its first write.
     latest_read: Option<Position>,
     latest_write: Option<Position>,
+    /// The [opcode](Context::get_commutative_opcode) of the newest access.
+    commutative_opcode: Option<NonZeroU8>,
+    /// The last access in serial order, of those that do not commute with the newest.
+    latest_conflict: Option<Position>,
     has_race: bool,
     /// Those of the members without a history. Once it has [`MAX_READ_COUNT`] of them, any member counts as read.
     initial_reads: SmallVec<[InitialRead; 2]>,
@@ -287,9 +291,17 @@ impl Owner {
     fn add_access(&mut self, access: &LocalAccess, member: usize, event: LocalEvent) {
         let member = if self.is_merged { ALL_MEMBERS } else { member };
         let is_later = |other: Position| access.strands.compare(other, access.position).is_gt();
-        self.has_race = self.has_race
-            || self.latest_write.is_some_and(is_later)
-            || event != LocalEvent::Read && self.latest_read.is_some_and(is_later);
+        let opcode = access.context.get_commutative_opcode();
+        if std::mem::replace(&mut self.commutative_opcode, opcode) != opcode {
+            for position in [self.latest_read, self.latest_write].into_iter().flatten() {
+                access.strands.advance(&mut self.latest_conflict, position);
+            }
+        }
+        let conflicts = match opcode {
+            Some(_) => [self.latest_conflict, None],
+            None => [self.latest_write, self.latest_read.filter(|_| event != LocalEvent::Read)],
+        };
+        self.has_race = self.has_race || conflicts.into_iter().flatten().any(is_later);
         if event == LocalEvent::Read {
             access.strands.advance(&mut self.latest_read, access.position);
             if let Some(history) = self.histories.get_mut(&member) {

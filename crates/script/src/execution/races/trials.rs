@@ -15,7 +15,10 @@
 //!   observations. The exceptions are updates that exchange their values, and an inconclusive [`Verdict`].
 //! - The reads of all executions are validated with the one that commits.
 
-use std::cell::{Cell, RefCell};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use rustc_hash::FxHashMap;
 use vatline_model::{ErrorCode, Execution, Failure, Turn};
@@ -27,6 +30,7 @@ use super::{
     flows::{Flow, Roles, Verdict, compare_flows},
     locals::Observations,
 };
+use crate::quickjs::read_thread_cpu_time;
 
 /// A replay ends after this multiple of the events of the first execution. It may be polling for a later strand.
 const MAX_EVENT_RATIO: u64 = 100;
@@ -41,8 +45,10 @@ const CANDIDATES: [Schedule; 6] = [
 ];
 
 /// Calls `execute` once, or at least twice if writes are reordered. It must start from the same state each time.
+/// No execution with labels starts once the replays have used `label_timeout` of CPU time.
 pub fn run_checked(
     turn: &mut dyn Turn,
+    label_timeout: Duration,
     mut execute: impl FnMut(&mut dyn Turn, Replay) -> (Execution, Replay),
 ) -> Execution {
     let (execution, replay) = execute(turn, Replay::default());
@@ -51,6 +57,7 @@ pub fn run_checked(
     }
     let max_event_count = Some(MAX_EVENT_RATIO * (replay.event_count.get() + MAX_EVENT_RATIO));
     let has_different_locals = Cell::new(false);
+    let label_deadline = read_thread_cpu_time().saturating_add(label_timeout);
     let mut select_execution = |is_traced| {
         let mut trials = Trials {
             execute: &mut |schedule, draw_indexes, flow| {
@@ -66,6 +73,7 @@ pub fn run_checked(
             has_different_locals: &has_different_locals,
             allows_waiting: false,
             by_schedule: FxHashMap::default(),
+            label_deadline,
             roles: Roles::default(),
             verdicts: FxHashMap::default(),
             latest_execution: None,
@@ -102,6 +110,8 @@ struct Trials<'a> {
     allows_waiting: bool,
     /// `None` if the execution has failed.
     by_schedule: FxHashMap<Schedule, Option<Trial>>,
+    /// In the CPU time of the thread.
+    label_deadline: Duration,
     roles: Roles,
     verdicts: FxHashMap<Schedule, Verdict>,
     /// The one whose writes the turn holds.
@@ -188,8 +198,11 @@ impl Trials<'_> {
         {
             return Ok(verdict);
         }
-        self.latest_execution = None;
         let verdict = compare_flows(&mut self.roles, |is_serial, flow| {
+            if read_thread_cpu_time() >= self.label_deadline {
+                return Err(Ok(Verdict::Unknown));
+            }
+            self.latest_execution = None;
             let schedule = if is_serial { schedule } else { Schedule::Concurrent };
             let draw_indexes =
                 self.by_schedule[&schedule].as_ref().ok_or(Ok(Verdict::Unexplained))?.draw_indexes.clone();
