@@ -12,5 +12,6 @@ and one before it leaves a log that ends before the witness. Clearing the copy f
 **Cost.** One `fstat` per sync, not measured, and 16 more bytes in the witness. A shorter witness is still read.
 
 **Limit.** A change after the last sync, as on a stopped node, still marks a copy. A restore in place of the data and the witness, from a copy of the same run, leaves the same files.
+`replication/current_copy_beside_empty_disk_stops_vats` shows that.
 
 **Test.** `change_of_mode_before_the_last_sync_marks_no_copy_and_hides_none` in `crates/storage/tests/rollbacks.rs` fails without the fix.

@@ -11,3 +11,4 @@
 **Test:** `edits_of_a_method_that_a_step_calls_do_not_grow_the_bundle` fails without the fix.
 
 **Remains:** the size of one shape is still the product of its steps and those of the classes that they may call.
+A deploy of the script's application takes about 5 s on a busy machine, and with 30 such classes the third deploy exceeded the limit before this fix.

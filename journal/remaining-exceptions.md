@@ -41,6 +41,18 @@ Each was found by reading, and nobody has reproduced it.
 - A migration may pass its check by copying one stale field into another, or through a union without a discriminant.
 - A migration with stale values keeps a copy for each `JSON.stringify`, so a long loop may reach the heap limit.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
+- A vat that is placed [within a second](bug-returned-disk-loses-new-vats.md) on an empty disk and an unverifiable copy may be lost when the former disk returns.
+- A replacement disk of 0.1.0 may [still pass for the first](bug-upgrade-founds-lost-vat.md) in two cases.
+- A node that loses its secrets [before its first start on this release](bug-lost-secrets-file-revives-token.md) may serve older ones.
+- An initializer that a field gained under 0.1.0 or 0.2.0 may [precede an older step](bug-late-initializer-precedes-old-step.md).
+- A hub or relay that stalls may [never be degraded](bug-stalling-mirror-is-never-degraded.md).
+
+Testers, which are models, saw each of these at a6e7f8a. Nobody has traced them.
+
+- Once, a replaced token committed after `rotate token --finish`, in a cluster that changed between one and two nodes. About 375 further replacements did not repeat that.
+- Once, a salvage after an upgrade from 0.2.0 left an object with a count of 39 and 38 entries. Once, a query in a restored salvage timed out for 40 s.
+- Once, a call that the watchdog had ended got no outcome.
+- With syncs of 800 ms in a hot vat, calls got `timeline_unavailable` although every node ran.
 
 ## The testers' loads
 
