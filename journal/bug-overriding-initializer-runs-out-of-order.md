@@ -28,4 +28,4 @@ An overridden initializer now affects stored objects. If another initializer rea
 ## Costs and limits
 
 Such a combined initializer counts as computed, even if both are constants. A deploy does not compare an overridden initializer whose value
-nothing reads, although it could have side effects.
+nothing reads, and [an upgrade omits it](bug-overridden-initializer-aborts-upgrade.md).

@@ -23,5 +23,5 @@ Each statement records its inputs: the conditions and jumps that can skip it, an
 ## Costs and limits
 
 Some correct programs need separate variables for each step, or a self-assignment. The inputs are stored as one more used name, so that the layout of
-bundle format 3 stays. An exception that skips a later step within one `try` is not seen, nor a jump under a condition on `fromVersion` that the compiler
-cannot evaluate.
+bundle format 3 stays. [An exception within one `try`](bug-exception-in-old-step-skips-new-step.md) was fixed later. A jump under
+[a condition on `fromVersion` that the compiler cannot evaluate](bug-unchecked-step-diverges.md) is not seen.

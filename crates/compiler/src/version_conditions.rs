@@ -44,6 +44,7 @@ pub(crate) fn evaluate_flow<'a>(
         condition_spans: Vec::new(),
         return_spans: Vec::new(),
         break_spans: Vec::new(),
+        branch_spans: Vec::new(),
         has_conditional_jump: false,
         has_break: false,
         jumps: Jumps::Followed,
@@ -74,6 +75,8 @@ struct Evaluator<'a, 'b> {
     return_spans: Vec<Span>,
     /// The preceding `break` statements of each enclosing `switch` on the version.
     break_spans: Vec<Span>,
+    /// The preceding `if` statements of which the version reaches a branch.
+    branch_spans: Vec<Span>,
     /// Whether a condition on the data may have skipped the remaining statements.
     has_conditional_jump: bool,
     /// Whether a `break` of the innermost `switch` is reachable.
@@ -169,6 +172,7 @@ impl<'a> Evaluator<'a, '_> {
         if result.is_some() && outer_jumps == Jumps::Ignored {
             self.jumps = Jumps::Unevaluated;
         }
+        self.branch_spans.extend((result != Some(false) || statement.alternate.is_some()).then_some(statement.span));
         let condition_count = self.condition_spans.len();
         self.condition_spans.extend(result.is_none().then(|| statement.test.span()));
         self.is_reachable = result != Some(false);
@@ -248,6 +252,18 @@ impl<'a> Visit<'a> for Evaluator<'a, '_> {
         self.ignore_jumps(|evaluator| walk::walk_function_body(evaluator, body));
         self.return_spans.truncate(return_count);
         (self.is_reachable, self.has_conditional_jump) = outer;
+    }
+
+    fn visit_try_statement(&mut self, statement: &TryStatement<'a>) {
+        walk::walk_try_statement(self, statement);
+        let container = self.flow.reachable_code.last_mut().filter(|_| statement.handler.is_some());
+        let Some(container) = container.filter(|last| last.code.span().contains_inclusive(statement.span)) else {
+            return;
+        };
+        // A caught exception in one branch skips those that follow it in the block.
+        let branches = self.branch_spans.iter().filter(|span| statement.block.span.contains_inclusive(**span));
+        let has_successor = |span: &&Span| branches.clone().any(|other| other.start >= span.end);
+        container.control_spans.extend(branches.clone().filter(has_successor));
     }
 
     fn visit_call_expression(&mut self, call: &CallExpression<'a>) {

@@ -148,7 +148,7 @@ pub struct Class {
     pub earlier_initializers: FxHashMap<String, Value>,
     /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
-    /// Each initializer with the index of its field, in initialization order. It includes the overridden ones.
+    /// Each initializer with the index of its field, in initialization order. It includes overridden ones that others may read.
     pub initializers: Vec<(usize, Value)>,
     /// By atom. Any other string is the name of an undeclared field.
     members: FxHashMap<u32, ClassMember>,
@@ -452,7 +452,25 @@ fn list_initializers(
             }
         }
     }
+    remove_unread_initializers(bundle, class, &mut initializers);
     Ok(initializers)
+}
+
+/// Removes each overridden initializer whose value no other one reads, because it can throw on stored state.
+fn remove_unread_initializers(bundle: &Bundle, class: &bundle::Class, initializers: &mut Vec<(usize, Value)>) {
+    for index in (0..initializers.len()).rev() {
+        let get_name = |index: usize| &class.fields[initializers[index].0].name;
+        let find_override = |index: usize| {
+            (index + 1..initializers.len()).find(|&other| initializers[other].0 == initializers[index].0)
+        };
+        let Some(override_index) = find_override(index) else { continue };
+        let independent_names = bundle.list_independent_initializers(&class.name, get_name(index));
+        // The bundle describes only the last initializer of each field.
+        let is_independent = |other| find_override(other).is_none() && independent_names.contains(get_name(other));
+        if (index + 1..=override_index).all(is_independent) {
+            initializers.remove(index);
+        }
+    }
 }
 
 fn load_earlier_initializers(

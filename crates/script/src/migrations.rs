@@ -181,18 +181,26 @@ fn list_lost_initializers(history: &ClassHistory) -> BTreeSet<String> {
     fields.filter(is_lost).map(|field| field.name.clone()).collect()
 }
 
-/// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that.
+/// A field stays absent if its initializer has run on the object, or if it was `undefined` and its type still names that,
+/// as it did with each initializer since.
 fn list_retained_absences(history: &ClassHistory) -> FxHashMap<[u8; 4], BTreeMap<String, u32>> {
     let deployed = history.get_deployed_shape();
     let is_optional =
         |name: &str| deployed.and_then(|deployed| deployed.get_field(name)).is_some_and(FieldShape::names_undefined);
     let has_initializer = |field: &&FieldShape| field.origin == FieldOrigin::Initializer;
     let mut absences = FxHashMap::<_, BTreeMap<_, _>>::default();
+    let mut required_names = BTreeSet::new();
     for generation in history.generations.iter().rev() {
-        for shape in &generation.shapes {
+        let is_rolled_back = history.get_current_generation().is_some_and(|current| generation.is_ahead_of(current));
+        for shape in generation.shapes.iter().rev() {
             let hash = hash_initializers(shape.iter_initialized_names());
-            let fields = shape.fields.iter().filter(|field| has_initializer(field) || is_optional(&field.name));
+            let fields = shape.fields.iter().filter(|field| {
+                has_initializer(field) || (is_optional(&field.name) && !required_names.contains(&field.name))
+            });
             absences.entry(hash).or_default().extend(fields.map(|field| (field.name.clone(), generation.id.0)));
+            let is_required =
+                |field: &&FieldShape| !is_rolled_back && has_initializer(field) && !field.names_undefined();
+            required_names.extend(shape.fields.iter().filter(is_required).map(|field| &field.name));
         }
     }
     absences

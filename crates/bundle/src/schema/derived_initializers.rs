@@ -31,6 +31,20 @@ pub(super) fn derive_initializers(earlier: &Bundle, later: Option<&Bundle>) -> B
     classes
 }
 
+impl Bundle {
+    /// Returns the fields of `class_name` whose initializer is known not to read the field `name`.
+    pub fn list_independent_initializers(&self, class_name: &str, name: &str) -> BTreeSet<String> {
+        if self.schema.has_earlier_format {
+            // A derived initializer has no `used_fields`.
+            let mut initializers = derive_initializers(self, None).remove(class_name).unwrap_or_default();
+            initializers.retain(|_, initializer| matches!(initializer, Initializer::Constant(_)));
+            return initializers.into_keys().collect();
+        }
+        let initializers = self.schema.initializers.get(class_name).into_iter().flatten();
+        initializers.filter(|(_, initializer)| !initializer.uses_field(name)).map(|(name, _)| name.clone()).collect()
+    }
+}
+
 fn describe_sources(bundle: &Bundle) -> BTreeMap<(&str, &str), Initializer> {
     let constants: Vec<_> = bundle.modules.iter().map(|module| list_constants(&module.code)).collect();
     let describe_source = |(key, (module_index, source)): (_, (usize, String))| {

@@ -111,7 +111,7 @@ impl Comparison<'_> {
 
     /// Finds the earlier initializers that an idle object needs, and that the engine cannot evaluate.
     pub(super) fn compare_computed_initializers(&mut self) {
-        let shape = self.reader.shape;
+        let Reader { shape, initializers, .. } = *self.reader;
         for earlier in self.differences.details.earlier_initializers.clone() {
             let name = &earlier.field_name;
             // Only the engine can tell whether an object of format 1 lacks a field of the first shape.
@@ -119,7 +119,9 @@ impl Comparison<'_> {
                 && self.stored.shapes.iter().take(1).flat_map(Shape::iter_initialized_names).any(|other| other == name);
             if matches!(earlier.initializer, Initializer::Computed { .. })
                 && !is_left_to_engine
-                && self.path.uses_initial_value(name, shape)
+                && (self.path.uses_initial_value(name, shape)
+                    || (earlier.last_deploy == initializers.deployed_number
+                        && self.find_pending_reader(name).is_some()))
             {
                 self.differences.conflicts.push(format!(
                     "objects that are older than {0} may not have run its earlier initializer, which is no constant; \
@@ -174,7 +176,9 @@ impl Comparison<'_> {
         }
         // An object is upgraded only if its version or its set of initializers is not the deployed one.
         let is_current = |stored: &&Shape| {
-            stored.get_field(&field.name).is_none()
+            stored
+                .get_field(&field.name)
+                .is_none_or(|older| older.origin == FieldOrigin::None && !field.names_undefined())
                 && BTreeSet::from_iter(stored.iter_initialized_names()) == shape.iter_initialized_names().collect()
         };
         if self.stored.versions == self.reader.target.versions
@@ -238,7 +242,7 @@ impl Comparison<'_> {
 
     /// Checks that no pending step or initializer of earlier code would see the new initializer of `field`.
     fn compare_earlier_readers(&mut self, field: &FieldShape, missed_steps: &MigrationPath, new_steps: &MigrationPath) {
-        let (Reader { shape, initializers, .. }, name) = (self.reader, field.name.as_str());
+        let name = field.name.as_str();
         let count_self_assignments = |path: &MigrationPath| {
             path.statements.iter().filter(|statement| statement.has_effect(FieldEffect::SelfAssignment, name)).count()
         };
@@ -251,14 +255,8 @@ impl Comparison<'_> {
         let paths = [missed_steps, &self.path];
         let is_read = gets_initializer && paths.iter().all(|path| path.uses_name(name) && !path.overwrites_field(name));
         let is_deleted = paths.iter().all(|path| path.may_delete(name)) && !new_steps.may_assign(name);
-        let is_pending_reader = |(reader_name, initializer): &(&String, &Initializer)| {
-            gets_initializer
-                && initializer.uses_field(name)
-                && self.path.uses_initial_value(reader_name, shape)
-                && self.stored.shapes.iter().any(|stored| !stored.has_initializer(reader_name))
-        };
-        let reader = match initializers.deployed.iter().find(is_pending_reader) {
-            Some((reader_name, _)) => format!("the initializer of {}", self.describe_name(reader_name)),
+        let reader = match self.find_pending_reader(name).filter(|_| gets_initializer) {
+            Some(reader_name) => format!("the initializer of {}", self.describe_name(reader_name)),
             None if is_read || is_deleted => "an older step".into(),
             None => return,
         };
@@ -269,6 +267,16 @@ impl Comparison<'_> {
              right, add `this.{member} = this.{member}` to a step that they run",
             self.describe_field(field)
         ));
+    }
+
+    /// Returns a field whose deployed initializer reads the field `name`, and may have yet to give an object its value.
+    fn find_pending_reader(&self, name: &str) -> Option<&str> {
+        let is_pending_reader = |(reader_name, initializer): &(&String, &Initializer)| {
+            initializer.uses_field(name)
+                && self.path.uses_initial_value(reader_name, self.reader.shape)
+                && self.stored.shapes.iter().any(|stored| !stored.has_initializer(reader_name))
+        };
+        Some(self.reader.initializers.deployed.iter().find(is_pending_reader)?.0)
     }
 
     fn may_lack_field(&self, name: &str) -> bool {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vatline_model::ClassId;
 
 use super::{
-    ClassHistory, Content, FieldShape, PlanError, ValueType,
+    Bound, ClassHistory, Content, FieldShape, PlanError, ValueType,
     assignability::{Unchecked, can_read_field},
     format_field_name,
     paths::list_extra_properties,
@@ -31,6 +31,7 @@ pub(super) fn refine_histories(
             } else if member.is_some_and(|member| member.is_refined) {
                 erase_imprecise_types(history, field, classes);
             }
+            adopt_computed_bounds(history, field, classes);
             let current = history.generations.iter_mut().find(|generation| Some(generation.id) == history.current);
             let shape = current.and_then(|generation| generation.shapes.last_mut());
             let Some(stored) = shape.and_then(|shape| shape.fields.iter_mut().find(|stored| stored.name == field.name))
@@ -71,12 +72,37 @@ fn add_unrecorded_field(history: &mut ClassHistory, field: &FieldShape) {
     }
 }
 
-/// Makes each stored type unchecked that lacks a part of the refined type of `field`. The engine then checks the values.
-fn erase_imprecise_types(history: &mut ClassHistory, field: &FieldShape, classes: &[ClassId]) {
+fn iter_stored_fields_mut<'a>(history: &'a mut ClassHistory, name: &str) -> impl Iterator<Item = &'a mut FieldShape> {
     let stored_fields = history.generations.iter_mut().flat_map(|generation| {
         generation.shapes.iter_mut().flat_map(|shape| &mut shape.fields).chain(&mut generation.undeclared_fields)
     });
-    for stored in stored_fields.filter(|stored| stored.name == field.name) {
+    stored_fields.filter(move |stored| stored.name == name)
+}
+
+/// Gives the computed bounds of `field` to each stored counter that the deployed code reads without a migration.
+/// Format 2 has [`Bound::Unknown`] for some of those, which matches any earlier bound.
+fn adopt_computed_bounds(history: &mut ClassHistory, field: &FieldShape, classes: &[ClassId]) {
+    let (Content::Counter { min: Bound::Source(_), .. } | Content::Counter { max: Bound::Source(_), .. }) =
+        field.content
+    else {
+        return;
+    };
+    let deployed = history.get_deployed_shape().and_then(|shape| shape.get_field(&field.name));
+    let deployed = deployed.filter(|deployed| can_read_field(deployed, field, classes, Unchecked::Matches));
+    let Some(deployed) = deployed.cloned() else { return };
+    for stored in iter_stored_fields_mut(history, &field.name) {
+        if matches!(stored.content, Content::Counter { .. })
+            && can_read_field(stored, &deployed, classes, Unchecked::Matches)
+            && !can_read_field(stored, field, classes, Unchecked::Matches)
+        {
+            stored.content.clone_from(&field.content);
+        }
+    }
+}
+
+/// Makes each stored type unchecked that lacks a part of the refined type of `field`. The engine then checks the values.
+fn erase_imprecise_types(history: &mut ClassHistory, field: &FieldShape, classes: &[ClassId]) {
+    for stored in iter_stored_fields_mut(history, &field.name) {
         if !can_read_field(stored, field, classes, Unchecked::Matches)
             || !list_extra_properties(&field.content, &stored.content).is_empty()
         {

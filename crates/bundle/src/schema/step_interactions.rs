@@ -70,9 +70,9 @@ impl<'a> StepInteractions<'a> {
             }
         };
         let problem = format!(
-            "run a step under a `return`, `break`, `continue`, condition or variable that differs in those that migrate \
-             through version {skipped_version}; give each step its own conditions and variables, and replace each \
-             jump that can skip another step with an `if`"
+            "run a step under a `return`, `break`, `continue`, `try`, condition or variable that differs in those that \
+             migrate through version {skipped_version}; give each step its own conditions, variables and `try`, and \
+             replace each jump that can skip another step with an `if`"
         );
         for statement in self.iter_changed_inputs().chain(self.iter_added_inputs()).chain(self.list_stale_readers()) {
             add_conflict(statement, self.actual, &problem);

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use vatline_bundle::{Bundle, Content, DeployPlan, Module};
+use vatline_bundle::{Bound, Bundle, Content, DeployPlan, Module};
 use vatline_model::{DeployNumber, ErrorCode, Reference};
 
 use crate::{
     cluster::*,
     harness::{compile_source, expect_failure},
     idle_objects::format_version,
+    initializers::format_hierarchy,
 };
 
 /// Deploys `sources` without the parts of format 3, and with a history only if `has_history`, as 0.2.0 did. Returns an
@@ -353,4 +354,38 @@ fn the_rewrites_of_a_later_compiler_are_no_change_of_the_source() {
     let edited = compile_source(&source.replace("from, 2", "from, 1"));
     let message = plan_first_deploy(compile_earlier(&guarded_call, call), &edited).unwrap_err();
     assert!(message.contains("changes `async migrate(from)` in Root"), "{message}");
+}
+
+#[test]
+fn the_first_deploy_accepts_counter_bounds_that_format_2_moved_into_a_function() {
+    let (mut cluster, _) = store_item("stock = new Counter(1, { min: 0, max: 5 });");
+    let format_source =
+        |members| format!("const getBounds = (max: number) => ({{ min: 0, max }}); {}", format_item(members));
+    let source = format_source("stock = new Counter(1, getBounds(5));");
+    let mut application = cluster.plan_deploy(&source).unwrap().application;
+    let mut bundle = Bundle::decode(&application.bundle).unwrap();
+    let generations = bundle.schema.histories.iter_mut().flat_map(|history| &mut history.generations);
+    for generation in generations {
+        generation.state = vatline_bundle::GenerationState::Open;
+        for field in generation.shapes.iter_mut().flat_map(|shape| &mut shape.fields) {
+            if matches!(field.content, Content::Counter { max: Bound::Source(_), .. }) {
+                field.content = Content::Counter { min: Bound::Unknown, max: Bound::Unknown };
+            }
+        }
+    }
+    bundle.schema.has_earlier_format = true;
+    application.bundle = bundle.encode();
+    cluster.install_application(application);
+    cluster.deploy(&source);
+    cluster.expect_refusal(&source.replace("(5)", "(3)"), "assign it a new Counter");
+}
+
+#[test]
+fn an_earlier_bundle_omits_an_overridden_initializer_that_only_constants_follow() {
+    let first = format_hierarchy("owners: string[] = [];", "");
+    let second = format_hierarchy("owners = ['Ann']; label: string = this.owners[0].trim();", "label = 'shared';");
+    for has_history in [true, false] {
+        let (mut cluster, items) = store_earlier_items([&first, &second], has_history);
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"owners": [], "label": "shared"}"#));
+    }
 }

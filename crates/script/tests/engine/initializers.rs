@@ -4,7 +4,7 @@ use vatline_model::ErrorCode;
 
 use crate::{cluster::*, harness::*, idle_objects::*};
 
-fn format_hierarchy(base_members: &str, members: &str) -> String {
+pub fn format_hierarchy(base_members: &str, members: &str) -> String {
     format!(
         "class Base extends Persistent {{ {base_members} }} {}",
         format_item(members).replacen("Persistent", "Base", 1)
@@ -214,4 +214,35 @@ fn a_new_parameter_property_with_a_computed_argument_needs_an_assignment() {
         cluster.deploy(&format_source(&format!("{constructor} static version = 2; migrate() {{ this.limit = 9; }}")));
         cluster.expect_fields(item, r#"{"limit": 9}"#);
     }
+}
+
+#[test]
+fn an_upgrade_omits_an_overridden_initializer_that_no_other_one_reads() {
+    let mut cluster = Cluster::new(&format_hierarchy("owners: string[] = [];", ""));
+    let item = cluster.create_item();
+    let base_members = "owners = ['Ann']; label: string = this.owners[0].trim(); count: number = this.owners.length;";
+    cluster.deploy(&format_hierarchy(base_members, "label = 'shared'; title = this.label;"));
+    cluster.expect_fields(item, r#"{"owners": [], "label": "shared", "count": 0, "title": "shared"}"#);
+}
+
+#[test]
+fn an_overwritten_field_keeps_its_initializer_while_a_pending_one_reads_it() {
+    let members = "price = 1; fee: number = this.price + 1; total = this.fee + 100;";
+    let (mut cluster, items) = store_twins("price = 1;", &[format_item(members)]);
+    let source = format_version(2, members, "if (from < 2) this.fee = 7;");
+    cluster.expect_refusal(&source.replace("this.price + 1", "7"), "older than Item.fee");
+    cluster.deploy(&source);
+    items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 1, "fee": 7, "total": 102}"#));
+}
+
+#[test]
+fn a_field_that_becomes_optional_again_gets_the_intermediate_initializer() {
+    let required = format_item("limit: number = 7;");
+    for members in ["limit?: number = 7;", "limit?: number = 8;", "static version = 2; limit?: number;"] {
+        let (mut cluster, items) = store_twins("limit?: number;", &[required.clone(), format_item(members)]);
+        items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"limit": 7}"#));
+    }
+    let (mut cluster, _) = store_twins("limit?: number;", &[required]);
+    cluster.expect_refusal(&format_item("limit?: number;"), "loses its initializer");
+    store_item("limit: number = 7;").0.deploy(&format_item("limit?: number;"));
 }

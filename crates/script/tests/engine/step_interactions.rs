@@ -69,6 +69,17 @@ fn a_jump_condition_or_variable_that_links_two_steps_is_refused() {
 }
 
 #[test]
+fn two_steps_cannot_share_an_exception_handler() {
+    let [second, third] = expand_steps(
+        "try { if (from < 2) this.email = JSON.parse(this.email); [[if (from < 3) this.price *= 100;]] } catch {}",
+    );
+    let mut twins = Twins::with_steps(&second);
+    twins.cluster.expect_refusal(&format_version(3, MEMBERS, &third), "`try`");
+    let separate_steps = third.replace("if (from < 3)", "} catch {} try { if (from < 3)");
+    twins.expect_value(&format_version(3, MEMBERS, &separate_steps), "700");
+}
+
+#[test]
 fn a_self_assignment_accepts_a_jump_that_does_no_harm() {
     let [second, third] = expand_steps("if (from < 2 && !this.price) return; [[if (from < 3) this.price *= 100;]]");
     let mut twins = Twins::with_steps(&second);
