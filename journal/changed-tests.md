@@ -323,3 +323,16 @@ The `disks5` tester, a model, read both and ran neither. The restarts are as str
 
 `the record shows a transaction by its turn, its id and its object` failed when the earlier page was still displayed, because two of its cells contain `created`.
 It now waits until no first match exists, so it still passes only without any such cell. The `strictness7` reviewer, a model, found it as strict.
+
+## Second reading of a6e7f8a to da49dc7
+
+The `strictness10` reviewer, a model, read 45 changed files, and found four weaker places.
+
+| Test | What was missing | Now |
+|---|---|---|
+| `neither_an_absent_node_nor_an_empty_disk_hides_a_rollback` | A rollback and an empty disk at the same start | Restored as a third case |
+| `damaged_backups_and_wrong_keys_are_refused` | A manifest of version 1 | Added |
+| `a_value_that_was_stored_without_a_type_is_checked_when_it_is_read` | One case without its new self-assignment | Expects the refusal |
+| `move_to_disks_of_an_earlier_release_continues_unless_they_lack_replicas` | The call of `register_disk` | Not restored: that function now always reads a row of the directory, which the test's replicator does not lead |
+
+`history/conflicting_call_keeps_old_time` still depends on timing, and can report a bug on a busy machine. CI does not run it.

@@ -314,6 +314,9 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     assert_edit_is_refused(&manifest, &replace_text("format_version\": 2", "format_version\": 3"), "format_version=3");
     assert_edit_is_refused(&directory.join("cluster.key"), &|bytes| *bytes = vec![b'0'; 64], "is not the key");
     restored.run(&["restore", &path, "--verify-only"]);
+    fs::write(&manifest, fs::read_to_string(&manifest).unwrap().replace("format_version\": 2", "format_version\": 1"))
+        .unwrap();
+    restored.run(&["restore", &path, "--verify-only"]);
 
     let keyless_path = get_backup_path(&cluster, "keyless");
     // This is what an interrupted backup with the key leaves.

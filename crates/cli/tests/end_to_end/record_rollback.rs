@@ -116,7 +116,7 @@ fn one_old_disk_refuses_no_cursor_while_its_peers_are_down() {
 
 #[test]
 fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
-    for has_empty_disk in [false, true] {
+    for (has_empty_disk, is_simultaneous) in [(false, false), (true, false), (true, true)] {
         let cluster = TestCluster::start(3);
         cluster.deploy_bank();
         let account = cluster.open_account(70);
@@ -128,8 +128,14 @@ fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
         });
         cluster.run(&["call", &account, "deposit", "1"]);
         let request = json!({"cursor": follow_to_deposit(&cluster, early_cursor, 1)}).to_string();
-        copy_directories(&cluster, &[1, 2, 3], "copy", "data");
-        if has_empty_disk {
+        stop_and_copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+        if is_simultaneous {
+            fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
+            (1..=3).for_each(|node| start_node(&cluster, node));
+        } else {
+            cluster.run(&["cluster", "start"]);
+        }
+        if has_empty_disk && !is_simultaneous {
             // Copies that have not caught up cast no vote beside an empty disk.
             let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
             wait_until(is_replicated);
@@ -172,7 +178,7 @@ fn build_requests_with_one_witness(cluster: &TestCluster, timeline: &Json, node:
             read_record(cluster, json!({"timelines": [timeline], "skip_to_end": skips})).1["cursor"].take()
         });
         cursors[0]["positions"] == cursors[1]["positions"]
-            && cursors.iter().all(|cursor| cursor["witnesses"][node].is_string())
+            && cursors.iter().all(|cursor| cursor["witnesses"][node].is_string() && cursor["digests"][0].is_object())
     });
     cursors.map(|mut cursor| {
         cursor["witnesses"] = json!({node: cursor["witnesses"][node]});

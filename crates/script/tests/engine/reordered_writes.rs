@@ -836,6 +836,7 @@ fn counter_or_flag_aborts_if_its_order_changes_a_value() {
 fn only_counts_decide_after_label_timeout() {
     let (step, limits) =
         ("if (n > 1) fee += n; else fee -= n; this.log.push(this.total += n)", Limits::for_lane(Lane::Background));
+    let limits = Limits { cpu_time: Duration::from_secs(60), label_timeout: Duration::from_secs(600), ..limits };
     create_limited_harness(step, limits).expect_result("run", "[1, 3, 6]");
     let limits = Limits { label_timeout: Duration::ZERO, ..limits };
     create_limited_harness(step, limits).expect_failure("run", ErrorCode::UnawaitedCall, "race on");

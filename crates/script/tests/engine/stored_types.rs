@@ -102,8 +102,13 @@ fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
         let expected = cluster.harness.call_on(item, "get", &[]).unwrap();
         cluster.deploy(&format_item(&format_members(new)));
         expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "`migrate`");
-        let step = if old.contains("= this.a") { "this.a; this.b = this.b;" } else { "this.a;" };
-        cluster.deploy(&format_item(&format!("static version = 2; migrate() {{ {step} }} {}", format_members(old))));
+        let format_source =
+            |step| format_item(&format!("static version = 2; migrate() {{ {step} }} {}", format_members(old)));
+        let has_reading_initializer = old.contains("= this.a");
+        if has_reading_initializer {
+            cluster.expect_refusal(&format_source("this.a;"), "the initializer of Item.b reads Item.a");
+        }
+        cluster.deploy(&format_source(if has_reading_initializer { "this.a; this.b = this.b;" } else { "this.a;" }));
         assert_eq!(cluster.harness.call_on(item, "get", &[]), Ok(expected), "{old}");
     }
 }
