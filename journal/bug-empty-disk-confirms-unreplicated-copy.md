@@ -13,3 +13,11 @@ The `disks8` tester, a model, found it while testing [the check of a copy beside
 **Cost.** A current copy beside an empty disk needs that disk or a salvage. `replication/unreplicated_copy_is_salvaged` tests the salvage. A member without a registered disk is not checked.
 
 **Test.** `empty_disk_does_not_confirm_a_copy_with_unreplicated_vats` in `crates/directory/tests/cluster/disks.rs` fails without the fix.
+
+## What remains
+
+The `disks10` tester, a model, found these in the fix. No fix of them was attempted.
+
+- `replication/empty_disk_confirms_copy_before_upgrade`: a map of 0.2.0 has no registered disks, so a copy from before the upgrade is not checked, and a commit is lost.
+- `replication/unreplicated_copy_awaits_discarded_disk`, a regression: the copy awaits an empty disk that was registered briefly. Only the directory, which is on that copy, could register the
+  returned original. Since fe87e60, the same steps also stop a cluster of three. The fix stays, because it prevents a silent loss. A salvage after this outage was not tried.
