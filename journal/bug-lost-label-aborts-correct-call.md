@@ -14,6 +14,12 @@ Of the tester's 2,016 generated harmless programs, a6e7f8a commits 1,461. Of tho
 
 The test is `result_that_loses_its_label_commits` in `crates/script/tests/engine/reordered_writes.rs`. `counter_or_flag_aborts_if_its_order_changes_a_value` checks the limit of the second rule.
 
+## Cost
+
+784 generated programs combined the tester's steps with a racing local value. a6e7f8a commits 611 of them, f9e7e12 commits 10, and the fix 53, each with the values of a6e7f8a.
+A first version committed 67: it also reported a loss for a `Map` in a field, and for any loop over `Object.keys` (`map_in_a_field_or_loop_over_keys_hides_no_race`).
+A flag on each array that a strand has pushed to gave 52, but `JSObject` has no spare bit, so the runtime has one flag for all.
+
 ## What remains
 
 A lost label still aborts next to a race at a guard or between assignments, as in a pool, a cache or a maximum (`applications/lost_label_aborts_cached_call`).

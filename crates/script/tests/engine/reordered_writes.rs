@@ -843,3 +843,17 @@ fn only_counts_decide_after_label_timeout() {
     create_limited_harness("if (n > fee) fee = n; this.log.push(this.total += n)", limits)
         .expect_result("run", "[1, 3, 6]");
 }
+
+#[test]
+fn map_in_a_field_or_loop_over_keys_hides_no_race() {
+    for (step, result) in [
+        ("this.log[0].set(n, this.total += sum);", "0"),
+        ("this.log.push(this.total += sum);", "Object.keys({ n: 1 }).map(String)"),
+    ] {
+        let body = format!(
+            "let sum = 0; this.log = [new Map()];
+             await runAll(async (n) => {{ await finishInReverse(n); sum += n; {step} }}); return {result};"
+        );
+        create_harness(&body, false).expect_failure("run", ErrorCode::UnawaitedCall, "race on");
+    }
+}
