@@ -1,6 +1,7 @@
 # A few slow queries get most quick ones refused (partly open)
 
-The [last sections](#cause-most-queries-were-outside-the-windows) describe the current windows.
+The [last sections](#cause-most-queries-were-outside-the-windows) describe the current windows. Their low target
+now [applies only under congestion](bug-slow-rounds-shrink-query-windows.md).
 
 **Found by** the `admission4` tester, a model. Script: `history/slow_queries_throttle_quick_queries`.
 

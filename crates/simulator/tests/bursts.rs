@@ -218,6 +218,35 @@ fn wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Viol
     simulation.verify()
 }
 
+/// Each write is prepared in a timeline of the queries, and holds its lock there until a root with slow disks has voted.
+#[test]
+fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violation> {
+    let (mut simulation, timelines) = start_cluster(1, 24)?;
+    simulation.clients.are_refused_queries_abandoned = true;
+    let placement = simulation.clients.placement.clone();
+    let (slow_timeline, slow_nodes) = (timelines[0], &placement[timelines[0].0 as usize]);
+    slow_nodes.iter().for_each(|&node| simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(30));
+    let is_fast = |timeline: &TimelineId| !placement[timeline.0 as usize].iter().any(|node| slow_nodes.contains(node));
+    let get_field = |timeline, index| Field { object: ObjectAddress { timeline, index }, index: 0 };
+    let fields = Vec::from_iter(timelines.into_iter().filter(is_fast).take(12).map(|timeline| get_field(timeline, 0)));
+    let query = simulation.generator.create_program(fields.iter().copied().map(Step::Read).collect());
+    let (mut calls, mut queries) = (Vec::new(), Vec::new());
+    for index in 0..200 {
+        let Simulation { generator, clients, cluster, .. } = &mut simulation;
+        let written_fields = [get_field(slow_timeline, index), fields[1 + usize::from(index) % (fields.len() - 1)]];
+        let call = generator.create_program(written_fields.map(Step::Append).to_vec());
+        calls.push(clients.submit_call(cluster, cluster.time(), slow_timeline, &call));
+        for offset in 0..8 {
+            let time = cluster.time() + SECOND * offset / 200;
+            queries.push(clients.submit_query(cluster, time, fields[0].object.timeline, &query));
+        }
+        simulation.run_for(SECOND / 25)?;
+    }
+    simulation.run_for(SECOND)?;
+    assert_eq!((count_commits(&simulation, &calls, SECOND), count_query_results(&simulation, &queries)), (200, 1600));
+    simulation.verify()
+}
+
 /// For one second, sends 400 calls. One in five reads all `accounts`, and the others write two.
 fn submit_wide_calls(simulation: &mut Simulation, accounts: &[Field]) -> Vec<TaskId> {
     let Simulation { rng, generator, clients, cluster, .. } = simulation;

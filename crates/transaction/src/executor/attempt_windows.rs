@@ -153,8 +153,12 @@ impl AttemptWindows {
         if is_query { &mut self.query_windows } else { &mut self.call_windows }
     }
 
+    /// Without congestion, a slow round waits for a lock or a distant timeline, and smaller windows would not shorten it.
     fn get_target_round_latency(&self, context: &Context, share: &AttemptShare) -> Duration {
-        context.services.timeouts().get_round_latency(self.base_latencies.estimate_round_latency(&share.timelines))
+        let timeouts = context.services.timeouts();
+        let round_latency = timeouts.get_round_latency(self.base_latencies.estimate_round_latency(&share.timelines));
+        let is_congested = self.base_latencies.has_congestion(context.host.now.monotonic, &share.timelines);
+        if is_congested { round_latency } else { round_latency.max(timeouts.attempt_latency) }
     }
 
     fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
