@@ -65,3 +65,5 @@ or a strand's copy of what another has written. A race at a guard or between ass
 (`applications/unexplained_difference_hides_local_value`). Aborting those too would abort each such pool. Only counts apply if the labels exceed a limit, [are imprecise](bug-equal-labels-hide-local-value.md), or [would be within an upgrade](bug-migration-commits-sequential-local-value.md).
 
 Values with equal labels are not told apart, such as two random ids. A native function that the patch does not list can drop the labels within an array, which aborts the call.
+
+The `engine10` tester, a model, showed that ordinary code loses a label: a later loop over the pushed rows is enough (`applications/loop_over_rows_hides_local_race`).

@@ -11,3 +11,6 @@
 **Workaround:** compare `fromVersion` with literals, and name the methods that a step calls.
 
 **Unconfirmed:** with `--removed-call`, a deploy removes a step that only calls, of a version that 0.1.0 or 0.2.0 deployed. That is refused, because the first deploy has the unchanged source and records its statements.
+
+The `engine10` tester, a model, found that a caught exception in a `switch (fromVersion)` within a `try` still skips the later cases: `applications/exception_in_old_case_skips_new_case`.
+Recording each case as a branch, as for an `if`, did not refuse that deploy.

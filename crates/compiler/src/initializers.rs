@@ -105,7 +105,7 @@ fn describe_initializer<'a>(
         Initializer::Computed {
             hash: hash_sources([value.span().source_text(graph.modules[owner.0].file.text)]),
             dependency_hash: names.hash_dependencies(),
-            used_fields: field_names.filter(|name| names.has_this && names.uses.contains_key(name)).collect(),
+            used_fields: field_names.filter(|name| names.has_this && names.reachable_names.contains(name)).collect(),
         }
     })
 }

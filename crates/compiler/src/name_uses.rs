@@ -55,6 +55,8 @@ impl GetSpan for Code<'_> {
 pub(crate) struct Names<'a> {
     /// The strongest use of each property name and string.
     pub uses: BTreeMap<String, NameUse>,
+    /// The keys of `uses`, and the names in the helper classes and modules that the code reaches.
+    pub reachable_names: BTreeSet<String>,
     /// That of the code, and of all that it reaches.
     pub sources: Vec<&'a str>,
     /// Of the enum members that it reaches. The other members can change freely.
@@ -167,7 +169,13 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             }
             self.visit_pending_code();
         }
-        Names { uses, has_this, has_computed_write: self.has_computed_write, ..self.names }
+        Names {
+            uses,
+            reachable_names: self.names.uses.into_keys().collect(),
+            has_this,
+            has_computed_write: self.has_computed_write,
+            ..self.names
+        }
     }
 
     /// Returns false if the source has been added before.

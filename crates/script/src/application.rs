@@ -345,9 +345,10 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
         helpers.harden.apply(std::slice::from_ref(&modules))?;
     }
     let keeps_base_calls = bundle.keeps_base_migration_calls();
+    let inputs = bundle::InitializerInputs::new(bundle);
     let load_class = |(class, declaration): (&bundle::Class, _)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
-        index_class(context, helpers, bundle, (class, declaration), constructor, deploy, keeps_base_calls)
+        index_class(context, helpers, &inputs, (class, declaration), constructor, deploy, keeps_base_calls)
     };
     bundle.classes.iter().zip(&bundle.schema.declarations).map(load_class).collect()
 }
@@ -355,12 +356,13 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
 fn index_class(
     context: &Context,
     helpers: &Helpers,
-    bundle: &Bundle,
+    inputs: &bundle::InitializerInputs,
     (class, declaration): (&bundle::Class, &bundle::Declaration),
     constructor: Value,
     deploy: DeployNumber,
     keeps_base_calls: bool,
 ) -> JsResult<Class> {
+    let bundle = inputs.bundle;
     let prototype = constructor.get_named("prototype")?;
     let static_version = match constructor.get_named("version")?.get_kind() {
         Kind::Undefined => 1,
@@ -412,7 +414,7 @@ fn index_class(
         },
         static_version,
         earlier_initializers: load_earlier_initializers(context, helpers, bundle, &class.name)?,
-        initializers: list_initializers(helpers, bundle, class, &prototype)?,
+        initializers: list_initializers(helpers, inputs, class, &prototype)?,
         generations,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
@@ -426,11 +428,11 @@ fn index_class(
 /// Returns [`Class::initializers`].
 fn list_initializers(
     helpers: &Helpers,
-    bundle: &Bundle,
+    inputs: &bundle::InitializerInputs,
     class: &bundle::Class,
     prototype: &Value,
 ) -> JsResult<Vec<(usize, Value)>> {
-    let mut member_names = Vec::new();
+    let (bundle, mut member_names) = (inputs.bundle, Vec::new());
     for key in helpers.list_inherited_keys.apply(std::slice::from_ref(prototype))?.elements()? {
         let key = key?;
         if key.get_kind() == Kind::String {
@@ -452,21 +454,26 @@ fn list_initializers(
             }
         }
     }
-    remove_unread_initializers(bundle, class, &mut initializers);
+    remove_unread_initializers(inputs, class, &mut initializers);
     Ok(initializers)
 }
 
 /// Removes each overridden initializer whose value no other one reads, because it can throw on stored state.
-fn remove_unread_initializers(bundle: &Bundle, class: &bundle::Class, initializers: &mut Vec<(usize, Value)>) {
+fn remove_unread_initializers(
+    inputs: &bundle::InitializerInputs,
+    class: &bundle::Class,
+    initializers: &mut Vec<(usize, Value)>,
+) {
     for index in (0..initializers.len()).rev() {
         let get_name = |index: usize| &class.fields[initializers[index].0].name;
         let find_override = |index: usize| {
             (index + 1..initializers.len()).find(|&other| initializers[other].0 == initializers[index].0)
         };
         let Some(override_index) = find_override(index) else { continue };
-        let independent_names = bundle.list_independent_initializers(&class.name, get_name(index));
         // The bundle describes only the last initializer of each field.
-        let is_independent = |other| find_override(other).is_none() && independent_names.contains(get_name(other));
+        let is_independent = |other| {
+            find_override(other).is_none() && !inputs.may_read_field(&class.name, get_name(other), get_name(index))
+        };
         if (index + 1..=override_index).all(is_independent) {
             initializers.remove(index);
         }

@@ -1,6 +1,9 @@
 //! Derives the initializers of a bundle of format 1 or 2 from its JavaScript.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use oxc::{
     allocator::Allocator,
@@ -31,17 +34,31 @@ pub(super) fn derive_initializers(earlier: &Bundle, later: Option<&Bundle>) -> B
     classes
 }
 
-impl Bundle {
-    /// Returns the fields of `class_name` whose initializer is known not to read the field `name`.
-    pub fn list_independent_initializers(&self, class_name: &str, name: &str) -> BTreeSet<String> {
-        if self.schema.has_earlier_format {
+/// Tells which fields the initializers of a bundle may read.
+pub struct InitializerInputs<'a> {
+    pub bundle: &'a Bundle,
+    /// Deriving them parses the whole bundle.
+    derived: OnceCell<BTreeMap<String, Initializers>>,
+}
+
+impl<'a> InitializerInputs<'a> {
+    pub fn new(bundle: &'a Bundle) -> Self {
+        Self { bundle, derived: OnceCell::new() }
+    }
+
+    /// Returns whether the initializer of `class_name.field_name` may read the field `input_name`.
+    pub fn may_read_field(&self, class_name: &str, field_name: &str, input_name: &str) -> bool {
+        let schema = &self.bundle.schema;
+        let classes = match schema.has_earlier_format {
+            true => self.derived.get_or_init(|| derive_initializers(self.bundle, None)),
+            false => &schema.initializers,
+        };
+        match classes.get(class_name).and_then(|initializers| initializers.get(field_name)) {
+            Some(Initializer::Constant(_)) => false,
             // A derived initializer has no `used_fields`.
-            let mut initializers = derive_initializers(self, None).remove(class_name).unwrap_or_default();
-            initializers.retain(|_, initializer| matches!(initializer, Initializer::Constant(_)));
-            return initializers.into_keys().collect();
+            Some(initializer) => schema.has_earlier_format || initializer.uses_field(input_name),
+            None => true,
         }
-        let initializers = self.schema.initializers.get(class_name).into_iter().flatten();
-        initializers.filter(|(_, initializer)| !initializer.uses_field(name)).map(|(name, _)| name.clone()).collect()
     }
 }
 

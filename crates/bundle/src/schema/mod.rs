@@ -29,7 +29,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    flow::*, history::*, initializers::*, messages::*, pending_migrations::*, plan::*, statement_details::*,
+    derived_initializers::InitializerInputs, flow::*, history::*, initializers::*, messages::*, pending_migrations::*,
+    plan::*, statement_details::*,
 };
 use crate::{Guard, GuardId};
 

@@ -389,3 +389,13 @@ fn an_earlier_bundle_omits_an_overridden_initializer_that_only_constants_follow(
         items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"owners": [], "label": "shared"}"#));
     }
 }
+
+#[test]
+fn a_large_earlier_bundle_with_many_overridden_initializers_loads() {
+    let fields: String = (0..1000).map(|index| format!("setting{index} = 1;")).collect();
+    let format_function = |index| format!("export function check{index}(size: number) {{ return size > {index}; }}");
+    let functions: String = (0..5000).map(format_function).collect();
+    let source = format_hierarchy(&fields, &format!("{fields} get() {{ return 7; }}")) + &functions;
+    let (mut cluster, items) = store_earlier_items([&format_hierarchy("", ""), &source], true);
+    crate::harness::expect_json(cluster.harness.call_on(items[0], "get", &[]), "7");
+}

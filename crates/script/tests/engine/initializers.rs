@@ -246,3 +246,14 @@ fn a_field_that_becomes_optional_again_gets_the_intermediate_initializer() {
     cluster.expect_refusal(&format_item("limit?: number;"), "loses its initializer");
     store_item("limit: number = 7;").0.deploy(&format_item("limit?: number;"));
 }
+
+#[test]
+fn an_overridden_initializer_runs_for_a_reader_in_a_helper_class() {
+    let helper =
+        "class Pricing { constructor(private plan: any) {} computeFee(): number { return this.plan.rate * 10; } }";
+    let mut cluster = Cluster::new(&format_hierarchy("", ""));
+    let item = cluster.create_item();
+    let hierarchy = format_hierarchy("rate = 2; fee: number = new Pricing(this).computeFee();", "rate = 5;");
+    cluster.deploy(&format!("{helper} {hierarchy}"));
+    cluster.expect_fields(item, r#"{"rate": 5, "fee": 20}"#);
+}

@@ -1,0 +1,11 @@
+# An upgrade omitted an overridden initializer that a helper class read
+
+**Finder:** the `engine10` tester, a model. **Script:** `applications/helper_class_reads_omitted_initializer`. It is a regression of e414b54.
+
+**Symptom:** with `rate = 2; fee = new Pricing(this).computeFee()` in a base class and an override of `rate`, stored objects committed `fee = NaN`.
+
+**Cause:** the fields that an initializer uses lacked the names in helper classes.
+
+**Fix:** they include all names that the initializer reaches. That can also refuse more deploys, with the existing remedy.
+
+**Test:** `an_overridden_initializer_runs_for_a_reader_in_a_helper_class` fails without the fix.
