@@ -336,3 +336,8 @@ The `strictness10` reviewer, a model, read 45 changed files, and found four weak
 | `move_to_disks_of_an_earlier_release_continues_unless_they_lack_replicas` | The call of `register_disk` | Not restored: that function now always reads a row of the directory, which the test's replicator does not lead |
 
 `history/conflicting_call_keeps_old_time` still depends on timing, and can report a bug on a busy machine. CI does not run it.
+
+## The target of `lose-sequencer`
+
+On a saturated machine, `promises_hold_without_any_one_role_of_a_stream` failed once, only in its check of coverage. Node 1 had become the sequencer 2.4 s before the fault,
+which killed nodes 5 and 7: `choose_hot_timeline` took the second hot timeline without checking its leader. It now repeats the search. No check, load or duration has changed.

@@ -219,13 +219,12 @@ fn wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Viol
 }
 
 /// Each write is prepared in a timeline of the queries, and holds its lock there until a root with slow disks has voted.
-#[test]
-fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violation> {
+fn check_queries_beside_slow_writers(sync_delay: Duration) -> Result<(), Violation> {
     let (mut simulation, timelines) = start_cluster(1, 24)?;
     simulation.clients.are_refused_queries_abandoned = true;
     let placement = simulation.clients.placement.clone();
     let (slow_timeline, slow_nodes) = (timelines[0], &placement[timelines[0].0 as usize]);
-    slow_nodes.iter().for_each(|&node| simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(30));
+    slow_nodes.iter().for_each(|&node| simulation.cluster.get_machine(node).sync_delay = sync_delay);
     let is_fast = |timeline: &TimelineId| !placement[timeline.0 as usize].iter().any(|node| slow_nodes.contains(node));
     let get_field = |timeline, index| Field { object: ObjectAddress { timeline, index }, index: 0 };
     let fields = Vec::from_iter(timelines.into_iter().filter(is_fast).take(12).map(|timeline| get_field(timeline, 0)));
@@ -245,6 +244,17 @@ fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violat
     simulation.run_for(SECOND)?;
     assert_eq!((count_commits(&simulation, &calls, SECOND), count_query_results(&simulation, &queries)), (200, 1600));
     simulation.verify()
+}
+
+#[test]
+fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violation> {
+    check_queries_beside_slow_writers(Duration::from_millis(30))
+}
+
+#[test]
+#[should_panic(expected = "left: (200, ")]
+fn known_issue_wide_queries_that_wait_for_longer_locks_are_not_refused() {
+    check_queries_beside_slow_writers(Duration::from_millis(40)).unwrap();
 }
 
 /// For one second, sends 400 calls. One in five reads all `accounts`, and the others write two.

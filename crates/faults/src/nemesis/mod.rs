@@ -167,12 +167,21 @@ impl<'a> Nemesis<'a> {
 
     /// Returns the hot timeline whose leader is the sequencer, or the other one.
     async fn choose_hot_timeline(&mut self, is_sequencer: bool) -> anyhow::Result<Location> {
-        let sequencers = list_nodes_with_role(&self.load.http, Role::Sequencer).await?;
-        let location = self.locate_account(HOT_ACCOUNT).await?;
-        if sequencers.contains(&location.replicas[0]) == is_sequencer {
-            return Ok(location);
+        const MAX_SEARCH_COUNT: u32 = 30;
+        let mut search_count = 0;
+        loop {
+            let sequencers = list_nodes_with_role(&self.load.http, Role::Sequencer).await?;
+            let location = self.locate_account(HOT_ACCOUNT).await?;
+            if sequencers.contains(&location.replicas[0]) == is_sequencer {
+                return Ok(location);
+            }
+            let location = self.locate_account(self.load.accounts.len() - 1).await?;
+            search_count += 1;
+            // Soon after a fault, the sequencer can be neither located leader. The check of coverage reports a miss.
+            if !is_sequencer || sequencers.contains(&location.replicas[0]) || search_count == MAX_SEARCH_COUNT {
+                return Ok(location);
+            }
         }
-        self.locate_account(self.load.accounts.len() - 1).await
     }
 
     /// Returns the mirror of the busiest stream. Its leader is the first of the replicas.
