@@ -252,7 +252,7 @@ fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violat
 }
 
 #[test]
-#[should_panic(expected = "left: (200, ")]
+#[should_panic(expected = "right: (200, 1600)")]
 fn known_issue_wide_queries_that_wait_for_longer_locks_are_not_refused() {
     check_queries_beside_slow_writers(Duration::from_millis(40)).unwrap();
 }
