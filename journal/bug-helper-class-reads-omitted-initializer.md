@@ -9,3 +9,5 @@
 **Fix:** they include all names that the initializer reaches. That can also refuse more deploys, with the existing remedy.
 
 **Test:** `an_overridden_initializer_runs_for_a_reader_in_a_helper_class` fails without the fix.
+
+**Remains:** the `history11` tester, a model, got `NaN` with `this[Key.Rate]` and `({ rate } = plan)`, where 0.2.0 gives the equally wrong 50: `applications/indirect_read_of_omitted_initializer`. No fix was attempted.

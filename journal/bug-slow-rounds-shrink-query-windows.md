@@ -30,3 +30,4 @@ took 6.1 s, above the script's limit of 5 s, as one of six runs of 01ba78ec had.
 The test's disks take 30 ms longer for a sync. Its first draft had 60 ms, which no rule passed. With 40 ms, 191 of 1,600 queries have a result, and 1,472
 with a fixed target of `attempt_latency`. So consecutive locks can probably look like a standing queue. A few of the calls fail there too.
 On real nodes, the script with `SYNC_DELAY_MS=100` had no refusal in one run, in which a6e7f8a refused half of the queries.
+With `SYNC_DELAY_MS=200`, the `history11` tester, a model, got refusals of 1,891, 1,359 and 2,254 of 2,400 wide queries, and of 255, 173 and 316 of 360 on an unwritten vat. Release 0.2.0 refused none in one run.

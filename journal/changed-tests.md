@@ -341,3 +341,5 @@ The `strictness10` reviewer, a model, read 45 changed files, and found four weak
 
 On a saturated machine, `promises_hold_without_any_one_role_of_a_stream` failed once, only in its check of coverage. Node 1 had become the sequencer 2.4 s before the fault,
 which killed nodes 5 and 7: `choose_hot_timeline` took the second hot timeline without checking its leader. It now repeats the search. No check, load or duration has changed.
+The `history11` tester, a model, read that change and judged it as strict. It judged two edits of 7b0c9da, which guard against a busy machine, slightly weaker:
+`only_counts_decide_after_label_timeout` has higher time limits than production, and `build_requests_with_one_witness` waits for a cursor with a digest.

@@ -12,6 +12,7 @@ machine: 9 nodes on 12 cores, the generator on 4, release builds without LTO, an
 | 00d0459 | 99,821; 80,352; 80,271 | 129,572; 95,568; 103,884 | 0.77 |
 | 36dc93e | 73,719; 70,653; 80,385 | 118,500; 99,931; 99,639 | 0.74 |
 | 49a757f | 84,181; 83,914; 80,289 | 99,820; 104,082; 99,887 | 0.84 |
+| 5d5c177 | 83,882; 80,318; 84,013 | 47,649; 113,408; 95,665 | 0.88 |
 
 - The first run on each new machine failed its first trial, and that run was always of 08092b6. Without it the ratios are about 0.98 and 0.88. The third row had a warm-up, which gave 80,334 and 47,671.
 - Overload costs more. At an offered 141,421/s, 08092b6 committed 131,904 and 140,980, and 5c88107 committed 102,136 (one run).
