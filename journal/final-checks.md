@@ -42,4 +42,4 @@ The product's code last changed at a7bb106. These ran on a saturated machine.
 | Histories of clients under faults, by the `history11` tester, a model, at a7bb106 | No safety violation in 22 runs with 383,961 operations and 592 faults. Seeds 110902 and 110909 failed a check of availability, the second with TCP dropped and UDP passing. Not traced |
 | 473 scripts at 1a37a20, without `scale/` and the 30-node plan | 442 passed. 29 showed a known issue, or a bug that a later commit fixed. `history/backup_holds_batch_that_recovery_aborts` and `leads/token_rotations_drop_result` had no trigger |
 | 20,000 simulator seeds from 56000000, at 7b0c9da | No failure |
-| Simulator seeds from 57000000, at 5d5c177 | Seed 57010674 violates progress. It has extreme settings, and at its end five requests are unanswered while attempts keep repeating. The cause was not traced |
+| 100,000 simulator seeds from 57000000, at 5d5c177 | One failure: seed 57010674 violates progress. It has extreme settings, and at its end five requests are unanswered while attempts keep repeating. The cause was not traced |
