@@ -16,6 +16,7 @@ mod failure_detector;
 mod ids;
 mod key;
 mod memory_budget;
+pub mod migration;
 mod placement;
 pub mod prefetch;
 mod row;
