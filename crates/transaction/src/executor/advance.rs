@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row, RowAddress, client::ResponseBody};
 
-use super::{Executor, Guessing, Phase, Transaction, answers::Durability, source::LocalSource, windows::WindowShare};
+use super::{
+    Executor, Guessing, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource,
+    windows::WindowShare,
+};
 use crate::{
     Output,
     cells::{Footprint, Footprints, Needs, RowBase, RowFootprint, Workspace},
@@ -44,7 +47,7 @@ impl Executor {
             let key = claim.get_key();
             if leader.is_prepared(&key) {
                 // Another attempt of this transaction is undecided.
-                transaction.is_in_doubt = true;
+                transaction.expect_call().is_in_doubt = true;
                 let rows = vec![(key, RowFootprint { base: RowBase::Cleared, ..RowFootprint::default() })];
                 return self.reserve(
                     context,
@@ -64,10 +67,11 @@ impl Executor {
         if let Err(failure) = transaction.check_deadline(context.host) {
             return self.refuse(context, transaction, failure);
         }
-        if let Some((verdict, footprints)) = transaction.pending_commit.take().map(|commit| *commit) {
+        if let Some(commit) = transaction.as_call_mut().and_then(|call| call.pending_commit.take()) {
+            let (verdict, footprints) = *commit;
             return self.submit_footprints(context, transaction, verdict, footprints, Vec::new());
         }
-        if transaction.is_restarting {
+        if transaction.reads.is_inconsistent() {
             return self.refresh_snapshot(context, transaction);
         }
         transaction.begin_execution(context.host);
@@ -77,10 +81,12 @@ impl Executor {
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, cache, pinned_rows, guessing, query, .. } = &mut *transaction;
-        let freshness = if pinned_rows.is_empty() && query.is_none() { Freshness::Current } else { Freshness::Unknown };
+        let Transaction { invocation, reads: Reads { cache, pinned_rows, guessing, snapshot_read, .. }, .. } =
+            &mut *transaction;
+        let freshness =
+            if pinned_rows.is_empty() && snapshot_read.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
-        let (mut execution, mut workspace) = if query.is_none() {
+        let (mut execution, mut workspace) = if snapshot_read.is_none() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &*context.leaders,
@@ -98,29 +104,29 @@ impl Executor {
             self.execute_query(context, &mut transaction)
         };
         if !workspace.guessed_objects.is_empty() {
-            let can_fetch = transaction.incomplete_count == 0 && transaction.is_prefetching;
+            let can_fetch = transaction.reads.incomplete_count == 0 && transaction.reads.is_prefetching;
             let missing = self.check_guesses(context, &execution, &workspace);
             let Some(missing) = missing.filter(|missing| missing.is_empty() || can_fetch) else {
                 self.guesses.record_failure(&transaction.invocation.method);
-                transaction.guessing = Guessing::Ended;
+                transaction.reads.guessing = Guessing::Ended;
                 return self.advance(context, transaction);
             };
             if missing.is_empty() {
-                transaction.guessing = Guessing::Used;
+                transaction.reads.guessing = Guessing::Used;
             } else {
                 workspace.needs = Needs::default();
                 workspace.needs.rows.extend(missing.into_iter().map(|address| (address, false)));
                 execution = Execution::Incomplete;
             }
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
-            self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.cache);
+            self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.reads.cache);
         }
         if execution == Execution::Incomplete && claim.is_some() && transaction.can_join_stream() {
             self.pin_hot_rows(context, &mut transaction, &workspace);
         }
         // A call that its stream would refuse must not cost a round of fetches first.
         if let Some((sequencer, is_sequencer_read)) =
-            sequencer.filter(|_| execution == Execution::Incomplete && transaction.window.is_none())
+            sequencer.filter(|_| execution == Execution::Incomplete && transaction.admission.stream_share.is_none())
             // The hint may name a lost sequencer that the call does not use.
             && context.services.router.get_health(sequencer) == Health::Healthy
             && self.hot_hints.is_method_streamed(context.host.now, &transaction.invocation.method)
@@ -168,7 +174,7 @@ impl Executor {
         match execution {
             Execution::Returned(result) => {
                 let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
-                if std::mem::take(&mut transaction.is_on_log_reserve)
+                if std::mem::take(&mut transaction.admission.is_on_log_reserve)
                     && transaction.lane == Lane::Inline
                     && context.host.timelines.is_log_backlogged(root)
                     && !self.log_reserve.take_bytes(root, written_bytes)
@@ -196,7 +202,7 @@ impl Executor {
                     return self.suspend(context, transaction, Phase::AwaitingTimeline(timeline));
                 }
                 // A call that its windows would refuse must not cost a round of fetches first. One with hot rows will join a stream.
-                let is_streamed = !transaction.pinned_rows.is_empty();
+                let is_streamed = !transaction.reads.pinned_rows.is_empty();
                 let rows = workspace.needs.rows.iter();
                 let rows = rows.filter(|(address, is_needed)| {
                     **is_needed || self.attempt_windows.is_prefetch_counted(&transaction, address.timeline)
@@ -205,9 +211,9 @@ impl Executor {
                 timelines.extend(rows.map(|(address, _)| address.timeline));
                 let timelines = timelines.into_iter().filter(|_| !is_streamed);
                 let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
-                transaction.incomplete_count += 1;
+                transaction.reads.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
-                if transaction.incomplete_count > context.services.settings.max_inline_rounds {
+                if transaction.reads.incomplete_count > context.services.settings.max_inline_rounds {
                     transaction.lane = Lane::Background;
                 }
                 self.fetch(context, transaction, workspace.needs);
@@ -219,7 +225,7 @@ impl Executor {
             Execution::UpgradesRequired(arguments) => self.commit_upgrades(context, transaction, arguments),
             Execution::OverBudget => {
                 // Repeats of large calls would otherwise use the reserve up without writing anything.
-                if std::mem::take(&mut transaction.is_on_log_reserve) {
+                if std::mem::take(&mut transaction.admission.is_on_log_reserve) {
                     self.log_reserve.return_bytes(transaction.get_root(), transaction.get_min_log_bytes());
                 }
                 transaction.lane = Lane::Background;
@@ -250,15 +256,15 @@ impl Executor {
     ) {
         // Reservations for each call that needs a lost timeline would delay the calls that do not.
         let is_unavailable = verdict.as_ref().is_err_and(|failure| failure.code == ErrorCode::TimelineUnavailable);
-        let has_validating_commit = transaction.get_claim().is_some() && transaction.forced_failure.is_none();
+        let has_validating_commit = !transaction.is_query() && transaction.forced_failure.is_none();
         if !(has_validating_commit
             || is_unavailable
-            || transaction.query.as_ref().is_none_or(|query| query.is_ordered()))
+            || transaction.reads.snapshot_read.as_ref().is_none_or(|read| read.is_ordered()))
         {
             return self.start_validation(context, transaction, workspace, verdict);
         }
         transaction.end_snapshot_reads();
-        let Some(claim) = transaction.get_claim() else {
+        let Some(call) = transaction.as_call() else {
             context.services.counters.queries_total += 1;
             transaction.publish_console_lines(context.host);
             let body = match verdict {
@@ -269,7 +275,7 @@ impl Executor {
             return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
-        claim.record_verdict(&mut workspace, &transaction.invocation, &transaction.idempotency_key, &verdict);
+        call.claim.record_verdict(&mut workspace, &transaction.invocation, &call.idempotency_key, &verdict);
         let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
             return self.interrupt(context, transaction);
         };
@@ -300,7 +306,7 @@ impl Executor {
                         }
                         None => {
                             // A reservation that shares the locks of a stream would be granted at once, and the retry would spin.
-                            transaction.last_submission = None;
+                            transaction.expect_call().stream_history.last_submission = None;
                             self.retry_commit(context, transaction, verdict, &footprints, vec![(root, refusal)])
                         }
                     }
@@ -335,7 +341,7 @@ impl Executor {
             None => {
                 let timelines = footprints.keys().copied();
                 let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
-                transaction.last_submission = None;
+                transaction.expect_call().stream_history.last_submission = None;
                 match self.start_attempt(context, &transaction, &footprints) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
                     Err(refusals) => self.retry_commit(context, transaction, verdict, &footprints, refusals),

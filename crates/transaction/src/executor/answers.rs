@@ -2,8 +2,8 @@
 
 use vatline_model::{ErrorCode, Failure, client::ResponseBody};
 
-use super::{Executor, Origin, Phase, Transaction};
-use crate::{channel::ChannelId, claim::Claim, context::Context, outcomes::Verdict, wire::Request};
+use super::{Call, Executor, Kind, Origin, Phase, Transaction};
+use crate::{channel::ChannelId, claim::Claim, context::Context, outcomes::Verdict};
 
 /// Whether an answer can leave now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,20 +19,20 @@ impl Executor {
     /// This is the only exit for a failure whose reads no commit validates. Guessed, stale or torn rows may have led to it, so
     /// it is final only if the latest execution has read nothing but a snapshot. Otherwise the next execution does that.
     pub(super) fn fail(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
-        transaction.invalidate_cache();
+        transaction.invalidate_reads();
         let needs_reservations = failure.code != ErrorCode::TimelineUnavailable
-            && transaction.query.as_ref().is_some_and(|query| query.is_holding_reservations());
+            && transaction.reads.snapshot_read.as_ref().is_some_and(|read| read.is_holding_reservations());
         if !needs_reservations {
             self.release_reservations(context, &mut transaction);
         }
         let is_locked = transaction.get_claim().is_some_and(|claim| {
             context.leaders.get(&transaction.get_root()).is_some_and(|leader| leader.is_prepared(&claim.get_key()))
         });
-        if !is_locked && transaction.query.as_ref().is_none_or(|query| query.has_guessed) {
-            transaction.query.get_or_insert_default();
+        if !is_locked && transaction.reads.snapshot_read.as_ref().is_none_or(|read| read.has_guessed) {
+            transaction.reads.snapshot_read.get_or_insert_default();
             return self.resume(context, transaction);
         }
-        if matches!(transaction.origin, Origin::Delivery { .. }) && failure.code == ErrorCode::TimelineUnavailable {
+        if transaction.is_delivery() && failure.code == ErrorCode::TimelineUnavailable {
             return self.defer_handler(context, transaction);
         }
         if is_locked {
@@ -45,12 +45,12 @@ impl Executor {
 
     /// Ends the transaction without an outcome, so that its id can be used again.
     pub(super) fn refuse(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
-        if matches!(transaction.origin, Origin::Delivery { .. }) {
-            transaction.invalidate_cache();
+        if transaction.is_delivery() {
+            transaction.invalidate_reads();
             self.release_reservations(context, &mut transaction);
             return self.suspend(context, transaction, Phase::Sleeping);
         }
-        let body = if transaction.is_in_doubt {
+        let body = if transaction.is_in_doubt() {
             ResponseBody::Interrupted { leader: None }
         } else {
             ResponseBody::Refused(failure)
@@ -60,7 +60,7 @@ impl Executor {
 
     pub(super) fn interrupt(&mut self, context: &mut Context, transaction: Box<Transaction>) {
         let leader = context.find_other_leader(transaction.get_root());
-        let body = if transaction.is_in_doubt {
+        let body = if transaction.is_in_doubt() {
             ResponseBody::Interrupted { leader }
         } else {
             ResponseBody::NotLeader { leader }
@@ -77,19 +77,19 @@ impl Executor {
         durability: Durability,
     ) {
         transaction.publish_console_lines(context.host);
-        if transaction.guessing == super::Guessing::Used {
+        if transaction.reads.guessing == super::Guessing::Used {
             self.guesses.record_success(&transaction.invocation.method);
         }
         let counters = &mut context.services.counters;
         let is_retained = transaction.get_claim().is_some_and(|claim| claim.needs_acknowledgement(&verdict));
         counters.aborts_total += u64::from(verdict.is_err());
-        let body = match (&transaction.origin, verdict) {
-            (Origin::Delivery { .. }, verdict) => {
+        let body = match (transaction.expect_call().origin, verdict) {
+            (Origin::Delivery, verdict) => {
                 counters.messages_delivered_total += 1;
                 counters.dead_letters_total += u64::from(verdict.is_err());
                 ResponseBody::Done
             }
-            (Origin::Outcome { .. }, _) => ResponseBody::Outcome { is_committed: false },
+            (Origin::Outcome(_), _) => ResponseBody::Outcome { is_committed: false },
             (_, Ok(result)) => ResponseBody::Committed { result: Some(result), is_retained },
             (_, Err(failure)) => ResponseBody::Aborted { failure, is_retained },
         };
@@ -113,7 +113,7 @@ impl Executor {
         );
         self.leave_attempt_windows(context, &mut transaction, is_decided);
         if self.is_message_unconsumed(context, &transaction) {
-            transaction.invalidate_cache();
+            transaction.invalidate_reads();
             return self.resume(context, transaction);
         }
         self.slow_calls.record_end(context.host.now.monotonic, &transaction);
@@ -121,27 +121,31 @@ impl Executor {
         self.leave_window(context, &mut transaction, false);
         self.resume_repeats(&transaction);
         self.backlog.remove_call(&transaction);
-        if !transaction.is_in_doubt {
-            transaction.cache.vats.iter().for_each(|&(_, timeline)| context.host.placement.return_spare_vat(timeline));
+        if !transaction.is_in_doubt() {
+            transaction
+                .reads
+                .cache
+                .vats
+                .iter()
+                .for_each(|&(_, timeline)| context.host.placement.return_spare_vat(timeline));
         }
         let leader =
             context.leaders.get_mut(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
-        match transaction.origin {
-            Origin::Call { requester, .. } | Origin::Outcome { requester, .. } | Origin::Query { requester, .. } => {
-                match durability {
-                    Durability::Durable => context.services.respond(requester, body),
-                    Durability::Proposed => {
-                        leader.expect("the root's rows were just used").respond_after_commit(
-                            context.services,
-                            context.host,
-                            requester,
-                            body,
-                        );
-                    }
+        match transaction.kind {
+            Kind::Call(Call { origin: Origin::Client(requester) | Origin::Outcome(requester), .. })
+            | Kind::Query { requester } => match durability {
+                Durability::Durable => context.services.respond(requester, body),
+                Durability::Proposed => {
+                    leader.expect("the root's rows were just used").respond_after_commit(
+                        context.services,
+                        context.host,
+                        requester,
+                        body,
+                    );
                 }
-            }
-            Origin::Upgrade { query, .. } => self.finish_upgrade(context, query, body),
-            Origin::Delivery { claim } => {
+            },
+            Kind::Call(Call { origin: Origin::Upgrade { query }, .. }) => self.finish_upgrade(context, query, body),
+            Kind::Call(Call { origin: Origin::Delivery, claim, .. }) => {
                 let (Some(leader), Some(source)) = (leader, claim.get_channel()) else { return };
                 if let Some(next) = leader.take_next_message(context.services, context.host, source) {
                     self.start_delivery(context, transaction.epoch, next);
@@ -153,7 +157,7 @@ impl Executor {
     /// Only the position in the root's rows lets a channel continue. The executor can learn of a commit before the root
     /// has applied it, and an attempt in doubt can still abort.
     fn is_message_unconsumed(&self, context: &mut Context, transaction: &Transaction) -> bool {
-        let Origin::Delivery { claim: Claim::Inbox { source, position, .. } } = transaction.origin else {
+        let Some(Claim::Inbox { source, position, .. }) = transaction.get_claim() else {
             return false;
         };
         let leader = context.leaders.get(&transaction.get_root()).filter(|leader| leader.epoch == transaction.epoch);
@@ -161,16 +165,5 @@ impl Executor {
         leader.is_some_and(|leader| {
             leader.has_inbox(source) && leader.read_inbox_position(context.host, source) < position
         })
-    }
-
-    pub(super) fn release_reservations(&mut self, context: &mut Context, transaction: &mut Transaction) {
-        for timeline in transaction.reserved.drain(..) {
-            context.services.router.send_request(
-                context.host,
-                timeline,
-                Request::Release { priority: transaction.priority, round: transaction.round },
-                false,
-            );
-        }
     }
 }

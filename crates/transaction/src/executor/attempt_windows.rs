@@ -90,7 +90,7 @@ impl AttemptShare {
 
 impl Transaction {
     pub(super) fn record_round_latency(&mut self, latency: Duration) {
-        if let Some(share) = self.attempt_share.as_mut().filter(|share| share.is_query) {
+        if let Some(share) = self.admission.attempt_share.as_mut().filter(|share| share.is_query) {
             (share.max_round_latency, share.late_count) = (share.max_round_latency.max(latency), 0);
         }
     }
@@ -140,7 +140,7 @@ impl AttemptWindows {
 
     /// `workspace` is that of a complete execution.
     pub fn record_used_timelines(&mut self, transaction: &Transaction, workspace: &Workspace) {
-        let Some(share) = &transaction.attempt_share else { return };
+        let Some(share) = &transaction.admission.attempt_share else { return };
         let (used, method) = (workspace.list_timelines(), &transaction.invocation.method);
         let is_used =
             |timeline: &TimelineId| *timeline == transaction.get_root() || used.binary_search(timeline).is_ok();
@@ -163,7 +163,7 @@ impl AttemptWindows {
 
     fn start_transaction(&mut self, context: &Context, transaction: &mut Transaction) {
         let root = transaction.get_root();
-        let share = transaction.attempt_share.as_mut().expect("it has a share");
+        let share = transaction.admission.attempt_share.as_mut().expect("it has a share");
         self.get_window_set(share.is_query).start_transaction(context, root, share);
         if share.started_at.is_none() {
             share.started_at = Some(context.host.now.monotonic);
@@ -245,12 +245,12 @@ impl Executor {
     ) -> Option<Box<Transaction>> {
         let (root, now) = (transaction.get_root(), context.host.now.monotonic);
         let is_query = transaction.is_query();
-        let is_limited = match transaction.origin {
-            Origin::Call { .. } | Origin::Delivery { .. } => true,
-            Origin::Query { .. } => transaction.attempt_share.is_none(),
-            Origin::Outcome { .. } | Origin::Upgrade { .. } => false,
+        let is_limited = match transaction.get_origin() {
+            Some(Origin::Client(_) | Origin::Delivery) => true,
+            None => transaction.admission.attempt_share.is_none(),
+            Some(Origin::Outcome(_) | Origin::Upgrade { .. }) => false,
         };
-        if !is_limited || transaction.lane != Lane::Inline || transaction.window.is_some() {
+        if !is_limited || transaction.lane != Lane::Inline || transaction.admission.stream_share.is_some() {
             return Some(transaction);
         }
         // A query still fetches from its healthy timelines, and an overload can be the reason why another is not healthy.
@@ -266,7 +266,8 @@ impl Executor {
             late_count: 0,
             max_round_latency: Duration::ZERO,
         };
-        let is_new = |&key: &WindowKey| !transaction.attempt_share.as_ref().is_some_and(|held| held.contains(key));
+        let is_new =
+            |&key: &WindowKey| !transaction.admission.attempt_share.as_ref().is_some_and(|held| held.contains(key));
         if share.timelines.len() == 1
             || !share.iter_keys().any(|key| is_new(&key))
             || !(is_query || share.is_healthy(context))
@@ -276,27 +277,28 @@ impl Executor {
         let windows = self.attempt_windows.get_window_set(is_query);
         windows.remove_idle_windows(now);
         // One that has reservations would delay others while it waits.
-        let bottleneck =
-            windows.find_bottleneck(root, share.iter_keys().filter(is_new)).filter(|_| transaction.reserved.is_empty());
+        let bottleneck = windows
+            .find_bottleneck(root, share.iter_keys().filter(is_new))
+            .filter(|_| transaction.reservations.is_empty());
         let Some(key) = bottleneck else {
-            let held = transaction.attempt_share.take();
+            let held = transaction.admission.attempt_share.take();
             if let Some(held) = &held {
                 windows.end_transaction(context, root, held, 0.0);
                 share = AttemptShare { timelines: share.timelines, ..*held };
             }
-            transaction.attempt_share = Some(share);
+            transaction.admission.attempt_share = Some(share);
             self.attempt_windows.start_transaction(context, &mut transaction);
             held.into_iter().for_each(|held| self.start_queued_transactions(context, &held));
             return Some(transaction);
         };
         let window = windows.get_window(context, key);
         // A query that has left its windows during a stall was already admitted.
-        let is_refusable = !(transaction.get_flow().is_message || (is_query && transaction.round > 0));
+        let is_refusable = !(transaction.get_flow().is_message || (is_query && transaction.reads.round > 0));
         if let Err(overload) = window.queue_transaction(now, transaction.id, share.get_width(), is_refusable) {
             self.refuse_for_window(context, transaction, key, overload);
             return None;
         }
-        let held = transaction.attempt_share.replace(share);
+        let held = transaction.admission.attempt_share.replace(share);
         self.suspend(context, transaction, Phase::AwaitingWindow { has_foreign_sequencer: false });
         held.into_iter().for_each(|held| self.release_share(context, root, &held, 0.0));
         None
@@ -310,12 +312,12 @@ impl Executor {
         transaction: &mut Transaction,
         is_complete: bool,
     ) {
-        let Some(share) = transaction.attempt_share.take() else { return };
+        let Some(share) = transaction.admission.attempt_share.take() else { return };
         let Some(started_at) = share.started_at else { return };
         let (latency, target_latency) = if share.is_query {
             (share.max_round_latency, self.attempt_windows.get_target_round_latency(context, &share))
         } else {
-            let started_at = started_at.min(transaction.first_conflict_at.unwrap_or(started_at));
+            let started_at = started_at.min(transaction.admission.first_conflict_at.unwrap_or(started_at));
             (context.host.now.monotonic - started_at, context.services.timeouts().attempt_latency)
         };
         let headroom = target_latency.div_duration_f64(latency) - 1.0;
@@ -404,14 +406,14 @@ impl Executor {
 
     /// Like [`Self::check_attempt_latency`], for the `round` of a query.
     pub(super) fn check_round_latency(&mut self, context: &mut Context, transaction: &mut Transaction, round: &Round) {
-        let Some(share) = transaction.attempt_share.as_mut().filter(|share| share.is_query) else { return };
+        let Some(share) = transaction.admission.attempt_share.as_mut().filter(|share| share.is_query) else { return };
         let (age, attempt_latency) =
             (context.host.now.monotonic - round.started_at, context.services.timeouts().attempt_latency);
         let is_healthy = |timeline| context.services.router.get_health(timeline) == Health::Healthy;
         if !round.iter_pending_timelines().all(is_healthy) || age >= attempt_latency * MAX_LATE_COUNT {
             return self.leave_attempt_windows(context, transaction, false);
         }
-        let is_first_sample = transaction.round == 1
+        let is_first_sample = transaction.reads.round == 1
             && !round.iter_pending_timelines().all(|timeline| self.attempt_windows.base_latencies.has_sample(timeline));
         let target_latency = if is_first_sample {
             attempt_latency
@@ -433,9 +435,9 @@ impl Executor {
     fn check_attempt_latency(&mut self, context: &mut Context, task: TaskId) {
         let Some(transaction) = self.waiting.get_mut(&task) else { return };
         let (root, now) = (transaction.get_root(), context.host.now.monotonic);
-        let Some(mut share) = transaction.attempt_share.take_if(|share| now >= share.late_at) else { return };
+        let Some(mut share) = transaction.admission.attempt_share.take_if(|share| now >= share.late_at) else { return };
         share.late_count += 1;
-        let is_blocked = matches!(transaction.phase, Phase::Fetching(_)) && !transaction.reserved.is_empty();
+        let is_blocked = matches!(transaction.phase, Phase::Fetching(_)) && !transaction.reservations.is_empty();
         if !share.is_healthy(context) || (is_blocked && share.late_count >= MAX_LATE_COUNT) {
             return self.release_share(context, root, &share, 0.0);
         }
@@ -443,6 +445,6 @@ impl Executor {
             .call_windows
             .resize_windows(context, &share, |window| window.record_late_attempt(share.get_width()));
         share.schedule_check(context, &mut self.attempt_windows.timers, task);
-        transaction.attempt_share = Some(share);
+        transaction.admission.attempt_share = Some(share);
     }
 }

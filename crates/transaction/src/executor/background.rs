@@ -4,7 +4,7 @@ use vatline_model::{
     Engine, Execution, Failure, Invocation, Key, Row, RowAddress, Scan, TimelineId, drop_in_background,
 };
 
-use super::{Executor, Job, Phase, Transaction};
+use super::{Executor, Phase, Transaction};
 use crate::{
     Output,
     cells::{Fetched, Footprints, Needs, RowSource, Workspace},
@@ -18,6 +18,40 @@ use crate::{
 /// A transaction has at most one job at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub(crate) TaskId);
+
+/// The state of a transaction's latest job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum JobState {
+    NeverStarted,
+    Running {
+        /// Its thread is blocked until it gets [`Output::ResumeJob`].
+        is_waiting: bool,
+        /// The rows that it holds must not be used again.
+        is_stale: bool,
+    },
+    Ended,
+}
+
+impl JobState {
+    pub fn is_running(self) -> bool {
+        matches!(self, Self::Running { .. })
+    }
+
+    pub fn mark_stale(&mut self) {
+        if let Self::Running { is_stale, .. } = self {
+            *is_stale = true;
+        }
+    }
+
+    /// Returns true if the job was waiting, so that the caller must resume it.
+    pub fn end_wait(&mut self) -> bool {
+        if let Self::Running { is_waiting, .. } = self { std::mem::take(is_waiting) } else { false }
+    }
+
+    fn is_stale(self) -> bool {
+        matches!(self, Self::Running { is_stale: true, .. })
+    }
+}
 
 #[derive(Debug)]
 pub struct BackgroundJob {
@@ -145,11 +179,12 @@ impl BackgroundJob {
 impl Executor {
     pub(super) fn start_job(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         let (root, claim) = (transaction.get_root(), transaction.get_claim());
-        if !self.jobs.can_keep_rows(&context.services.settings.memory, transaction.cache.account.get_byte_count()) {
-            transaction.invalidate_cache();
+        if !self.jobs.can_keep_rows(&context.services.settings.memory, transaction.reads.cache.account.get_byte_count())
+        {
+            transaction.invalidate_reads();
         }
         self.register_long_query(context, &mut transaction);
-        let mut cache = transaction.cache.take_contents();
+        let mut cache = transaction.reads.cache.take_contents();
         if let Some(claim @ Claim::Inbox { .. }) = claim {
             let key = claim.get_key();
             cache
@@ -160,12 +195,12 @@ impl Executor {
             id: JobId(transaction.id),
             invocation: transaction.invocation.clone(),
             claim,
-            idempotency_key: transaction.idempotency_key.clone(),
+            idempotency_key: transaction.as_call().map(|call| call.idempotency_key.clone()).unwrap_or_default(),
             max_step_cost: context.services.settings.max_step_cost,
             cache,
         };
-        let (flow, is_repeated) = (transaction.get_flow(), std::mem::replace(&mut transaction.has_had_job, true));
-        transaction.job = Some(Job { is_waiting: false, is_stale: false });
+        let (flow, is_repeated) = (transaction.get_flow(), transaction.job != JobState::NeverStarted);
+        transaction.job = JobState::Running { is_waiting: false, is_stale: false };
         self.suspend(context, transaction, Phase::InBackground);
         self.queue_job(context, flow, Box::new(job), is_repeated);
     }
@@ -173,7 +208,7 @@ impl Executor {
     /// Refuses the owner of a job that has not started.
     pub(super) fn cancel_job(&mut self, context: &mut Context, job: BackgroundJob, failure: Failure) {
         let Some(mut transaction) = self.take_job_owner(job.id) else { return };
-        (transaction.job, transaction.cache) = (None, job.cache);
+        (transaction.job, transaction.reads.cache) = (JobState::Ended, job.cache);
         self.refuse(context, transaction, failure);
     }
 
@@ -181,9 +216,8 @@ impl Executor {
         let Some(mut transaction) = self.take_job_owner(job) else {
             return context.services.outputs.push(Output::ResumeJob { job, fetched: None });
         };
-        let state = transaction.job.as_mut().expect("the owner has a job");
-        state.is_waiting = true;
-        if state.is_stale || transaction.is_restarting {
+        transaction.job = JobState::Running { is_waiting: true, is_stale: transaction.job.is_stale() };
+        if transaction.job.is_stale() || transaction.reads.is_inconsistent() {
             return self.suspend(context, transaction, Phase::InBackground);
         }
         self.fetch(context, transaction, needs);
@@ -193,18 +227,19 @@ impl Executor {
         self.release_thread(context, result.id);
         let Some(mut transaction) = self.take_job_owner(result.id) else { return drop_in_background(result) };
         let JobResult { execution, workspace, large_result, mut cache, .. } = result;
-        let is_stale = transaction.job.take().is_some_and(|job| job.is_stale) || transaction.is_restarting;
+        let is_stale = transaction.job.is_stale() || transaction.reads.is_inconsistent();
+        transaction.job = JobState::Ended;
         if is_stale {
             cache.invalidate();
         }
         if get_verdict(&execution).is_none() {
-            cache.account = std::mem::take(&mut transaction.cache.account);
+            cache.account = std::mem::take(&mut transaction.reads.cache.account);
         }
-        cache.merge(std::mem::take(&mut transaction.cache));
-        transaction.cache = cache;
+        cache.merge(std::mem::take(&mut transaction.reads.cache));
+        transaction.reads.cache = cache;
         if is_stale {
             drop_in_background((workspace, large_result));
-            let is_ready = transaction.forced_failure.is_some() || transaction.is_restarting;
+            let is_ready = transaction.forced_failure.is_some() || transaction.reads.is_inconsistent();
             return self.suspend(context, transaction, if is_ready { Phase::Ready } else { Phase::Sleeping });
         } else if let Some(result) = large_result {
             transaction.console_lines = workspace.console_lines;
@@ -234,7 +269,7 @@ impl Executor {
     }
 
     fn take_job_owner(&mut self, job: JobId) -> Option<Box<Transaction>> {
-        self.waiting.get(&job.0)?.job?;
+        self.waiting.get(&job.0)?.job.is_running().then_some(())?;
         self.waiting.remove(&job.0)
     }
 }

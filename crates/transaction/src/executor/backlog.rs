@@ -21,7 +21,7 @@ pub(super) struct Backlog(BTreeSet<(TimelineId, Duration, TaskId)>);
 
 impl Backlog {
     pub fn remove_call(&mut self, transaction: &Transaction) {
-        if let Some(time) = transaction.first_conflict_at {
+        if let Some(time) = transaction.admission.first_conflict_at {
             self.0.remove(&(transaction.get_root(), time, transaction.id));
         }
     }
@@ -34,11 +34,11 @@ impl Executor {
         context: &mut Context,
         transaction: &mut Transaction,
     ) -> Result<(), Failure> {
-        if !matches!(transaction.origin, Origin::Call { .. }) {
+        if !matches!(transaction.get_origin(), Some(Origin::Client(_))) {
             return Ok(());
         }
         let (root, now, calls) = (transaction.get_root(), context.host.now.monotonic, &mut self.backlog.0);
-        let entry = (root, *transaction.first_conflict_at.get_or_insert(now), transaction.id);
+        let entry = (root, *transaction.admission.first_conflict_at.get_or_insert(now), transaction.id);
         calls.insert(entry);
         let retained = calls.range((root, Duration::ZERO, TaskId(0))..entry).take(RETAINED_CALL_COUNT);
         let (length, delay) = retained.fold((0, Duration::ZERO), |(length, _), &(_, time, _)| (length + 1, now - time));

@@ -59,7 +59,7 @@ impl Executor {
         let (window, mut step_cost) = (&mut self.fetch_window, 0);
         while window.has_work() {
             let (task, round_number) = window.rounds[0];
-            let transaction = self.waiting.get_mut(&task).filter(|transaction| transaction.round == round_number);
+            let transaction = self.waiting.get_mut(&task).filter(|transaction| transaction.reads.round == round_number);
             if let Some(Phase::Fetching(round)) = transaction.map(|transaction| &mut transaction.phase)
                 && !round.send_queued_fetches(context.services, context.host, &mut step_cost)
             {

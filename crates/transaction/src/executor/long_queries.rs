@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Executor, Transaction};
+use super::{Executor, Transaction, background::JobState};
 use crate::{
     context::Context,
     leader::HistoryAccount,
@@ -17,9 +17,9 @@ impl Executor {
     /// Precedes each job of `transaction`.
     pub(super) fn register_long_query(&mut self, context: &mut Context, transaction: &mut Transaction) {
         let age = context.host.now.monotonic.saturating_sub(transaction.started_at);
-        if transaction.has_had_job
+        if transaction.job != JobState::NeverStarted
             && age > context.services.settings.history_retention
-            && transaction.get_active_query().is_some()
+            && transaction.reads.get_active_snapshot().is_some()
             && self.long_queries.insert(transaction.id)
             && self.long_queries.len() == 1
         {

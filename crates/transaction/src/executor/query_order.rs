@@ -13,8 +13,8 @@ use vatline_model::Lane;
 
 use super::{
     Executor, Transaction,
-    queries::{Query, QueryStep},
     round::{Round, fetch_lock_set},
+    snapshot_reads::{SnapshotRead, SnapshotStep},
 };
 use crate::{
     cells::{Footprint, Footprints, MAX_FETCH_COST, Needs, Workspace},
@@ -31,7 +31,7 @@ const MAX_OPTIMISTIC_RESTART_COUNT: u32 = 2;
 /// The restarts that release their reservations before they execute.
 const MAX_RELEASING_RESTART_COUNT: u32 = 2;
 
-impl Query {
+impl SnapshotRead {
     pub fn is_holding_reservations(&self) -> bool {
         self.reserving_restart_count > MAX_RELEASING_RESTART_COUNT
     }
@@ -41,7 +41,7 @@ impl Query {
     }
 
     pub fn is_reserving(&self) -> bool {
-        matches!(self.step, QueryStep::Restarting(_))
+        matches!(self.step, SnapshotStep::Restarting(_))
     }
 
     /// Returns how long it may keep writers out of some timelines while it waits for the locks of another.
@@ -59,26 +59,26 @@ impl Executor {
         workspace: Workspace,
         verdict: Verdict,
     ) {
-        transaction.round += 1;
-        let query = transaction.query.as_mut().expect("only a snapshot is validated");
+        transaction.reads.round += 1;
+        let read = transaction.reads.snapshot_read.as_mut().expect("only a snapshot is validated");
         let mut footprints: Footprints = if (1..=MAX_FETCH_COST).contains(&workspace.compute_step_cost()) {
             workspace.into_unversioned_footprints().map(|(timeline, reads)| (timeline, Arc::new(reads))).collect()
         } else {
-            query.order.create_range_reads()
+            read.order.create_range_reads()
         };
-        query.order.retain_timelines(|timeline| footprints.contains_key(timeline));
+        read.order.retain_timelines(|timeline| footprints.contains_key(timeline));
         // Any other timeline can only show that its changes were to unread cells, and is usually a busy one.
-        if query.restart_count < MAX_OPTIMISTIC_RESTART_COUNT {
-            let early_contacts = query.order.list_early_contacts();
+        if read.restart_count < MAX_OPTIMISTIC_RESTART_COUNT {
+            let early_contacts = read.order.list_early_contacts();
             footprints.retain(|timeline, _| early_contacts.contains(timeline));
         }
-        query.step = QueryStep::Validating(verdict);
+        read.step = SnapshotStep::Validating(verdict);
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (timeline, reads) in footprints {
-            let known_clock = query.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
-            let request = ValidationRequest { timestamp: query.snapshot.get_timestamp(), known_clock, reads };
+            let known_clock = read.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
+            let request = ValidationRequest { timestamp: read.snapshot.get_timestamp(), known_clock, reads };
             let mode = FetchMode::Validate(Box::new(request));
-            let fetch = fetch_lock_set(transaction.id, transaction.round, &Footprint::default(), mode);
+            let fetch = fetch_lock_set(transaction.id, transaction.reads.round, &Footprint::default(), mode);
             round.send(context.services, context.host, timeline, fetch, false);
         }
         self.continue_round(context, transaction, round);
@@ -90,32 +90,32 @@ impl Executor {
         context: &mut Context,
         mut transaction: Box<Transaction>,
     ) -> Option<Box<Transaction>> {
-        let has_reserved_once = !transaction.reserved.is_empty() && transaction.reservation_count == 1;
-        let Some(query) = transaction.get_active_query() else { return Some(transaction) };
-        match std::mem::take(&mut query.step) {
-            QueryStep::Validating(verdict) if query.is_ordered() => {
+        let has_reserved_once = transaction.reservations.get_round_count() == 1;
+        let Some(read) = transaction.reads.get_active_snapshot() else { return Some(transaction) };
+        match std::mem::take(&mut read.step) {
+            SnapshotStep::Validating(verdict) if read.is_ordered() => {
                 self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
             }
-            step @ QueryStep::Validating(_) => {
+            step @ SnapshotStep::Validating(_) => {
                 // A query that waits for a window continues here.
-                query.step = step;
-                let timelines = query.order.create_range_reads().into_keys();
+                read.step = step;
+                let timelines = read.order.create_range_reads().into_keys();
                 let transaction = self.enter_attempt_windows(context, transaction, timelines)?;
                 self.restart_query(context, transaction);
             }
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
-            step @ QueryStep::Restarting(_) if has_reserved_once => {
-                query.step = step;
-                let footprints = query.order.create_range_reads();
+            step @ SnapshotStep::Restarting(_) if has_reserved_once => {
+                read.step = step;
+                let footprints = read.order.create_range_reads();
                 self.reserve(context, transaction, &footprints);
             }
-            QueryStep::Restarting(needs) => {
-                if !query.is_holding_reservations() {
+            SnapshotStep::Restarting(needs) => {
+                if !read.is_holding_reservations() {
                     self.release_reservations(context, &mut transaction);
                 }
                 self.fetch(context, transaction, needs);
             }
-            QueryStep::Reading | QueryStep::Submitted => return Some(transaction),
+            SnapshotStep::Reading | SnapshotStep::Submitted => return Some(transaction),
         }
         None
     }
@@ -123,20 +123,20 @@ impl Executor {
     fn restart_query(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         context.services.counters.query_restarts_total += 1;
         let mut needs = Needs { is_partial: true, ..Needs::default() };
-        needs.add_contents(&transaction.cache.remove_timelines(|_| true), false);
-        transaction.invalidate_cache();
+        needs.add_contents(&transaction.reads.cache.remove_timelines(|_| true), false);
+        transaction.invalidate_reads();
         transaction.forced_failure = None;
-        let query = transaction.query.as_mut().expect("only a snapshot is validated");
-        query.snapshot = Default::default();
-        query.uncontacted_timelines = query.order.remove_contacts();
-        query.step = QueryStep::Restarting(needs);
-        query.has_deferred_hot_rows = true;
-        query.restart_count += 1;
-        if transaction.lane == Lane::Inline && query.restart_count <= MAX_OPTIMISTIC_RESTART_COUNT {
+        let read = transaction.reads.snapshot_read.as_mut().expect("only a snapshot is validated");
+        read.snapshot = Default::default();
+        read.uncontacted_timelines = read.order.remove_contacts();
+        read.step = SnapshotStep::Restarting(needs);
+        read.has_deferred_hot_rows = true;
+        read.restart_count += 1;
+        if transaction.lane == Lane::Inline && read.restart_count <= MAX_OPTIMISTIC_RESTART_COUNT {
             return self.resume(context, transaction);
         }
-        query.reserving_restart_count += 1;
-        let footprints = query.order.create_range_reads();
+        read.reserving_restart_count += 1;
+        let footprints = read.order.create_range_reads();
         self.reserve(context, transaction, &footprints);
     }
 }

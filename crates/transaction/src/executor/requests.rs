@@ -9,10 +9,9 @@ use vatline_model::{
     client::{CallKind, MAX_ACKNOWLEDGED_COUNT, ResponseBody},
 };
 
-use super::{Executor, Origin, Phase, Transaction};
+use super::{Call, Executor, Kind, Origin, Phase, Transaction, background::JobState, reads::Reads};
 use crate::{
     ClientRequest, Requester,
-    cells::Fetched,
     claim::{Claim, Retention},
     context::Context,
     outcomes::{Outcome, OutcomeId, find_committed_outcome},
@@ -29,10 +28,6 @@ pub(crate) struct Target {
 
 pub(crate) fn describe_unavailable(timeline: TimelineId) -> Failure {
     Failure::new(ErrorCode::TimelineUnavailable, format!("timeline {timeline} has no reachable majority of replicas"))
-}
-
-fn take_key(id: TransactionId) -> String {
-    if let TransactionId::Keyed(key) = id { key } else { String::new() }
 }
 
 impl Executor {
@@ -54,11 +49,10 @@ impl Executor {
                         InvocationKind::ReplaceReference { revokes_facets }
                     }
                 };
-                let origin =
-                    Origin::Call { requester, claim: Claim::Outcome { id: OutcomeId::new(&id, &target), retention } };
+                let claim = Claim::Outcome { id: OutcomeId::new(&id, &target), retention };
+                let call = Call::new(Origin::Client(requester), claim).with_id(id);
                 let target = Target { kind, reference: target, method, arguments };
-                let mut transaction = self.create_transaction(context, epoch, target, origin, timeout);
-                transaction.idempotency_key = take_key(id);
+                let transaction = self.create_transaction(context, epoch, target, Kind::Call(call), timeout);
                 if self.admit_transaction(context, transaction)
                     && let Some(session) = session
                 {
@@ -86,9 +80,8 @@ impl Executor {
                     method: String::new(),
                     arguments: Bytes::new(),
                 };
-                let origin = Origin::Outcome { requester, claim };
-                let mut transaction = self.create_transaction(context, epoch, target, origin, Duration::MAX);
-                transaction.idempotency_key = take_key(id);
+                let call = Call::new(Origin::Outcome(requester), claim).with_id(id);
+                let mut transaction = self.create_transaction(context, epoch, target, Kind::Call(call), Duration::MAX);
                 transaction.forced_failure =
                     Some(Failure::new(ErrorCode::Cancelled, "an outcome request for this id arrived before the call"));
                 // It runs no application code and ends a client's uncertainty, so it neither waits nor is refused.
@@ -136,7 +129,7 @@ impl Executor {
         timeout: Duration,
     ) {
         let Some(epoch) = context.require_leadership(requester, target.reference.timeline) else { return };
-        let transaction = self.create_transaction(context, epoch, target, Origin::Query { requester }, timeout);
+        let transaction = self.create_transaction(context, epoch, target, Kind::Query { requester }, timeout);
         self.admit_transaction(context, transaction);
     }
 
@@ -144,7 +137,8 @@ impl Executor {
     pub(crate) fn start_delivery(&mut self, context: &mut Context, epoch: Epoch, (claim, message): (Claim, Message)) {
         let Message { target: reference, method, arguments, .. } = message;
         let target = Target { kind: InvocationKind::Call, reference, method, arguments };
-        let transaction = self.create_transaction(context, epoch, target, Origin::Delivery { claim }, Duration::MAX);
+        let call = Call::new(Origin::Delivery, claim);
+        let transaction = self.create_transaction(context, epoch, target, Kind::Call(call), Duration::MAX);
         self.admit_transaction(context, transaction);
     }
 
@@ -167,10 +161,10 @@ impl Executor {
         context: &mut Context,
         epoch: Epoch,
         target: Target,
-        origin: Origin,
+        kind: Kind,
         timeout: Duration,
     ) -> Box<Transaction> {
-        let Target { kind, reference, method, arguments } = target;
+        let Target { kind: invocation_kind, reference, method, arguments } = target;
         let mut seed = [0; 16];
         self.seeds.read_exact(&mut seed).expect("the output of BLAKE3 is endless");
         let wall_time_ms = context.host.timelines.get_wall_time(context.host.now).as_millis() as u64;
@@ -178,47 +172,20 @@ impl Executor {
             id: self.create_task_id(),
             priority: context.services.create_attempt_id(context.host.now),
             epoch,
-            invocation: Invocation { kind, target: reference, method, arguments, wall_time_ms, seed },
-            idempotency_key: String::new(),
-            query: matches!(origin, Origin::Query { .. }).then(Box::default),
-            origin,
-            phase: Phase::Ready,
-            cache: Fetched::default(),
-            forced_failure: None,
-            console_lines: Vec::new(),
-            lane: Lane::Inline,
-            job: None,
-            round: 0,
-            incomplete_count: 0,
-            guessing: super::Guessing::Allowed,
-            refusal_score: 0,
-            window: None,
-            attempt_share: None,
-            pinned_rows: Default::default(),
-            is_uncovered: false,
-            range_row_count: None,
-            last_submission: None,
-            reserved: Vec::new(),
-            exact_rows: Vec::new(),
+            invocation: Invocation { kind: invocation_kind, target: reference, method, arguments, wall_time_ms, seed },
             started_at: context.host.now.monotonic,
             deadline: context.host.now.monotonic.saturating_add(timeout),
-            has_had_job: false,
-            first_conflict_at: None,
-            is_in_doubt: false,
-            is_restarting: false,
-            is_prefetching: true,
+            reads: Reads::new(matches!(kind, Kind::Query { .. })),
+            kind,
+            phase: Phase::Ready,
+            lane: Lane::Inline,
+            job: JobState::NeverStarted,
+            reservations: Default::default(),
+            admission: Default::default(),
+            forced_failure: None,
+            console_lines: Vec::new(),
             has_checked_deploy: false,
-            has_vat_timeout: false,
-            reservation_count: 0,
-            lock_sets: Default::default(),
-            has_changing_keys: false,
-            pending_commit: None,
-            is_on_log_reserve: false,
             has_timer: false,
-            has_renewal_timer: false,
-            extension_end: Duration::ZERO,
-            is_original: false,
-            repeats: Vec::new(),
         })
     }
 }

@@ -32,7 +32,7 @@ impl Executor {
                 let counters = &mut context.services.counters;
                 counters.single_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() == 1);
                 counters.cross_timeline_commits_total += u64::from(verdict.is_ok() && footprints.len() > 1);
-                transaction.cache.remove_claimed_vats(&footprints);
+                transaction.reads.cache.remove_claimed_vats(&footprints);
                 self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
             }
             Conclusion::Aborted => self.retry_commit(context, transaction, verdict, &footprints, refusals),
@@ -45,8 +45,8 @@ impl Executor {
 
     /// Starts over after an attempt whose decision only the root's log can tell.
     pub(super) fn restart_in_doubt(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
-        transaction.is_in_doubt = true;
-        transaction.invalidate_cache();
+        transaction.expect_call().is_in_doubt = true;
+        transaction.invalidate_reads();
         self.release_reservations(context, &mut transaction);
         self.resume(context, transaction);
     }
@@ -64,7 +64,7 @@ impl Executor {
     ) {
         let is_channel_conflict = |(_, refusal): &(TimelineId, Refusal)| matches!(refusal, Refusal::Conflict(rows) if rows.len() == 1 && rows[0].0 == get_channel_lock_key());
         if transaction.lane == Lane::Background && !refusals.is_empty() && refusals.iter().all(is_channel_conflict) {
-            transaction.pending_commit = Some(Box::new((verdict, footprints.clone())));
+            transaction.expect_call().pending_commit = Some(Box::new((verdict, footprints.clone())));
         }
         self.retry(context, transaction, footprints, refusals);
     }
@@ -77,7 +77,7 @@ impl Executor {
         footprints: &Footprints,
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
-        if transaction.guessing == super::Guessing::Used {
+        if transaction.reads.guessing == super::Guessing::Used {
             self.guesses.record_failure(&transaction.invocation.method);
         }
         for (timeline, refusal) in refusals {
@@ -89,9 +89,9 @@ impl Executor {
                         .into_iter()
                         .filter(|(_, is_hot)| !(*is_hot && is_streamed))
                         .map(|(key, _)| RowAddress { timeline, key });
-                    transaction.exact_rows.extend(addresses);
+                    transaction.reservations.add_exact_rows(addresses);
                 }
-                Refusal::TooLarge => transaction.refusal_score = super::streaming::MAX_REFUSAL_SCORE,
+                Refusal::TooLarge => transaction.expect_call().stream_history.exclude_call(),
                 Refusal::Uncovered(rows) if transaction.can_join_stream() => {
                     return self.predict_again(context, transaction, footprints, timeline, rows);
                 }
@@ -99,7 +99,7 @@ impl Executor {
                 // After `ClassRetired` it runs again on the new code, or on the old if the deploy is refused.
                 Refusal::ClassRetired | Refusal::Unready => {
                     context.host.placement.request_refresh();
-                    transaction.invalidate_cache();
+                    transaction.invalidate_reads();
                     self.release_reservations(context, &mut transaction);
                     return self.suspend(context, transaction, Phase::Sleeping);
                 }
@@ -122,13 +122,13 @@ impl Executor {
         timeline: TimelineId,
     ) {
         self.release_reservations(context, &mut transaction);
-        if transaction.window.is_some_and(|share| share.sequencer != timeline) {
+        if transaction.admission.stream_share.is_some_and(|share| share.sequencer != timeline) {
             self.update_window(&transaction, |window, _| window.record_failure(context.host.now.monotonic));
             self.leave_window(context, &mut transaction, false);
         }
-        let vat_count = transaction.cache.vats.len();
-        transaction.cache.vats.retain(|(_, vat)| *vat != timeline);
-        if transaction.cache.vats.len() < vat_count {
+        let vat_count = transaction.reads.cache.vats.len();
+        transaction.reads.cache.vats.retain(|(_, vat)| *vat != timeline);
+        if transaction.reads.cache.vats.len() < vat_count {
             return self.resume(context, transaction);
         }
         if context.services.router.probe_timeline(context.host, timeline) == Health::Unavailable

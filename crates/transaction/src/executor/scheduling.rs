@@ -35,7 +35,7 @@ pub(super) fn create_turn_queue(settings: &Settings) -> FairQueue<QueuedTurn> {
 
 impl Transaction {
     pub(super) fn get_flow(&self) -> FlowId {
-        FlowId { timeline: self.get_root(), is_message: matches!(self.origin, Origin::Delivery { .. }) }
+        FlowId { timeline: self.get_root(), is_message: self.is_delivery() }
     }
 
     /// Returns what it takes from the log's reserve at its start, which also bounds the turns in progress.
@@ -113,7 +113,7 @@ impl Executor {
         if let Some(id) = self.resumed.pop_front() {
             let Some(transaction) = self.waiting.remove(&id) else { return true };
             let flow = transaction.get_flow();
-            if transaction.reserved.is_empty() && self.turns.get_debt(flow) > MAX_RESUMED_DEBT {
+            if transaction.reservations.is_empty() && self.turns.get_debt(flow) > MAX_RESUMED_DEBT {
                 self.waiting.insert(id, transaction);
                 self.turns.push_required(flow, QueuedTurn::Resumed(id));
             } else {
@@ -136,7 +136,7 @@ impl Executor {
         let can_start = |flow: FlowId, turn: &QueuedTurn| match turn {
             QueuedTurn::Resumed(_) => true,
             // An upgrade runs in the slot of the query that waits for it.
-            QueuedTurn::New(new) if !(has_room || matches!(new.origin, Origin::Upgrade { .. })) => false,
+            QueuedTurn::New(new) if !(has_room || matches!(new.get_origin(), Some(Origin::Upgrade { .. }))) => false,
             QueuedTurn::New(new) => {
                 !is_paused(flow)
                     || (!services.settings.memory.is_exhausted()
@@ -150,7 +150,7 @@ impl Executor {
         if let QueuedTurn::New(transaction) = &mut turn
             && is_paused(flow)
         {
-            transaction.is_on_log_reserve = true;
+            transaction.admission.is_on_log_reserve = true;
             self.log_reserve.take_bytes(flow.timeline, transaction.get_min_log_bytes());
         }
         if let QueuedTurn::New(handler) = &turn

@@ -18,7 +18,7 @@ impl SlowCallLog {
     /// Arguments and ids are left out, because they can hold tokens and personal data.
     pub fn record_end(&mut self, now: Duration, transaction: &Transaction) {
         let duration = now.saturating_sub(transaction.started_at);
-        if duration < MIN_SLOW_DURATION || matches!(transaction.origin, Origin::Outcome { .. }) {
+        if duration < MIN_SLOW_DURATION || matches!(transaction.get_origin(), Some(Origin::Outcome(_))) {
             return;
         }
         if now < self.next_line_at {
@@ -33,8 +33,8 @@ impl SlowCallLog {
             kind = ?invocation.kind,
             duration_ms = duration.as_millis() as u64,
             lane = ?transaction.lane,
-            round_count = transaction.round,
-            has_conflicted = transaction.first_conflict_at.is_some(),
+            round_count = transaction.reads.round,
+            has_conflicted = transaction.admission.first_conflict_at.is_some(),
             omitted_count,
             "slow call"
         );

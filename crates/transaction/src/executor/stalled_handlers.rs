@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{Message, RowAddress, TimelineId, client::ResponseBody};
 
-use super::{Executor, Origin, Transaction, answers::Durability};
+use super::{Executor, Transaction, answers::Durability};
 use crate::{
     cells::{Sending, Workspace, Write},
     channel::ChannelId,
@@ -22,8 +22,7 @@ const MIN_RETRY_SPACING: Duration = Duration::from_millis(1);
 impl Transaction {
     /// Returns true if it is a handler that must not wait for `timeline`. Unlike a call, it runs again if that was not lost.
     pub(super) fn must_defer_for(&self, context: &mut Context, timeline: TimelineId) -> bool {
-        matches!(self.origin, Origin::Delivery { .. })
-            && context.services.router.is_presumed_lost(context.host, timeline)
+        self.is_delivery() && context.services.router.is_presumed_lost(context.host, timeline)
     }
 }
 

@@ -9,7 +9,7 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
 
-use super::{Executor, Phase, Transaction, answers::Durability, windows::WindowShare};
+use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, windows::WindowShare};
 use crate::{
     Host,
     cells::{Footprint, Footprints, RowFootprint, Workspace},
@@ -23,12 +23,6 @@ use crate::{
     },
     wire::{Refusal, Request, SequencerRequest},
 };
-
-/// A transaction that reaches this score commits alone, and locks its hot rows like any others. That stops the stream for
-/// a whole commit, so it must not follow from a few conflicts, and even less from a failover.
-pub(super) const MAX_REFUSAL_SCORE: u32 = 48;
-/// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
-const REFUSAL_COST: u32 = 4;
 
 pub(super) struct Destination {
     stream: Arc<Stream>,
@@ -56,7 +50,9 @@ pub(super) struct StreamedAttempt {
 
 impl Transaction {
     pub(super) fn can_join_stream(&self) -> bool {
-        self.lane == Lane::Inline && self.refusal_score < MAX_REFUSAL_SCORE && self.forced_failure.is_none()
+        self.lane == Lane::Inline
+            && self.as_call().is_none_or(|call| !call.stream_history.is_excluded())
+            && self.forced_failure.is_none()
     }
 }
 
@@ -115,7 +111,7 @@ impl Executor {
     pub(super) fn pin_hot_rows(&self, context: &mut Context, transaction: &mut Transaction, workspace: &Workspace) {
         for (address, footprint) in workspace.iter_row_footprints() {
             if self.find_row_stream(context, address, footprint).is_none()
-                || transaction.pinned_rows.contains_key(address)
+                || transaction.reads.pinned_rows.contains_key(address)
             {
                 continue;
             }
@@ -123,13 +119,14 @@ impl Executor {
                 Some(context.host.timelines.read_row(address.timeline, &address.key))
             } else {
                 transaction
+                    .reads
                     .cache
                     .rows
                     .get(address)
                     .cloned()
                     .or_else(|| self.hot_hints.get_copy(context.host.now, address))
             };
-            transaction.pinned_rows.extend(row.map(|row| (address.clone(), row)));
+            transaction.reads.pinned_rows.extend(row.map(|row| (address.clone(), row)));
         }
     }
 
@@ -190,16 +187,16 @@ impl Executor {
                 stream,
                 priority,
                 footprint,
-                range_row_count: transaction.range_row_count,
+                range_row_count: transaction.expect_call().stream_history.range_row_count,
                 is_joint,
             });
             routes.push((timeline, context.services.router.send_request(context.host, timeline, request, false)));
         }
-        transaction.refusal_score += 1;
+        transaction.expect_call().stream_history.record_attempt();
         context.services.counters.attempts_total += 1;
         self.streamed_attempts.insert(attempt, transaction.id);
-        let (invocation, vats) = (transaction.invocation.clone(), transaction.cache.vats.clone());
-        let claim = transaction.get_claim().expect("a query does not commit");
+        let (invocation, vats) = (transaction.invocation.clone(), transaction.reads.cache.vats.clone());
+        let call = transaction.expect_call();
         let mut streamed = Box::new(StreamedAttempt {
             learner: Learner::new(attempt, stream.clone(), branches.iter().map(|branch| branch.timeline)),
             submission: Arc::new(Submission {
@@ -207,8 +204,8 @@ impl Executor {
                 stream,
                 priority,
                 invocation,
-                idempotency_key: transaction.idempotency_key.clone(),
-                claim,
+                idempotency_key: call.idempotency_key.clone(),
+                claim: call.claim,
                 branches,
                 vats,
             }),
@@ -226,21 +223,22 @@ impl Executor {
 
     /// Adds the locks that earlier attempts have lacked.
     fn widen_locks(&mut self, context: &mut Context, transaction: &mut Transaction, footprints: &mut Footprints) {
+        let Kind::Call(Call { stream_history: history, .. }) = &mut transaction.kind else { return };
         let (hints, method) = (&mut self.hot_hints, &transaction.invocation.method);
         let mut widening = hints.get_widening(context.host.now, method);
-        if let Some(last) = transaction.last_submission.as_ref().filter(|_| transaction.is_uncovered) {
-            widening.merge_locks(footprints, &last.branches, transaction.range_row_count);
+        if let Some(last) = history.last_submission.as_ref().filter(|_| transaction.reads.is_uncovered) {
+            widening.merge_locks(footprints, &last.branches, history.range_row_count);
             hints.set_widening(context.host.now, method, widening.clone());
         }
-        if !(widening.counter_columns.is_empty() && transaction.exact_rows.is_empty()) {
+        if !widening.counter_columns.is_empty() || transaction.reservations.has_exact_rows() {
             for (&timeline, footprint) in footprints {
                 for (key, row) in &mut Arc::make_mut(footprint).rows {
-                    let is_exact = transaction.exact_rows.contains(&RowAddress { timeline, key: key.clone() });
+                    let is_exact = transaction.reservations.is_exact(&RowAddress { timeline, key: key.clone() });
                     row.lock_counters(|column| is_exact || widening.counter_columns.contains(column));
                 }
             }
         }
-        transaction.range_row_count = widening.range_row_count;
+        history.range_row_count = widening.range_row_count;
     }
 
     pub(crate) fn handle_branch_vote(
@@ -288,7 +286,7 @@ impl Executor {
             let (mut transaction, streamed) = self.end_streamed_attempt(context, attempt, &Resolution::Discarded);
             tracing::debug!(?attempt, %timeline, ?refusal, "a streamed attempt was refused");
             if matches!(refusal, Refusal::Conflict(_) | Refusal::Uncovered(_)) {
-                transaction.refusal_score += REFUSAL_COST;
+                transaction.expect_call().stream_history.record_refusal();
             }
             self.retry(context, transaction, &streamed.footprints, vec![(timeline, refusal)]);
         }
@@ -314,7 +312,7 @@ impl Executor {
                         .leaders
                         .contains_key(&address.timeline)
                         .then(|| context.host.timelines.read_row(address.timeline, &address.key));
-                    let copy = local.or_else(|| transaction.cache.rows.get(&address).cloned());
+                    let copy = local.or_else(|| transaction.reads.cache.rows.get(&address).cloned());
                     let Some(copy) = copy.or_else(|| self.hot_hints.get_copy(context.host.now, &address)) else {
                         continue;
                     };
@@ -324,8 +322,8 @@ impl Executor {
             self.hot_hints.update_copy(&address, &row);
             pinned_rows.insert(address, row);
         }
-        transaction.invalidate_cache();
-        (transaction.pinned_rows, transaction.is_uncovered) = (pinned_rows, true);
+        transaction.invalidate_reads();
+        (transaction.reads.pinned_rows, transaction.reads.is_uncovered) = (pinned_rows, true);
         self.resume(context, transaction);
     }
 
@@ -369,7 +367,7 @@ impl Executor {
             branch.amendment.iter().for_each(|amendment| _ = Amendment::apply(amendment, footprint));
             verdict = Some(submission.claim.read_verdict(footprint));
         }
-        transaction.cache.remove_claimed_vats(&footprints);
+        transaction.reads.cache.remove_claimed_vats(&footprints);
         let Some(verdict) = verdict else { return self.restart_in_doubt(context, transaction) };
         let counters = &mut context.services.counters;
         let commit_count = if footprints.len() == 1 {
@@ -378,7 +376,9 @@ impl Executor {
             &mut counters.cross_timeline_commits_total
         };
         *commit_count += u64::from(verdict.is_ok());
-        transaction.reserved.retain(|timeline| commit.branches.iter().all(|branch| branch.timeline != *timeline));
+        transaction
+            .reservations
+            .retain_timelines(|timeline| commit.branches.iter().all(|branch| branch.timeline != *timeline));
         // The sequencer's execution has committed, and the sequencer publishes its lines.
         transaction.console_lines.clear();
         self.answer_with_verdict(context, transaction, verdict, Durability::Durable);
@@ -501,7 +501,7 @@ impl Executor {
         let mut transaction = owner.expect("the attempt is running");
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
             Phase::Streaming(streamed) => {
-                transaction.last_submission = Some(streamed.submission.clone());
+                transaction.expect_call().stream_history.last_submission = Some(streamed.submission.clone());
                 (transaction, streamed)
             }
             phase => unreachable!("the owner of a streamed attempt has phase={:?}", std::mem::discriminant(&phase)),

@@ -8,7 +8,7 @@ use std::io::Read;
 use bytes::Bytes;
 use vatline_model::{InvocationKind, SessionId, client::ResponseBody};
 
-use super::{Executor, Origin, Phase, Target, Transaction};
+use super::{Call, Executor, Kind, Origin, Phase, Target, Transaction};
 use crate::{
     claim::{Claim, Retention},
     context::Context,
@@ -36,7 +36,7 @@ impl Executor {
         mut query: Box<Transaction>,
         arguments: Vec<Bytes>,
     ) {
-        query.invalidate_cache();
+        query.invalidate_reads();
         self.release_reservations(context, &mut query);
         let mut session = SessionId([0; 16]);
         self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
@@ -73,12 +73,12 @@ impl Executor {
             let claim = Claim::Outcome { id, retention: Retention::UntilAcknowledged };
             let (kind, reference) = (InvocationKind::Upgrade, query.invocation.target);
             let target = Target { kind, reference, method: "migrate".into(), arguments };
-            let origin = Origin::Upgrade { query: query.id, claim };
-            transactions.push(self.create_transaction(context, query.epoch, target, origin, timeout));
+            let call = Call::new(Origin::Upgrade { query: query.id }, claim);
+            transactions.push(self.create_transaction(context, query.epoch, target, Kind::Call(call), timeout));
         }
         upgrades.running_count += transactions.len();
         if upgrades.running_count == 0 {
-            query.query = Some(Box::default());
+            query.reads.snapshot_read = Some(Box::default());
             return self.resume(context, query);
         }
         // The query waits first, because an upgrade can be refused at once.

@@ -1,6 +1,6 @@
 //! How a transaction waits, and what its timer does in each [`Phase`].
 
-use super::{Executor, JobId, Origin, Phase, Transaction};
+use super::{Executor, JobId, Phase, Transaction};
 use crate::{
     Output,
     context::Context,
@@ -12,19 +12,18 @@ use crate::{
 impl Executor {
     /// Tells a job that waits for rows that none will come.
     pub(super) fn abandon_job(&mut self, context: &mut Context, transaction: &mut Transaction) {
-        if let Some(job) = transaction.job.as_mut().filter(|job| job.is_waiting) {
-            job.is_waiting = false;
+        if transaction.job.end_wait() {
             context.services.outputs.push(Output::ResumeJob { job: JobId(transaction.id), fetched: None });
         }
     }
 
     pub(super) fn suspend(&mut self, context: &mut Context, mut transaction: Box<Transaction>, phase: Phase) {
         // A retry keeps its share of the window, or timeouts would admit more work. Only a message can sleep without end.
-        let is_stalled = matches!((&phase, transaction.window), (Phase::Fetching(round), Some(share))
+        let is_stalled = matches!((&phase, transaction.admission.stream_share), (Phase::Fetching(round), Some(share))
             if round.is_stalled_outside(share.sequencer, context.services, context.host));
         if is_stalled
             || matches!(phase, Phase::InBackground | Phase::CheckingDeploy)
-            || matches!((&phase, &transaction.origin), (Phase::Sleeping, Origin::Delivery { .. }))
+            || (matches!(phase, Phase::Sleeping) && transaction.is_delivery())
         {
             self.leave_window(context, &mut transaction, false);
         }
@@ -45,7 +44,7 @@ impl Executor {
             self.abandon_job(context, &mut transaction);
         }
         // A transaction with a job continues only when the job has ended.
-        let is_blocked_by_job = transaction.job.is_some() && matches!(phase, Phase::Ready | Phase::Sleeping);
+        let is_blocked_by_job = transaction.job.is_running() && matches!(phase, Phase::Ready | Phase::Sleeping);
         transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
         match transaction.phase {
             Phase::Ready => self.resumed.push_back(transaction.id),

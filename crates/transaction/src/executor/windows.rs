@@ -33,7 +33,7 @@ impl Executor {
         uses_sequencer: bool,
     ) -> Option<Box<Transaction>> {
         let now = context.host.now.monotonic;
-        if transaction.window.is_some_and(|held| held.sequencer != sequencer) {
+        if transaction.admission.stream_share.is_some_and(|held| held.sequencer != sequencer) {
             self.leave_window(context, &mut transaction, false);
         }
         if !self.windows.contains_key(&sequencer) {
@@ -43,15 +43,16 @@ impl Executor {
         let create_window = || CongestionWindow::new(&context.services.settings, initial_size, 1.0);
         let window = self.windows.entry(sequencer).or_insert_with(create_window);
         // One that has reservations would delay others while it waits.
-        let can_wait = transaction.reserved.is_empty();
-        let held = transaction.window.take();
+        let can_wait = transaction.reservations.is_empty();
+        let is_first_attempt = transaction.as_call().is_none_or(|call| call.stream_history.is_empty());
+        let held = transaction.admission.stream_share.take();
         let is_within_window = window.has_room();
         if !uses_sequencer {
             window.allow_stall();
         }
         let admission = match held {
             Some(held) => Ok(!(can_wait && window.defer_retry(now, transaction.id, held.width))),
-            None if can_wait && transaction.refusal_score == 0 && !window.has_room() => {
+            None if can_wait && is_first_attempt && !window.has_room() => {
                 window.queue_transaction(now, transaction.id, width, !transaction.get_flow().is_message).map(|()| false)
             }
             None => {
@@ -65,7 +66,7 @@ impl Executor {
         }
         match admission {
             Ok(true) => {
-                transaction.window = held.or(Some(share));
+                transaction.admission.stream_share = held.or(Some(share));
                 return Some(transaction);
             }
             Ok(false) => {
@@ -102,7 +103,7 @@ impl Executor {
         transaction: &mut Transaction,
         is_timely_commit: bool,
     ) {
-        let Some(WindowShare { sequencer, width }) = transaction.window.take() else { return };
+        let Some(WindowShare { sequencer, width }) = transaction.admission.stream_share.take() else { return };
         let window = self.windows.get_mut(&sequencer).expect("a window with transactions is kept");
         window.record_end(width, if is_timely_commit { window.get_timely_growth() } else { 0.0 });
         let overdue: Vec<_> =
@@ -110,7 +111,7 @@ impl Executor {
         while let Some((task, width)) = window.pop_transaction(context.host.now.monotonic) {
             window.start_transaction(context.host.now.monotonic, width);
             let next = self.waiting.get_mut(&task).expect("a queued transaction waits until it is resumed");
-            (next.phase, next.window) = (Phase::Ready, Some(WindowShare { sequencer, width }));
+            (next.phase, next.admission.stream_share) = (Phase::Ready, Some(WindowShare { sequencer, width }));
             self.resumed.push_back(task);
         }
         for (task, overload) in overdue {
@@ -132,7 +133,7 @@ impl Executor {
 
     /// Calls `update` with the window in which the transaction has a share, if any, and with the width of that share.
     pub(super) fn update_window(&mut self, transaction: &Transaction, update: impl FnOnce(&mut CongestionWindow, u32)) {
-        if let Some(WindowShare { sequencer, width }) = transaction.window {
+        if let Some(WindowShare { sequencer, width }) = transaction.admission.stream_share {
             update(self.windows.get_mut(&sequencer).expect("a window with transactions is kept"), width);
         }
     }

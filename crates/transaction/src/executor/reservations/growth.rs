@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use vatline_model::{KeyRange, KeySpace, Lane, TimelineId};
 
-use super::Transaction;
+use super::{Reservations, Transaction};
 use crate::{
     cells::{Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, ScanRead, get_channel_lock_key},
     context::Context,
@@ -27,30 +27,9 @@ fn has_new_keys(lock_set: &Footprint, previous: &Footprint) -> bool {
         || lock_set.scans.iter().map(|scan| &scan.range).ne(previous.scans.iter().map(|scan| &scan.range))
 }
 
-impl Transaction {
-    /// Must follow each round of reservations.
-    pub(super) fn record_lock_sets(&mut self, lock_sets: Footprints) {
-        let has_changed = || {
-            lock_sets.iter().any(|(timeline, lock_set)| {
-                self.lock_sets.get(timeline).is_none_or(|previous| has_new_keys(lock_set, previous))
-            })
-        };
-        let max_count = if self.lane == Lane::Inline { MAX_INLINE_RESERVATION_COUNT } else { 1 };
-        self.has_changing_keys = self.reservation_count > max_count
-            && self.get_claim().is_some()
-            && (self.has_changing_keys || has_changed());
-        if self.has_changing_keys {
-            self.lane = Lane::Background;
-        }
-        self.lock_sets = lock_sets;
-    }
-
-    pub(super) fn reserves_fetches(&self) -> bool {
-        self.has_changing_keys && !self.reserved.is_empty() && self.query.is_none()
-    }
-
+impl Reservations {
     /// Removes the prefetches that would lock what the execution may never use.
-    pub(super) fn drop_unreserved_prefetches(&self, needs: &mut Needs) {
+    pub fn drop_unreserved_prefetches(&self, needs: &mut Needs) {
         let get_lock_set = |timeline| self.lock_sets.get(&timeline);
         needs.rows.retain(|row, is_needed| {
             *is_needed || get_lock_set(row.timeline).is_some_and(|lock_set| lock_set.get_row(&row.key).is_some())
@@ -59,10 +38,33 @@ impl Transaction {
             *is_needed || get_lock_set(*timeline).is_some_and(|lock_set| covers_range(lock_set, &scan.range))
         });
     }
+}
+
+impl Transaction {
+    /// Must follow each round of reservations.
+    pub(super) fn record_lock_sets(&mut self, lock_sets: Footprints) {
+        let has_changed = || {
+            lock_sets.iter().any(|(timeline, lock_set)| {
+                self.reservations.lock_sets.get(timeline).is_none_or(|previous| has_new_keys(lock_set, previous))
+            })
+        };
+        let max_count = if self.lane == Lane::Inline { MAX_INLINE_RESERVATION_COUNT } else { 1 };
+        self.reservations.has_changing_keys = self.reservations.round_count > max_count
+            && !self.is_query()
+            && (self.reservations.has_changing_keys || has_changed());
+        if self.reservations.has_changing_keys {
+            self.lane = Lane::Background;
+        }
+        self.reservations.lock_sets = lock_sets;
+    }
+
+    pub fn reserves_fetches(&self) -> bool {
+        self.reservations.has_changing_keys && !self.reservations.is_empty() && self.reads.snapshot_read.is_none()
+    }
 
     /// Makes `fetch` add its rows and ranges to the reservation in `timeline`. Any of the rows may be written.
-    pub(super) fn reserve_fetch(&mut self, context: &mut Context, timeline: TimelineId, fetch: &mut Fetch) {
-        let (lock_set, mut has_grown) = (self.lock_sets.entry(timeline).or_default(), false);
+    pub fn reserve_fetch(&mut self, context: &mut Context, timeline: TimelineId, fetch: &mut Fetch) {
+        let (lock_set, mut has_grown) = (self.reservations.lock_sets.entry(timeline).or_default(), false);
         for key in fetch.keys.iter().filter(|key| key[0] >= KeySpace::Object as u8) {
             if let Err(index) = lock_set.rows.binary_search_by(|(other, _)| other.cmp(key)) {
                 let row = RowFootprint { base: RowBase::Cleared, ..RowFootprint::default() };
@@ -88,8 +90,8 @@ impl Transaction {
             is_holding_thread: true,
             stream: None,
         };
-        if let Err(index) = self.reserved.binary_search(&timeline) {
-            self.reserved.insert(index, timeline);
+        if let Err(index) = self.reservations.timelines.binary_search(&timeline) {
+            self.reservations.timelines.insert(index, timeline);
         }
     }
 }

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
 
-use super::{Executor, Guessing, Transaction};
+use super::{Executor, Guessing, Transaction, reads::Reads};
 use crate::{
     cells::{Fetched, Needs, RowSource, Workspace, limits::MAX_INLINE_READ_BYTES},
     claim::execute_turn,
@@ -30,7 +30,7 @@ const MAX_ASKED_TIMELINE_COUNT: usize = 16;
 const MAX_READING_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
-pub(super) enum QueryStep {
+pub(super) enum SnapshotStep {
     #[default]
     Reading,
     /// Its round validates the reads that led to this verdict.
@@ -42,10 +42,10 @@ pub(super) enum QueryStep {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Query {
+pub(super) struct SnapshotRead {
     pub snapshot: Snapshot,
     pub order: ReadOrder,
-    pub step: QueryStep,
+    pub step: SnapshotStep,
     /// The number of snapshots whose order could not be proven.
     pub restart_count: u32,
     /// How many of the restarts have taken reservations.
@@ -54,6 +54,8 @@ pub(super) struct Query {
     pub uncontacted_timelines: BTreeSet<TimelineId>,
     /// It must not leave hot rows to a later round again.
     pub has_deferred_hot_rows: bool,
+    /// The rows that it has fetched do not form a snapshot.
+    pub is_inconsistent: bool,
     /// The latest execution has read guesses.
     pub has_guessed: bool,
     /// The guesses of a complete execution, its result and its reads, which hold if the snapshot has the same rows.
@@ -61,17 +63,12 @@ pub(super) struct Query {
 }
 
 impl Transaction {
-    /// Returns `None` unless the transaction fetches from a snapshot.
-    pub(super) fn get_active_query(&mut self) -> Option<&mut Query> {
-        self.query.as_deref_mut().filter(|query| !matches!(query.step, QueryStep::Submitted))
-    }
-
     /// Returns a suspected timeline that a query needs, and for which it must wait before it enters its windows.
     ///
     /// Inside them, it would keep out the queries of healthy timelines. With fetches outside them, it would add to an
     /// overload that has caused the suspicion.
     pub(super) fn find_suspected_timeline(&self, context: &mut Context, needs: &Needs) -> Option<TimelineId> {
-        (self.is_query() && self.lane == Lane::Inline && self.reserved.is_empty()).then_some(())?;
+        (self.is_query() && self.lane == Lane::Inline && self.reservations.is_empty()).then_some(())?;
         let router = &mut context.services.router;
         let rows = needs.rows.iter().map(|(address, &is_needed)| (address.timeline, is_needed));
         let scans = needs.scans.iter().map(|((timeline, _), &is_needed)| (*timeline, is_needed));
@@ -85,7 +82,7 @@ impl Transaction {
     }
 
     pub(super) fn end_snapshot_reads(&mut self) {
-        self.query.iter_mut().for_each(|query| query.step = QueryStep::Submitted);
+        self.reads.snapshot_read.iter_mut().for_each(|read| read.step = SnapshotStep::Submitted);
     }
 
     pub(super) fn record_snapshot_read(
@@ -95,17 +92,17 @@ impl Transaction {
         fetch: &Fetch,
         validity: Validity,
     ) {
-        let Some(query) = &mut self.query else { return };
+        let Some(read) = &mut self.reads.snapshot_read else { return };
         // A reply through a relay has not brought the leader's clock.
         let reading = validity.last_changes.get_last_reading().max(validity.end);
         context.services.known_clocks.record_reading(validity.last_changes.process, reading);
-        query.order.record_read(timeline, fetch, &validity);
-        query.snapshot.record_read(timeline, validity);
-        self.is_restarting = !query.snapshot.is_consistent();
+        read.order.record_read(timeline, fetch, &validity);
+        read.snapshot.record_read(timeline, validity);
+        read.is_inconsistent = !read.snapshot.is_consistent();
     }
 }
 
-impl Query {
+impl SnapshotRead {
     pub fn clear_reads(&mut self) {
         self.snapshot.clear_reads();
         self.guessed_result = None;
@@ -157,11 +154,10 @@ impl Executor {
         transaction: &mut Transaction,
     ) -> (Execution, Workspace) {
         let claim = transaction.get_claim();
-        let Transaction { query: Some(query), invocation, cache, is_prefetching, guessing, .. } = transaction else {
-            unreachable!("the caller has checked that the transaction has a query");
+        let Reads { snapshot_read: Some(read), cache, is_prefetching, guessing, .. } = &mut transaction.reads else {
+            unreachable!("the caller has checked that the transaction reads a snapshot");
         };
-        if let Some((_, result, reads)) =
-            query.guessed_result.take().filter(|(guesses, ..)| cache.contains_all(guesses))
+        if let Some((_, result, reads)) = read.guessed_result.take().filter(|(guesses, ..)| cache.contains_all(guesses))
         {
             return (Execution::Returned(result), reads);
         }
@@ -174,7 +170,8 @@ impl Executor {
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) = execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source);
+        let (execution, mut workspace) =
+            execute_turn(context.host.engine, &transaction.invocation, claim.as_ref(), &mut source);
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));
@@ -186,31 +183,31 @@ impl Executor {
         if guesses.is_empty() || matches!(execution, Execution::OverBudget | Execution::DeployMissing(_)) {
             return (execution, workspace);
         }
-        query.has_guessed = true;
+        read.has_guessed = true;
         workspace.needs.add_contents(&guesses, true);
         if let Execution::Returned(result) = execution {
             let mut reads = std::mem::take(&mut workspace);
             workspace.needs = std::mem::take(&mut reads.needs);
-            query.guessed_result = Some((guesses, result, reads));
+            read.guessed_result = Some((guesses, result, reads));
         }
         (Execution::Incomplete, workspace)
     }
 
-    /// Makes `fetches` reads of the snapshot of `query`, and adds an empty one for the sequencer of each hot row.
+    /// Makes `fetches` reads of the snapshot of `read`, and adds an empty one for the sequencer of each hot row.
     pub(super) fn plan_snapshot_reads(
         &mut self,
         context: &mut Context,
-        query: &mut Query,
+        read: &mut SnapshotRead,
         lane: Lane,
         fetches: &mut BTreeMap<TimelineId, (Fetch, bool)>,
         create_fetch: impl Fn() -> (Fetch, bool),
     ) {
-        let snapshot = &mut query.snapshot;
+        let snapshot = &mut read.snapshot;
         let clock = context.services.clock.tick(context.host.now);
         snapshot.advance_if_unused(clock);
         context.services.known_clocks.record_reading(context.services.process, clock);
-        query.order.start_round(&context.services.known_clocks);
-        for timeline in std::mem::take(&mut query.uncontacted_timelines) {
+        read.order.start_round(&context.services.known_clocks);
+        for timeline in std::mem::take(&mut read.uncontacted_timelines) {
             fetches.entry(timeline).or_insert_with(&create_fetch);
         }
         let (mut sequencers, mut hot_timelines, mut lacks_reading) = (Vec::new(), Vec::new(), false);
@@ -221,12 +218,12 @@ impl Executor {
             if sequencers.len() > sequencer_count {
                 hot_timelines.push(timeline);
             } else {
-                let reading = query.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
+                let reading = read.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
                 lacks_reading |= reading.0 + (MAX_READING_AGE.as_nanos() as u64) < clock.0;
             }
         }
         // A hot row fails its validation, so its contact must follow a recent reading of every other clock.
-        if lacks_reading && !hot_timelines.is_empty() && !std::mem::replace(&mut query.has_deferred_hot_rows, true) {
+        if lacks_reading && !hot_timelines.is_empty() && !std::mem::replace(&mut read.has_deferred_hot_rows, true) {
             fetches.retain(|timeline, _| !hot_timelines.contains(timeline));
             sequencers.clear();
         }
@@ -244,7 +241,7 @@ impl Executor {
         }
         for (&timeline, (fetch, _)) in fetches {
             let node = context.services.router.choose_node(context.host, timeline);
-            let (is_long, known_clock) = (lane == Lane::Background, query.order.get_known_clock(node));
+            let (is_long, known_clock) = (lane == Lane::Background, read.order.get_known_clock(node));
             let request = snapshot.create_request(timeline, node, &asked_timelines, is_long, known_clock);
             fetch.mode = FetchMode::Snapshot(Box::new(request));
         }
@@ -253,17 +250,19 @@ impl Executor {
     /// Reads again what is not valid at the query's timestamp. Its round has ended.
     pub(super) fn refresh_snapshot(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
         context.services.counters.query_restarts_total += 1;
-        transaction.is_restarting = false;
         let mut needs = Needs::default();
-        if let Some(query) = &mut transaction.query {
-            let timelines = query.snapshot.remove_stale_reads();
-            query.guessed_result = None;
-            needs.add_contents(&transaction.cache.remove_timelines(|timeline| timelines.contains(&timeline)), false);
+        if let Some(read) = &mut transaction.reads.snapshot_read {
+            let timelines = read.snapshot.remove_stale_reads();
+            (read.is_inconsistent, read.guessed_result) = (false, None);
+            needs.add_contents(
+                &transaction.reads.cache.remove_timelines(|timeline| timelines.contains(&timeline)),
+                false,
+            );
         }
         // A job has discarded its rows.
         if transaction.lane == Lane::Background {
-            transaction.invalidate_cache();
-        } else if transaction.is_prefetching && !(needs.rows.is_empty() && needs.scans.is_empty()) {
+            transaction.invalidate_reads();
+        } else if transaction.reads.is_prefetching && !(needs.rows.is_empty() && needs.scans.is_empty()) {
             return self.fetch(context, transaction, needs);
         }
         self.resume(context, transaction);

@@ -1,0 +1,99 @@
+//! The state that only a transaction with a commit has.
+
+use std::sync::Arc;
+
+use vatline_model::TransactionId;
+
+use crate::{
+    Requester, admission::ByteShare, cells::Footprints, claim::Claim, outcomes::Verdict, stream::Submission,
+    wire::TaskId,
+};
+
+/// A call that reaches this score commits alone, and locks its hot rows like any others. That stops the stream for
+/// a whole commit, so it must not follow from a few conflicts, and even less from a failover.
+const MAX_REFUSAL_SCORE: u32 = 48;
+/// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
+const REFUSAL_COST: u32 = 4;
+
+/// Who gets the answer of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Client(Requester),
+    /// A request for an outcome: a call that fails with `cancelled`, and is answered without its result.
+    Outcome(Requester),
+    /// The handler of a message or a timer.
+    Delivery,
+    /// The upgrade of an object that `query` needs.
+    Upgrade {
+        query: TaskId,
+    },
+}
+
+#[derive(Debug)]
+pub(super) struct Call {
+    pub origin: Origin,
+    pub claim: Claim,
+    /// Empty unless the caller chose the id. The claim has only its digest.
+    pub idempotency_key: String,
+    /// An attempt that included it may still commit.
+    pub is_in_doubt: bool,
+    /// A complete execution that is submitted again once its channels are reserved.
+    pub pending_commit: Option<Box<(Verdict, Footprints)>>,
+    pub stream_history: StreamHistory,
+    /// Present if it is in [`super::Executor::originals`]: the later requests with the same id, each with its part of
+    /// [`super::Executor::repeat_bytes`].
+    pub repeats: Option<Vec<(TaskId, ByteShare)>>,
+}
+
+impl Call {
+    pub fn new(origin: Origin, claim: Claim) -> Self {
+        Self {
+            origin,
+            claim,
+            idempotency_key: String::new(),
+            is_in_doubt: false,
+            pending_commit: None,
+            stream_history: StreamHistory::default(),
+            repeats: None,
+        }
+    }
+
+    pub fn with_id(mut self, id: TransactionId) -> Self {
+        if let TransactionId::Keyed(key) = id {
+            self.idempotency_key = key;
+        }
+        self
+    }
+}
+
+/// What a call remembers of its attempts in streams.
+#[derive(Debug, Default)]
+pub(super) struct StreamHistory {
+    refusal_score: u32,
+    /// The [`crate::stream::Widening::range_row_count`] of its latest streamed attempt.
+    pub range_row_count: Option<u32>,
+    /// Its latest attempt, if that was streamed and has ended.
+    pub last_submission: Option<Arc<Submission>>,
+}
+
+impl StreamHistory {
+    pub fn is_empty(&self) -> bool {
+        self.refusal_score == 0
+    }
+
+    pub fn is_excluded(&self) -> bool {
+        self.refusal_score >= MAX_REFUSAL_SCORE
+    }
+
+    pub fn record_attempt(&mut self) {
+        self.refusal_score += 1;
+    }
+
+    pub fn record_refusal(&mut self) {
+        self.refusal_score += REFUSAL_COST;
+    }
+
+    pub fn exclude_call(&mut self) {
+        self.refusal_score = MAX_REFUSAL_SCORE;
+    }
+}

@@ -1,0 +1,80 @@
+//! The rows on which a transaction executes, and how it obtains further ones.
+
+use std::collections::BTreeMap;
+
+use vatline_model::{Row, RowAddress};
+
+use super::{
+    guesses::Guessing,
+    snapshot_reads::{SnapshotRead, SnapshotStep},
+};
+use crate::cells::Fetched;
+
+#[derive(Debug)]
+pub(super) struct Reads {
+    pub cache: Fetched,
+    /// Present if the latest execution, or the next, reads a snapshot.
+    pub snapshot_read: Option<Box<SnapshotRead>>,
+    /// Executions prefer these to newer rows: the hot rows that an incomplete execution has read, and the rows on which a
+    /// sequencer has found the locks insufficient.
+    pub pinned_rows: BTreeMap<RowAddress, Row>,
+    /// `pinned_rows` are from a sequencer, which has found the locks of the last submission insufficient.
+    pub is_uncovered: bool,
+    pub guessing: Guessing,
+    /// Distinguishes the replies to successive requests.
+    pub round: u32,
+    /// The number of incomplete executions since the last conflict.
+    pub incomplete_count: u32,
+    pub is_prefetching: bool,
+    /// A wait for spare vats has timed out, so the execution that confirms the failure does not wait again.
+    pub has_vat_timeout: bool,
+}
+
+impl Reads {
+    pub fn new(is_snapshot: bool) -> Self {
+        Self {
+            cache: Fetched::default(),
+            snapshot_read: is_snapshot.then(Box::default),
+            pinned_rows: BTreeMap::new(),
+            is_uncovered: false,
+            guessing: Guessing::Allowed,
+            round: 0,
+            incomplete_count: 0,
+            is_prefetching: true,
+            has_vat_timeout: false,
+        }
+    }
+
+    /// Returns `None` unless the transaction fetches from a snapshot.
+    pub fn get_active_snapshot(&mut self) -> Option<&mut SnapshotRead> {
+        self.snapshot_read.as_deref_mut().filter(|read| !matches!(read.step, SnapshotStep::Submitted))
+    }
+
+    /// Returns true if the rows must form a snapshot, and do not.
+    pub fn is_inconsistent(&self) -> bool {
+        self.snapshot_read.as_ref().is_some_and(|read| read.is_inconsistent)
+    }
+
+    /// Returns true if the next execution completes or corrects the last one.
+    pub fn is_continuation(&self) -> bool {
+        self.incomplete_count > 0 || self.is_uncovered
+    }
+
+    pub fn begin_execution(&mut self) {
+        match self.get_active_snapshot() {
+            Some(read) => read.has_guessed = false,
+            None => self.snapshot_read = None,
+        }
+    }
+
+    pub fn invalidate(&mut self) {
+        self.cache.invalidate();
+        if let Some(read) = &mut self.snapshot_read {
+            read.clear_reads();
+        }
+        self.pinned_rows.clear();
+        self.is_uncovered = false;
+        self.guessing = Guessing::Ended;
+        self.incomplete_count = 0;
+    }
+}

@@ -1,0 +1,165 @@
+//! The state that calls and queries share: identity, reads, reservations and what they wait for.
+
+use std::time::Duration;
+
+use vatline_model::{ConsoleLine, Epoch, Failure, Invocation, Lane, TimelineId};
+
+use super::{
+    attempt_windows::AttemptShare,
+    background::JobState,
+    call::{Call, Origin},
+    reads::Reads,
+    reservations::Reservations,
+    round::Round,
+    streaming::StreamedAttempt,
+    upgrades::Upgrades,
+    windows::WindowShare,
+};
+use crate::{
+    Host, Requester,
+    cells::Footprints,
+    claim::{Claim, update_wall_time},
+    outcomes::Verdict,
+    wire::{Priority, TaskId},
+};
+
+#[derive(Debug)]
+pub(super) enum Kind {
+    /// It ends with a commit that records its claim.
+    Call(Call),
+    /// It reads a snapshot and logs nothing.
+    Query { requester: Requester },
+}
+
+#[derive(Debug)]
+pub(super) enum Phase {
+    /// Running, or in the queue to run.
+    Ready,
+    /// Until its next timer.
+    Sleeping,
+    Fetching(Round),
+    /// Until a congestion window has room.
+    AwaitingWindow {
+        /// It is the window of a sequencer whose timeline the transaction does not use.
+        has_foreign_sequencer: bool,
+    },
+    CheckingDeploy,
+    InBackground,
+    /// A call has an attempt outside a stream.
+    Committing {
+        verdict: Verdict,
+        footprints: Footprints,
+    },
+    /// A call has an attempt in a stream.
+    Streaming(Box<StreamedAttempt>),
+    /// A call waits until an earlier request with the same id has finished.
+    Repeating,
+    /// A query waits until this timeline is no longer suspected.
+    AwaitingTimeline(TimelineId),
+    /// A query waits for the upgrades of outdated objects.
+    Upgrading(Box<Upgrades>),
+}
+
+/// What a transaction holds of the limits on admission.
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    pub stream_share: Option<WindowShare>,
+    pub attempt_share: Option<AttemptShare>,
+    /// Set if it is in the [`super::backlog::Backlog`].
+    pub first_conflict_at: Option<Duration>,
+    /// It has started on [`super::Executor::log_reserve`].
+    pub is_on_log_reserve: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Transaction {
+    pub id: TaskId,
+    pub priority: Priority,
+    /// The leadership of the root under which it started.
+    pub epoch: Epoch,
+    pub invocation: Invocation,
+    pub started_at: Duration,
+    /// The time after which nobody waits for its answer, so that it is not executed again.
+    pub deadline: Duration,
+    pub kind: Kind,
+    pub phase: Phase,
+    pub lane: Lane,
+    pub job: JobState,
+    pub reads: Reads,
+    pub reservations: Reservations,
+    pub admission: Admission,
+    /// Takes the place of execution.
+    pub forced_failure: Option<Failure>,
+    /// Those of its latest execution. They are published with that execution's verdict.
+    pub console_lines: Vec<ConsoleLine>,
+    pub has_checked_deploy: bool,
+    pub has_timer: bool,
+}
+
+impl Transaction {
+    pub fn get_root(&self) -> TimelineId {
+        self.invocation.target.timeline
+    }
+
+    pub fn is_query(&self) -> bool {
+        matches!(self.kind, Kind::Query { .. })
+    }
+
+    pub fn is_delivery(&self) -> bool {
+        self.get_origin() == Some(Origin::Delivery)
+    }
+
+    pub fn as_call(&self) -> Option<&Call> {
+        match &self.kind {
+            Kind::Call(call) => Some(call),
+            Kind::Query { .. } => None,
+        }
+    }
+
+    pub fn as_call_mut(&mut self) -> Option<&mut Call> {
+        match &mut self.kind {
+            Kind::Call(call) => Some(call),
+            Kind::Query { .. } => None,
+        }
+    }
+
+    /// For the paths of a commit, which no query reaches.
+    pub fn expect_call(&mut self) -> &mut Call {
+        self.as_call_mut().expect("a query does not commit")
+    }
+
+    pub fn get_claim(&self) -> Option<Claim> {
+        self.as_call().map(|call| call.claim)
+    }
+
+    pub fn get_origin(&self) -> Option<Origin> {
+        self.as_call().map(|call| call.origin)
+    }
+
+    pub fn is_in_doubt(&self) -> bool {
+        self.as_call().is_some_and(|call| call.is_in_doubt)
+    }
+
+    pub fn publish_console_lines(&mut self, host: &mut Host) {
+        host.engine.publish_console_lines(std::mem::take(&mut self.console_lines));
+    }
+
+    pub fn begin_execution(&mut self, host: &Host) {
+        self.console_lines.clear();
+        // With a new time, the keys that it derives from the time would be outside its reservations again.
+        let is_repeated = self.reservations.get_round_count() > 1;
+        if !(is_repeated && self.is_query()) {
+            update_wall_time(&mut self.invocation, host, is_repeated || self.reads.is_continuation());
+        }
+        self.reads.begin_execution();
+    }
+
+    /// Discards the rows that it has read, and all that was computed from them.
+    pub fn invalidate_reads(&mut self) {
+        self.reads.invalidate();
+        self.job.mark_stale();
+        if let Some(call) = self.as_call_mut() {
+            call.pending_commit = None;
+        }
+    }
+}
