@@ -10,7 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CellValue, ConsoleLine, DeployNumber, Failure, Key, Reference, Row, RowAddress, Scan, TimelineId};
+use crate::{
+    CellValue, ClassId, ConsoleLine, DeployNumber, Failure, Key, Reference, Row, RowAddress, Scan, TimelineId,
+};
 
 /// The encoding of `undefined` in the value format. Every other value is opaque below the engine.
 pub const ENCODED_UNDEFINED: &[u8] = &[0];
@@ -32,6 +34,72 @@ pub enum InvocationKind {
     Upgrade,
     /// Has the effect and the result of `replaceRef` in `target`, whose revision is not checked.
     ReplaceReference { revokes_facets: bool },
+    /// Upgrades `target` with the code of a [`Candidate`], within the limits of a transaction. The caller discards the
+    /// turn. The arguments are a [`DryRunRequest`], and the result is a [`DryRunResult`].
+    DryRun,
+}
+
+/// A planned deploy that is not active.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Candidate {
+    /// Differs between candidates, even if they have the same `deploy`.
+    pub id: u64,
+    /// The number that it was planned for.
+    pub deploy: DeployNumber,
+    pub bundle: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DryRunRequest {
+    /// A [`Candidate::id`]. An engine that has not loaded it returns [`Execution::DeployMissing`].
+    pub candidate: u64,
+    pub has_sample: bool,
+    /// The [`DryRunResult::next_cursor`] of the previous execution for this object.
+    pub cursor: Option<EntryCursor>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DryRunResult {
+    /// `None` unless it was requested and the object is outdated.
+    pub sample: Option<UpgradeSample>,
+    /// Set if the object has collection entries that have yet to be checked.
+    pub next_cursor: Option<EntryCursor>,
+}
+
+/// The last entry that a dry run has checked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryCursor {
+    pub field_name: String,
+    /// Without the prefix of the collection.
+    pub key: Key,
+}
+
+/// The fields of an object as JSON, which may be truncated and has no tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeSample {
+    pub before: String,
+    /// `null` if the migration destroys the object.
+    pub after: String,
+}
+
+impl DryRunRequest {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_allocvec(self).expect("the request is serializable").into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        postcard::from_bytes(encoded).ok()
+    }
+}
+
+impl DryRunResult {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_allocvec(self).expect("the result is serializable").into()
+    }
+
+    pub fn decode(encoded: &[u8]) -> Option<Self> {
+        postcard::from_bytes(encoded).ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -98,6 +166,18 @@ pub trait Engine {
     /// Does the slow part of [`Self::install_deploy`] on another thread. Call it again until it returns true.
     fn prepare_deploy(&mut self, _deploy: DeployNumber, _bundle: &Bytes) -> bool {
         true
+    }
+
+    /// Loads `candidate` beside the installed deploy, in place of any other. Call it again until it returns true.
+    fn prepare_candidate(&mut self, _candidate: &Candidate) -> Result<bool, Failure> {
+        Ok(true)
+    }
+
+    fn unload_candidate(&mut self) {}
+
+    /// Returns the class and the generation of the object in `row`. They do not depend on the installed deploy.
+    fn classify_object(&self, _row: &Row) -> Option<(ClassId, u32)> {
+        None
     }
 
     /// Returns the number of the installed deploy, or 0.
@@ -221,7 +301,7 @@ pub trait Turn {
     fn end_savepoint(&mut self, end: SavepointEnd);
 
     /// Hints that the row of `object` is about to be read. The turn may then guess it from others of its class.
-    fn declare_object(&mut self, _object: &RowAddress, _class: crate::ClassId) {}
+    fn declare_object(&mut self, _object: &RowAddress, _class: ClassId) {}
 
     /// Hints that `row` is likely to be read. It is fetched along with the next rows that are needed.
     fn prefetch_row(&mut self, row: &RowAddress);

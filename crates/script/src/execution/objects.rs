@@ -6,7 +6,9 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use vatline_model::{ClassId, ErrorCode, Execution, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId};
+use vatline_model::{
+    ClassId, ErrorCode, Execution, InvocationKind, Key, KeySpace, ObjectId, Reference, RowAddress, TimelineId,
+};
 
 use super::{
     Runner, Step,
@@ -153,8 +155,9 @@ impl Runner<'_> {
                 return Err(self.fail(ErrorCode::InvalidArgument, message));
             }
         };
-        // An object that a query's migration or a speculation creates exists only in memory, so it needs no vat.
-        Ok(if self.is_query() || self.is_speculative() { Placement::Timeline(own_timeline) } else { placement })
+        // An object that exists only in memory needs no vat.
+        let is_discarded = self.is_query() || self.is_speculative() || self.invocation.kind == InvocationKind::DryRun;
+        Ok(if is_discarded { Placement::Timeline(own_timeline) } else { placement })
     }
 
     /// Returns the reference to the new object, or `undefined` if the object is the root and has been created before.

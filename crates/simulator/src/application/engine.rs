@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatline_model::{DeployNumber, Engine, Execution, Failure, Invocation, Lane, Turn};
+use vatline_model::{Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, Lane, Row, Turn};
 use vatline_script::{Limits, ScriptEngine};
 
 /// Reports no busy time.
@@ -19,6 +19,18 @@ pub(super) fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
 impl Engine for DeterministicEngine {
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
         self.inner.execute(invocation, turn)
+    }
+
+    fn prepare_candidate(&mut self, candidate: &Candidate) -> Result<bool, Failure> {
+        self.inner.prepare_candidate(candidate)
+    }
+
+    fn unload_candidate(&mut self) {
+        self.inner.unload_candidate();
+    }
+
+    fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {
+        self.inner.classify_object(row)
     }
 
     fn get_deploy(&self) -> DeployNumber {

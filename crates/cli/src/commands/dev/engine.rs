@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatline_compiler::Bundle;
-use vatline_model::{DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Turn};
+use vatline_model::{
+    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Row, Turn,
+};
 use vatline_script::{ConsoleLevel, ConsoleLine, ConsoleSink, ScriptEngine};
 
 pub struct DevelopmentEngine {
@@ -46,6 +48,18 @@ impl Engine for DevelopmentEngine {
         self.engine.install_deploy(deploy, bundle)?;
         self.bundle = Bundle::decode(bundle).ok();
         Ok(())
+    }
+
+    fn prepare_candidate(&mut self, candidate: &Candidate) -> Result<bool, Failure> {
+        self.engine.prepare_candidate(candidate)
+    }
+
+    fn unload_candidate(&mut self) {
+        self.engine.unload_candidate();
+    }
+
+    fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {
+        self.engine.classify_object(row)
     }
 
     fn get_deploy(&self) -> DeployNumber {
