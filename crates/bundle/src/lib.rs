@@ -1,8 +1,9 @@
 //! A compiled application: what the compiler produces, the directory stores and the engine loads.
 //!
-//! The encoding is `VATB`, a 32-bit little-endian format version, the [`Bundle`] in postcard, and from format 2 on its
-//! [`Schema`]. Format 3 appends that schema's skipped fields. The order of enum variants and of fields is
-//! part of the format.
+//! The encoding is `VATB`, a 32-bit little-endian format version, and the [`Bundle`] in CBOR. The names of fields and
+//! variants are part of the format, and their order is not. To add a field, give it `#[serde(default)]` and raise
+//! [`FORMAT_VERSION`]: the same decoder then reads the earlier bundles, and an earlier release refuses the new ones.
+//! Formats 1 to 3 have another encoding, which [`legacy`] decodes.
 //!
 //! # Invariants
 //! - Every import specifier in [`Module::code`] is [`RUNTIME_MODULE`] or the exact [`Module::name`] of another module.
@@ -13,6 +14,8 @@
 //! - Every index in a bundle is in range. [`Bundle::decode`] checks this.
 
 mod guard;
+pub mod legacy;
+mod plan;
 mod schema;
 mod source_map;
 
@@ -21,15 +24,15 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{ClassId, admin::directory};
 
 pub use guard::*;
+pub use plan::*;
 pub use schema::*;
 pub use source_map::*;
 
 const MAGIC: &[u8; 4] = b"VATB";
-pub const FORMAT_VERSION: u32 = 3;
-/// Ends a bundle that has [`Schema::accepts_changed_source`].
-const CHANGED_SOURCE_MARKER: u8 = 1;
-/// Precedes [`Schema::enum_member_origins`], which is omitted if it is empty.
-const ENUM_ORIGINS_MARKER: u8 = 2;
+pub const FORMAT_VERSION: u32 = 4;
+/// The compiler makes each `super.migrate` that the engine normally replaces depend on this property of `this`. It is true
+/// only in a [`legacy::PendingMigration::SingleCall`].
+pub const BASE_MIGRATION_PROPERTY: &str = "#migrates base classes";
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
 /// The values that [`RUNTIME_MODULE`] exports.
@@ -60,10 +63,8 @@ pub struct Bundle {
     pub root_class: ClassId,
     /// The guards of all classes. A [`GuardId`] is an index into this table.
     pub guards: Vec<Guard>,
-    #[serde(skip)]
     pub schema: Schema,
     /// Whether a package has module-level state, which the engine must reset after each execution.
-    #[serde(skip)]
     pub has_library_state: bool,
 }
 
@@ -122,7 +123,9 @@ pub enum DecodeError {
     #[error("bundle has format_version={format_version}, above {FORMAT_VERSION}; deploy with the cluster's release")]
     UnsupportedVersion { format_version: u32 },
     #[error("bundle is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] ciborium::de::Error<std::io::Error>),
+    #[error("bundle of format 1 to 3 is malformed: {0}")]
+    MalformedLegacy(#[from] postcard::Error),
     #[error("bundle refers to a {kind} that it does not contain")]
     DanglingIndex { kind: &'static str },
 }
@@ -130,6 +133,12 @@ pub enum DecodeError {
 /// Returns the name of the generated prototype method that returns the private field `field_name`.
 pub fn format_reader_name(field_name: &str) -> String {
     format!("#read {field_name}")
+}
+
+/// Returns the name of the generated prototype method that evaluates the initializer of `field_name` in `class_name`.
+/// A class has these methods in initialization order, also for the fields that a subclass overrides.
+pub fn format_initializer_name(class_name: &str, field_name: &str) -> String {
+    format!("#initialize {class_name}.{field_name}")
 }
 
 /// Returns the id of the class named `class_name`: the first four bytes of the name's BLAKE3 hash, little-endian.
@@ -149,54 +158,18 @@ fn split_header(encoded: &[u8]) -> Result<(u32, &[u8]), DecodeError> {
 
 impl Bundle {
     pub fn encode(&self) -> Bytes {
-        let header = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        let Schema { members, messages, has_earlier_format, .. } = &self.schema;
-        let mut encoded = postcard::to_extend(
-            &(
-                self,
-                &self.schema,
-                self.has_library_state,
-                members,
-                messages,
-                has_earlier_format,
-                self.schema.collect_upgrade_details(),
-            ),
-            header,
-        )
-        .expect("writing to a vector cannot fail");
-        if !self.schema.enum_member_origins.is_empty() {
-            encoded = postcard::to_extend(&(ENUM_ORIGINS_MARKER, &self.schema.enum_member_origins), encoded)
-                .expect("writing to a vector cannot fail");
-        }
-        encoded.extend(self.schema.accepts_changed_source.then_some(CHANGED_SOURCE_MARKER));
+        let mut encoded = [*MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
+        ciborium::into_writer(self, &mut encoded).expect("writing to a vector cannot fail");
         encoded.into()
     }
 
     pub fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
-        let (format_version, body) = split_header(encoded)?;
-        if !(1..=FORMAT_VERSION).contains(&format_version) {
-            return Err(DecodeError::UnsupportedVersion { format_version });
-        }
-        let (mut bundle, schema): (Self, _) = postcard::take_from_bytes(body)?;
-        bundle.check_indexes()?;
-        match format_version {
-            1 => bundle.schema.declarations = schema::format_1::derive_declarations(&bundle),
-            2 => (bundle.schema, bundle.has_library_state) = postcard::from_bytes(schema)?,
-            _ => {
-                let (members, messages, has_earlier_format, upgrade_details, mut rest);
-                (
-                    (bundle.schema, bundle.has_library_state, members, messages, has_earlier_format, upgrade_details),
-                    rest,
-                ) = postcard::take_from_bytes(schema)?;
-                if let Some(origins) = rest.strip_prefix(&[ENUM_ORIGINS_MARKER]) {
-                    (bundle.schema.enum_member_origins, rest) = postcard::take_from_bytes(origins)?;
-                }
-                bundle.schema.accepts_changed_source = rest == [CHANGED_SOURCE_MARKER];
-                bundle.schema = Schema { members, messages, has_earlier_format, ..bundle.schema };
-                bundle.schema.set_upgrade_details(upgrade_details);
-            }
-        }
-        bundle.schema.has_earlier_format |= format_version < 3;
+        let bundle: Self = match split_header(encoded)? {
+            (version, body) if legacy::FORMAT_VERSIONS.contains(&version) => legacy::decode_bundle(version, body)?,
+            (1..=FORMAT_VERSION, body) => ciborium::from_reader(body)?,
+            (format_version, _) => return Err(DecodeError::UnsupportedVersion { format_version }),
+        };
+        bundle.check_code_indexes()?;
         let declarations = &bundle.schema.declarations;
         if declarations.len() != bundle.classes.len() || !declarations.iter().all(Declaration::has_valid_indexes) {
             return Err(DecodeError::DanglingIndex { kind: "declaration" });
@@ -225,7 +198,7 @@ impl Bundle {
         &self.guards[id.0 as usize]
     }
 
-    fn check_indexes(&self) -> Result<(), DecodeError> {
+    fn check_code_indexes(&self) -> Result<(), DecodeError> {
         let require = |is_valid: bool, kind| is_valid.then_some(()).ok_or(DecodeError::DanglingIndex { kind });
         let parameter_guards = self
             .classes

@@ -1,5 +1,6 @@
 //! Positions in generated JavaScript, mapped to positions in the TypeScript source.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Module;
@@ -12,9 +13,25 @@ pub struct Position {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
 pub struct SourceMap {
     /// `(generated, source)` pairs in ascending order.
     pub mappings: Vec<(Position, Position)>,
+}
+
+/// The mappings can outweigh the code, so they are stored as one string of varints.
+impl From<SourceMap> for Bytes {
+    fn from(source_map: SourceMap) -> Self {
+        postcard::to_stdvec(&source_map.mappings).expect("writing to a vector cannot fail").into()
+    }
+}
+
+impl TryFrom<Bytes> for SourceMap {
+    type Error = postcard::Error;
+
+    fn try_from(encoded: Bytes) -> Result<Self, Self::Error> {
+        Ok(Self { mappings: postcard::from_bytes(&encoded)? })
+    }
 }
 
 impl SourceMap {

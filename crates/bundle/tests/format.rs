@@ -6,6 +6,7 @@ use vatline_model::{ClassId, DeployNumber};
 const FORMAT_1: &[u8] = include_bytes!("format-1.bin");
 const FORMAT_2: &[u8] = include_bytes!("format-2.bin");
 const FORMAT_3: &[u8] = include_bytes!("format-3.bin");
+const FORMAT_4: &[u8] = include_bytes!("format-4.bin");
 
 /// Returns a bundle with every variant of [`Guard`] in format 2.
 fn create_bundle() -> Bundle {
@@ -46,13 +47,13 @@ fn create_bundle() -> Bundle {
             Guard::AnyReference,
             Guard::Reference { class_name: "Root".into(), classes: vec![id] },
         ],
-        schema: create_schema(),
+        schema: Schema { declarations: vec![Declaration::default()], ..Schema::default() },
         has_library_state: false,
     }
 }
 
-/// Returns a schema with every variant of its enums.
-fn create_schema() -> Schema {
+/// Returns fields with every variant of their enums in format 2.
+fn create_fields() -> Vec<FieldShape> {
     let any = ValueType::new_unknown;
     let fields = [
         (FieldOrigin::Initializer, Content::Value(any())),
@@ -71,80 +72,59 @@ fn create_schema() -> Schema {
         ),
         (FieldOrigin::None, Content::List(any())),
     ];
-    let fields = Vec::from(fields.map(|(origin, content)| FieldShape { name: "#Root.total".into(), origin, content }));
-    let migration = Migration::new("() {}", [("used".into(), 1)].into(), ["assigned".into()].into());
-    let generation = Generation {
-        shapes: vec![Shape { fields: fields[..1].into(), migrations: vec![("Root".into(), migration.clone())] }],
-        undeclared_fields: fields[1..2].into(),
-        format_1_version: Some(2),
-        state: GenerationState::Empty { is_readable: true },
-        converted_fields: ["converted".into()].into(),
-        ..Generation::new(GenerationId(0), vec![("Root".into(), 2)])
+    fields
+        .map(|(origin, content)| FieldShape { name: "#Root.total".into(), origin, content, is_asserted: false })
+        .into()
+}
+
+fn create_history() -> legacy::ClassHistory {
+    let (used_names, assigned_names) = ([("used".into(), 1)].into(), ["assigned".into()].into());
+    let migrations = vec![("Root".into(), legacy::Migration { used_names, assigned_names, flow: None })];
+    let current = legacy::Generation {
+        id: GenerationId(7),
+        versions: vec![("Root".into(), 3)],
+        shapes: Vec::new(),
+        undeclared_fields: Vec::new(),
+        format_1_version: None,
+        state: legacy::GenerationState::Open,
+        converted_fields: [].into(),
+        details: Default::default(),
     };
-    let generations = vec![generation, Generation::new(GenerationId(7), vec![("Root".into(), 3)])];
+    let first = legacy::Generation {
+        id: GenerationId(0),
+        versions: vec![("Root".into(), 2)],
+        shapes: vec![legacy::Shape { fields: create_fields()[..1].into(), migrations }],
+        undeclared_fields: create_fields()[1..2].into(),
+        format_1_version: Some(2),
+        state: legacy::GenerationState::Empty { is_readable: true },
+        converted_fields: ["converted".into()].into(),
+        details: Default::default(),
+    };
+    legacy::ClassHistory {
+        class_name: "Root".into(),
+        declared_version: 4,
+        current: Some(current.id),
+        generations: vec![first, current],
+    }
+}
+
+fn create_approximate_schema(declaration: Declaration, histories: Vec<legacy::ClassHistory>) -> Schema {
+    let legacy =
+        legacy::Schema { histories, has_derived_initializers: true, keeps_base_calls: true, ..Default::default() };
     Schema {
-        declarations: vec![Declaration { fields, declares_version: true, migration: Some(migration) }],
-        histories: vec![ClassHistory {
-            class_name: "Root".into(),
-            declared_version: 4,
-            current: Some(GenerationId(7)),
-            generations,
-        }],
-        has_earlier_format: true,
+        declarations: vec![declaration],
+        precision: Precision::Approximate,
+        legacy: Some(legacy),
         ..Schema::default()
     }
 }
 
-#[test]
-fn format_1_decodes_with_derived_declarations() {
-    let fields = create_schema().declarations[0].fields[..1].into();
-    let schema = Schema {
-        declarations: vec![Declaration { fields, ..Declaration::default() }],
-        histories: Vec::new(),
-        ..create_schema()
-    };
-    assert_eq!(Bundle::decode(FORMAT_1).unwrap(), Bundle { schema, ..create_bundle() });
-}
-
-#[test]
-fn a_template_literal_does_not_end_a_class_of_format_1() {
-    let mut bundle = create_bundle();
-    bundle.modules[0].code =
-        "class Root extends Persistent {\n\tformat() {\n\t\treturn /`/ + `{é${1}\n}`;\n\t}\n\tmigrate() {}\n}".into();
-    let encoded = postcard::to_extend(&bundle, FORMAT_1[..8].to_vec()).unwrap();
-    assert!(Bundle::decode(&encoded).unwrap().schema.declarations[0].migration.is_some());
-}
-
-#[test]
-fn format_2_decodes() {
-    assert_eq!(Bundle::decode(FORMAT_2).unwrap(), create_bundle());
-}
-
-/// Adds every variant of their enums.
-fn add_upgrade_details(schema: &mut Schema) {
-    let uses = [NameUse::Read, NameUse::Mutation, NameUse::Assignment, NameUse::Deletion];
-    let effects =
-        [FieldEffect::SelfAssignment, FieldEffect::Overwrite, FieldEffect::NestedOverwrite, FieldEffect::Deletion];
-    let statements = uses.into_iter().zip(effects).map(|(name_use, effect)| MigrationStatement {
-        hash: hash_sources(["this.total++;"]),
-        own_hash: [3; 8],
-        versions: vec![1..=2],
-        uses: [("total".into(), name_use)].into(),
-        effect: Some((effect, "total".into())),
-        details: Default::default(),
-    });
-    schema.declarations[0].migration.as_mut().unwrap().flow =
-        Some(Flow { statements: statements.collect(), has_unevaluated_condition: true });
-    if let Content::Map { key, .. } = &mut schema.declarations[0].fields[3].content {
-        key.enum_names = [(ValueType::ROOT, ["State".into()].into())].into();
-    }
-    let computed = Initializer::Computed { hash: [1; 8], dependency_hash: [2; 8], used_fields: ["fee".into()].into() };
-    schema.initializers.insert("Root".into(), [("total".into(), computed)].into());
-    let initializer = Initializer::Constant("250".into());
-    let generation = &mut schema.histories[0].generations[0];
-    generation.shapes[0].migrations[0].1.flow = Some(Flow::default());
-    generation.details = GenerationDetails {
-        earlier_initializers: vec![EarlierInitializer {
+fn create_format_3_history() -> legacy::ClassHistory {
+    let mut history = create_history();
+    let (generation, initializer) = (&mut history.generations[0], legacy::Initializer::Constant("250".into()));
+    generation.shapes[0].migrations[0].1.flow = Some(legacy::Flow::default());
+    generation.details = legacy::GenerationDetails {
+        earlier_initializers: vec![legacy::EarlierInitializer {
             field_name: "fee".into(),
             last_deploy: DeployNumber(3),
             initializer,
@@ -154,15 +134,17 @@ fn add_upgrade_details(schema: &mut Schema) {
         stale_properties: [("stale".into(), vec![("tax".into(), GuardId(9), "sum".into())])].into(),
         filled_fields: ["filled".into()].into(),
     };
+    history
 }
 
-#[test]
-fn format_3_is_stable() {
-    let mut bundle = create_bundle();
+fn create_format_3_bundle() -> Bundle {
+    let (mut bundle, mut fields) = (create_bundle(), create_fields());
     bundle.guards.extend([Guard::BigIntLiteral("-1".into()), Guard::new_opaque(&["typeof Price".into()])]);
-    let enum_members = describe_tuple_labels(&["price", "fee"]).into_iter().collect();
-    let details = MemberDetails { is_refined: true, is_asserted: false, is_ambient: true, enum_members };
-    bundle.schema.members.insert(("Root".into(), "pay".into()), details);
+    if let Content::Map { key, .. } = &mut fields[3].content {
+        key.enum_names = [(ValueType::ROOT, ["State".into()].into())].into();
+    }
+    let parameter_enum_members =
+        [("pay".into(), describe_tuple_labels(&["price", "fee"]).into_iter().collect())].into();
     let signature = EarlierSignature {
         messages: MessageFilter {
             class: bundle.root_class,
@@ -173,19 +155,91 @@ fn format_3_is_stable() {
         is_drained: true,
         misreading: Some("moves".into()),
     };
-    bundle.schema.messages = MessageHistory { has_senders: true, signatures: vec![signature] };
-    add_upgrade_details(&mut bundle.schema);
-    assert_eq!(bundle.encode(), FORMAT_3);
-    assert_eq!(Bundle::decode(FORMAT_3).unwrap(), bundle);
+    let computed =
+        legacy::Initializer::Computed { hash: [1; 8], dependency_hash: [2; 8], used_fields: ["fee".into()].into() };
+    bundle.schema = Schema {
+        declarations: vec![Declaration { fields, declares_version: true, has_migration: true, parameter_enum_members }],
+        precision: Precision::TypesOnly,
+        messages: MessageHistory { has_senders: true, signatures: vec![signature] },
+        legacy: Some(legacy::Schema {
+            histories: vec![create_format_3_history()],
+            initializers: [("Root".into(), [("total".into(), computed)].into())].into(),
+            keeps_base_calls: true,
+            ..Default::default()
+        }),
+        ..Schema::default()
+    };
+    bundle
+}
+
+#[test]
+fn format_1_decodes_with_derived_declarations() {
+    let declaration = Declaration { fields: create_fields()[..1].into(), ..Declaration::default() };
+    let schema = create_approximate_schema(declaration, Vec::new());
+    assert_eq!(Bundle::decode(FORMAT_1).unwrap(), Bundle { schema, ..create_bundle() });
+}
+
+#[test]
+fn a_template_literal_does_not_end_a_class_of_format_1() {
+    let code = "class Root extends Persistent {\n\tformat() {\n\t\treturn /`/ + `{é${1}\n}`;\n\t}\n\tmigrate() {}\n}";
+    let [stored_code, code] = ["export {};", code].map(|code| postcard::to_stdvec(code).unwrap());
+    let index = FORMAT_1.windows(stored_code.len()).position(|window| window == stored_code).unwrap();
+    let encoded = [&FORMAT_1[..index], &code, &FORMAT_1[index + stored_code.len()..]].concat();
+    assert!(Bundle::decode(&encoded).unwrap().schema.declarations[0].has_migration);
+}
+
+#[test]
+fn format_2_decodes() {
+    let declaration =
+        Declaration { fields: create_fields(), declares_version: true, has_migration: true, ..Declaration::default() };
+    let schema = create_approximate_schema(declaration, vec![create_history()]);
+    assert_eq!(Bundle::decode(FORMAT_2).unwrap(), Bundle { schema, ..create_bundle() });
+}
+
+#[test]
+fn format_3_decodes() {
+    // The fixture says that an earlier compiler produced its code.
+    let mut expected = create_format_3_bundle();
+    let legacy = expected.schema.legacy.as_mut().unwrap();
+    (legacy.initializers, legacy.has_derived_initializers) = ([].into(), true);
+    expected.schema.precision = Precision::Approximate;
+    assert_eq!(Bundle::decode(FORMAT_3).unwrap(), expected);
+}
+
+#[test]
+fn format_4_decodes() {
+    let mut bundle = create_format_3_bundle();
+    let create_generation = |id| Generation { id: GenerationId(id), versions: vec![("Root".into(), id)] };
+    let conversion = Conversion {
+        generation: create_generation(1),
+        fields: create_fields(),
+        is_approximate: true,
+        initialized_fields: ["new".into()].into(),
+        steps: vec![("Root".into(), 1)],
+        removed_fields: ["old".into()].into(),
+        checked_fields: [("new".into(), FieldCheck::AllowsUndeclared), ("total".into(), FieldCheck::Exact)].into(),
+    };
+    let legacy = LegacyConversion { generations: vec![GenerationId(0)], checked_fields: ["total".into()].into() };
+    for (class_name, source) in [("Root", Source::Generation(conversion)), ("Item", Source::Legacy(legacy))] {
+        let (retyped_collections, stale_paths) = (["sales".into()].into(), ["total.tax".into()].into());
+        let generations =
+            ClassGenerations { target: create_generation(2), source: Some(source), retyped_collections, stale_paths };
+        bundle.schema.generations.insert(class_name.into(), generations);
+    }
+    bundle.schema.enumerations = vec![Enumeration::from_tuple_labels(&["price", "fee"], "app.ts Pair".into())];
+    bundle.schema.source_enumerations = vec![Enumeration::from_tuple_labels(&["fee", "price"], "app.ts Pair".into())];
+    bundle.schema.removed_classes = ["Ticket".into()].into();
+    assert_eq!(Bundle::decode(FORMAT_4).unwrap(), bundle);
+    assert_eq!(Bundle::decode(&bundle.encode()).unwrap(), bundle);
 }
 
 #[test]
 fn malformed_bundles_are_refused() {
-    for encoded in [FORMAT_1, FORMAT_2, FORMAT_3] {
+    for encoded in [FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4] {
         assert!((0..encoded.len()).all(|length| Bundle::decode(&encoded[..length]).is_err()));
     }
-    let newer = [b"VATB\x04\0\0\0", &FORMAT_1[8..]].concat();
-    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 4 })));
+    let newer = [b"VATB\x05\0\0\0", &FORMAT_1[8..]].concat();
+    assert!(matches!(Bundle::decode(&newer), Err(DecodeError::UnsupportedVersion { format_version: 5 })));
     for (kind, bundle) in [
         ("guard", Bundle { guards: vec![Guard::Any], ..create_bundle() }),
         ("module", Bundle { modules: Vec::new(), ..create_bundle() }),

@@ -37,9 +37,7 @@ impl<'a> PersistentClass<'a> {
         for (_, class) in self.lineage.iter().rev() {
             let class_name = get_class_name(class);
             let parameters = list_parameter_properties(class).filter_map(|parameter| {
-                let name = parameter.pattern.get_identifier_name()?.to_string();
-                let initializer = get_literal_default(parameter).map(|_| format_initializer_name(class_name, &name));
-                Some(Field { name, initializer })
+                Some(Field { name: parameter.pattern.get_identifier_name()?.to_string(), initializer: None })
             });
             let declared = list_fields(class).filter(|field| is_stored_field(field)).filter_map(|field| {
                 let name = get_member_name(class_name, &field.key)?;
@@ -169,14 +167,11 @@ pub(crate) fn is_stored_field(field: &PropertyDefinition) -> bool {
     !field.r#static && !field.declare && !field.r#type.is_abstract()
 }
 
-/// Returns the default value of a parameter property if it is a literal, and can therefore initialize a new field.
-pub(crate) fn get_literal_default<'a, 'b>(parameter: &'b FormalParameter<'a>) -> Option<&'b Expression<'a>> {
-    parameter.initializer.as_deref().filter(|value| match value.get_inner_expression() {
-        Expression::ArrayExpression(array) => array.elements.is_empty(),
-        Expression::ObjectExpression(object) => object.properties.is_empty(),
-        Expression::UnaryExpression(unary) => unary.argument.is_literal(),
-        value => value.is_literal(),
-    })
+/// Iterates over the name and the initializer of each field that `class` itself declares with one. The default of a
+/// parameter property is none, because a constructor's caller can replace it.
+pub(crate) fn list_initializers<'a, 'b>(class: &'b Class<'a>) -> impl Iterator<Item = (String, &'b Expression<'a>)> {
+    let fields = list_fields(class).filter(|field| is_stored_field(field));
+    fields.filter_map(|field| Some((get_member_name(get_class_name(class), &field.key)?, field.value.as_ref()?)))
 }
 
 /// Returns the property name of a class member, or `None` if it is computed.

@@ -7,12 +7,12 @@ use oxc::{
     ast_visit::{Visit, walk},
     span::GetSpan,
 };
-use vatline_bundle::{Bound, hash_sources};
+use vatline_bundle::Bound;
 
 use crate::{
     classes::PersistentClass,
     graph::{Definition, Graph},
-    name_uses::{Code, NameCollector},
+    name_uses::{Code, NameCollector, hash_sources},
     shapes::evaluate_number,
     syntax::list_methods,
 };

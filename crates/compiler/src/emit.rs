@@ -4,7 +4,7 @@
 //! stored private field and [`blocking`] variant, exports the persistent classes, and passes every other top-level
 //! value to the engine's `__harden`, which freezes it deeply, or to `__hardenData`, which spares a library's objects.
 
-use std::{collections::BTreeMap, fmt::Write, path::Path};
+use std::{fmt::Write, path::Path};
 
 use oxc::{
     allocator::{Allocator, CloneIn},
@@ -20,14 +20,12 @@ use vatline_bundle::{Module, Position, SourceMap, format_initializer_name, forma
 
 use crate::{
     CompileError, blocking,
-    classes::{ClassTable, PersistentClass, format_private_name, get_class_name, is_stored_field},
+    classes::{ClassTable, format_private_name, get_class_name, is_stored_field, list_initializers},
     corrections,
     diagnostics::Report,
     graph::{Definition, Graph, Meaning, SourceModule},
-    initializers::list_initializers,
     libraries::{holds_library_value, list_own_containers},
     migrations::{CallRemover, find_repeated_migrations},
-    super_arguments::{SuperArgument, find_super_argument},
     syntax::{SpanEraser, instantiate_template, list_fields},
 };
 
@@ -66,7 +64,7 @@ fn emit_module<'a>(
     let mut rewriter = ClassRewriter {
         allocator: &allocator,
         builder: AstBuilder::new(&allocator),
-        super_arguments: classes.map(|class| (class.declaration.span, list_super_arguments(graph, class))).collect(),
+        persistent_spans: classes.map(|class| class.declaration.span).collect(),
         allows_variants: blocking::allows_variants(module),
         has_variants: false,
     };
@@ -203,25 +201,11 @@ fn append_epilogue<'a>(
     Ok(())
 }
 
-/// Returns each constant that `class` passes to an inherited parameter property, after the name of the initializer method
-/// that it overrides.
-fn list_super_arguments<'a>(graph: &Graph<'a>, class: &PersistentClass<'a>) -> Vec<(String, String)> {
-    let mut arguments = Vec::new();
-    for (owner_index, (_, owner)) in class.lineage.iter().enumerate().skip(1) {
-        for (name, _) in list_initializers(owner) {
-            if let Some(SuperArgument::Constant(source)) = find_super_argument(graph, class, owner_index, &name) {
-                arguments.push((format_initializer_name(get_class_name(owner), &name), source));
-            }
-        }
-    }
-    arguments
-}
-
 struct ClassRewriter<'a> {
     allocator: &'a Allocator,
     builder: AstBuilder<'a>,
-    /// The result of [`list_super_arguments`] for each persistent class, by its span.
-    super_arguments: BTreeMap<Span, Vec<(String, String)>>,
+    /// Those of the persistent classes.
+    persistent_spans: Vec<Span>,
     allows_variants: bool,
     has_variants: bool,
 }
@@ -263,17 +247,14 @@ impl<'a> ClassRewriter<'a> {
         let class_name = get_class_name(class);
         let initializers = list_initializers(class)
             .map(|(name, value)| self.make_method(&format_initializer_name(class_name, &name), value));
-        let overrides = self.super_arguments[&class.span].iter().map(|(name, source)| {
-            self.make_method(name, &instantiate_template(self.allocator, self.allocator.alloc_str(source), []))
-        });
-        let initializers: Vec<_> = initializers.chain(overrides).collect();
+        let initializers: Vec<_> = initializers.collect();
         class.body.body.extend(initializers);
     }
 }
 
 impl<'a> VisitMut<'a> for ClassRewriter<'a> {
     fn visit_class(&mut self, class: &mut Class<'a>) {
-        if self.super_arguments.contains_key(&class.span) {
+        if self.persistent_spans.contains(&class.span) {
             self.has_variants |= self.allows_variants && blocking::add_variants(self.allocator, class);
             self.add_initializers(class);
             self.add_readers(class);

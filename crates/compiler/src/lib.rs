@@ -4,7 +4,7 @@
 //! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
 //! 2. `module_state`, `persistence` and `lost_updates` refuse code that cannot work. `failure_handlers` warns.
 //! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
-//! 4. `shapes` and `migrations` describe what each class stores and migrates, which a deploy compares.
+//! 4. `shapes` describes what each class stores, which a deploy compares.
 //! 5. `emit` removes the types and generates JavaScript.
 //!
 //! The compiler does not check types, and it never runs application code.
@@ -18,20 +18,15 @@ mod emit;
 mod failure_handlers;
 mod graph;
 mod guards;
-mod initializers;
 mod libraries;
 mod lost_updates;
-mod migration_variables;
 mod migrations;
 mod module_state;
 mod name_uses;
 mod persistence;
-mod remote_dependencies;
 mod shapes;
 mod sources;
-mod super_arguments;
 mod syntax;
-mod version_conditions;
 
 use std::path::{Path, PathBuf};
 

@@ -1,4 +1,7 @@
 //! Collects the names in some code of a class, and in the methods, functions and constants that it can reach.
+//!
+//! Stored bundles have the hash of that code for each computed bound of a `Counter`. So a change of the sources that are
+//! collected, or of their order, makes the next deploy of an unchanged bound need a migration.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,33 +9,24 @@ use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     span::{GetSpan, Span},
-    syntax::{scope::ScopeFlags, symbol::SymbolId},
+    syntax::{constant_value::ConstantValue, scope::ScopeFlags},
 };
-use vatline_bundle::{NameUse, hash_sources};
 
 use crate::{
     classes::{PersistentClass, format_private_name, get_class_name, get_member_name, get_property_name},
     graph::{Definition, Graph},
-    initializers::print_enum_member,
     migrations::has_versioned_ancestor,
     syntax::{list_fields, list_methods},
 };
 
-/// The members of counters, collections and arrays that only read them.
-const READING_MEMBERS: [&str; 8] = ["get", "getLength", "getSize", "has", "length", "scan", "size", "slice"];
 /// The keys of the dependencies that belong to a whole module. No code has an empty span.
 const STATEMENTS_SPAN: Span = Span::new(0, 0);
 const INITIALIZERS_SPAN: Span = Span::new(2, 2);
 const EXPORTS_SPAN: Span = Span::new(1, 1);
 /// The methods that JavaScript calls although no code names them.
 const IMPLICIT_METHODS: [&str; 4] = ["constructor", "toJSON", "toString", "valueOf"];
-/// The methods of counters, collections, arrays, maps and sets that change them.
-const WRITING_METHODS: [&str; 13] =
-    ["add", "append", "clear", "delete", "fill", "pop", "push", "set", "setTime", "shift", "sort", "splice", "unshift"];
 /// The functions of `Object` and `Reflect` that write the properties that their arguments name.
 const WRITING_FUNCTIONS: [&str; 5] = ["assign", "defineProperties", "defineProperty", "deleteProperty", "set"];
-/// The exports of the runtime that have an effect outside the fields of the object.
-const EXTERNAL_FUNCTIONS: [&str; 6] = ["create", "destroy", "replaceRef", "revoke", "send", "tryCall"];
 
 #[derive(Clone, Copy)]
 pub(crate) enum Code<'a> {
@@ -53,25 +47,15 @@ impl GetSpan for Code<'_> {
 
 #[derive(Default)]
 pub(crate) struct Names<'a> {
-    /// The strongest use of each property name and string.
-    pub uses: BTreeMap<String, NameUse>,
-    /// The keys of `uses`, and the names in the helper classes and modules that the code reaches.
-    pub reachable_names: BTreeSet<String>,
+    /// The properties that the code assigns or deletes, of `this` or of a variable.
+    pub assigned_names: BTreeSet<String>,
     /// That of the code, and of all that it reaches.
     pub sources: Vec<&'a str>,
     /// Of the enum members that it reaches. The other members can change freely.
     enum_values: Vec<String>,
     pub has_this: bool,
-    /// The strongest use of each variable in the code itself, and in the local functions that it reaches.
-    pub variable_uses: BTreeMap<SymbolId, NameUse>,
     /// Whether the code writes a property whose name it computes.
     pub has_computed_write: bool,
-    /// Those of [`EXTERNAL_FUNCTIONS`] that it uses.
-    pub external_functions: BTreeSet<&'a str>,
-    /// The callees of its method calls outside libraries, each with the index of its module.
-    pub callees: Vec<(usize, &'a MemberExpression<'a>)>,
-    /// The classes that it uses as values.
-    pub classes: Vec<&'a Class<'a>>,
 }
 
 impl Names<'_> {
@@ -79,6 +63,12 @@ impl Names<'_> {
     pub fn hash_dependencies(&self) -> [u8; 8] {
         hash_sources(self.sources.iter().copied().chain([&*self.enum_values.join(",")]))
     }
+}
+
+/// Returns a hash of `sources` that does not depend on whitespace.
+pub(crate) fn hash_sources<'a>(sources: impl IntoIterator<Item = &'a str>) -> [u8; 8] {
+    let hash = blake3::hash(sources.into_iter().flat_map(str::split_whitespace).collect::<String>().as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
 #[derive(Clone, Copy)]
@@ -106,25 +96,15 @@ enum Dependency<'a> {
 }
 
 pub(crate) struct NameCollector<'a, 'b> {
-    /// The functions that local variables hold, by name. They count where the variable is used.
-    pub local_functions: &'b [(&'a str, Code<'a>)],
-    /// The statements and expressions to omit.
-    pub unreachable_spans: &'b [Span],
     graph: &'b Graph<'a>,
     class: &'b PersistentClass<'a>,
-    /// The module of `local_functions` and `unreachable_spans`.
-    first_module_index: usize,
     location: Location<'a>,
     pending_code: Vec<(Location<'a>, Code<'a>)>,
     visited_spans: BTreeSet<(usize, Span)>,
-    /// The classes, enums, modules and destructured constants that the code names. They add sources, but no uses of fields.
+    /// The classes, enums, modules and destructured constants that the code names. They only add sources.
     definitions: BTreeMap<(usize, Span), Dependency<'a>>,
-    /// That of a property in the expression that is being visited.
-    current_use: NameUse,
-    /// Whether the code writes a property whose name it computes.
-    has_computed_write: bool,
-    /// Whether the code that is being visited counts for [`Names::variable_uses`].
-    is_local_code: bool,
+    /// The property names and strings in the visited code.
+    used_names: BTreeSet<String>,
     names: Names<'a>,
 }
 
@@ -136,18 +116,13 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         (module_index, owner): (usize, &'a Class<'a>),
     ) -> Self {
         Self {
-            local_functions: &[],
-            unreachable_spans: &[],
             graph,
             class,
-            first_module_index: module_index,
             location: Location { module_index, class_name: get_class_name(owner) },
             pending_code: Vec::new(),
             visited_spans: BTreeSet::new(),
             definitions: BTreeMap::new(),
-            current_use: NameUse::Mutation,
-            has_computed_write: false,
-            is_local_code: false,
+            used_names: BTreeSet::new(),
             names: Names::default(),
         }
     }
@@ -155,11 +130,9 @@ impl<'a, 'b> NameCollector<'a, 'b> {
     pub fn collect_names(mut self, code: Code<'a>) -> Names<'a> {
         self.pending_code.push((self.location, code));
         self.visit_pending_code();
-        if self.has_computed_write {
-            self.names.uses.values_mut().for_each(|name_use| *name_use = NameUse::Deletion);
-        }
-        let (uses, has_this) = (self.names.uses.clone(), self.names.has_this);
-        if uses.contains_key("constructor") {
+        let Names { has_this, has_computed_write, .. } = self.names;
+        let assigned_names = std::mem::take(&mut self.names.assigned_names);
+        if self.used_names.contains("constructor") {
             self.add_class(self.class.module_index, self.class.declaration);
         }
         let mut source_count = 0;
@@ -169,13 +142,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
             }
             self.visit_pending_code();
         }
-        Names {
-            uses,
-            reachable_names: self.names.uses.into_keys().collect(),
-            has_this,
-            has_computed_write: self.has_computed_write,
-            ..self.names
-        }
+        Names { assigned_names, has_this, has_computed_write, ..self.names }
     }
 
     /// Returns false if the source has been added before.
@@ -191,17 +158,15 @@ impl<'a, 'b> NameCollector<'a, 'b> {
                 continue;
             }
             self.location = location;
-            self.is_local_code = self.names.sources.len() == 1 || self.is_omitted(code.span());
             match code {
                 Code::Function(function) => self.visit_function(function, ScopeFlags::Function),
                 Code::Statement(statement) => self.visit_statement(statement),
-                Code::Expression(value) => self.visit_reachable_expression(value),
+                Code::Expression(value) => self.visit_expression(value),
             }
         }
     }
 
     fn add_class(&mut self, module_index: usize, class: &'a Class<'a>) {
-        self.names.classes.push(class);
         let lineage = self.graph.find_persistent_lineage(module_index, class);
         let is_persistent = lineage.is_some();
         for (index, class) in lineage.unwrap_or_else(|| vec![(module_index, class)]) {
@@ -304,7 +269,7 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         let location = Location { module_index, class_name: get_class_name(class) };
         let is_named = |key: &PropertyKey| {
             get_member_name(location.class_name, key)
-                .is_none_or(|name| self.names.uses.contains_key(&name) || IMPLICIT_METHODS.contains(&&*name))
+                .is_none_or(|name| self.used_names.contains(&name) || IMPLICIT_METHODS.contains(&&*name))
         };
         let fields = list_fields(class).filter(|field| match field.r#static {
             true => is_named(&field.key) && !(is_persistent && field.key.is_specific_static_name("version")),
@@ -320,12 +285,6 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         self.pending_code.extend(members.map(|code| (location, code)));
     }
 
-    fn is_omitted(&self, span: Span) -> bool {
-        self.location.module_index == self.first_module_index
-            && (self.unreachable_spans.contains(&span)
-                || self.local_functions.iter().any(|(_, code)| code.span() == span))
-    }
-
     fn queue_methods(&mut self, module_index: usize, class: &'a Class<'a>, name: &str) {
         let location = Location { module_index, class_name: get_class_name(class) };
         let methods = list_methods(class)
@@ -333,56 +292,55 @@ impl<'a, 'b> NameCollector<'a, 'b> {
         self.pending_code.extend(methods.map(|method| (location, Code::Function(&method.value))));
     }
 
-    fn add_name(&mut self, name: &str, name_use: NameUse) {
-        if let Some(previous) = self.names.uses.get_mut(name) {
-            *previous = name_use.max(*previous);
+    fn add_name(&mut self, name: &str) {
+        if !self.used_names.insert(name.to_owned()) {
             return;
         }
-        self.names.uses.insert(name.to_owned(), name_use);
         // The engine calls the `migrate` of an ancestor with a version, and only when that version rises.
         if name != "constructor" && (name != "migrate" || !has_versioned_ancestor(self.class)) {
             self.class.lineage.iter().for_each(|&(module_index, class)| self.queue_methods(module_index, class, name));
         }
     }
 
-    /// Adds the name of `member`, unless its object is itself a property, and so is not `this`.
-    fn add_member(&mut self, member: Option<&MemberExpression<'a>>, name_use: NameUse) {
-        let member = member.filter(|member| !member.object().get_inner_expression().is_member_expression());
-        if let Some(name) = member.and_then(|member| get_property_name(self.location.class_name, member)) {
-            self.add_name(&name, name_use);
+    /// Adds and returns the name of `member`, unless its object is itself a property, and so is not `this`.
+    fn add_member(&mut self, member: &MemberExpression<'a>) -> Option<String> {
+        let name = get_property_name(self.location.class_name, member).filter(|_| !is_nested(member))?;
+        self.add_name(&name);
+        Some(name)
+    }
+
+    fn add_write(&mut self, member: &MemberExpression<'a>) {
+        match self.add_member(member) {
+            Some(name) => drop(self.names.assigned_names.insert(name)),
+            None => self.names.has_computed_write |= !is_nested(member),
         }
     }
 
-    /// Adds the name of the outermost property that contains the written `member`.
-    fn add_nested_write(&mut self, member: Option<&MemberExpression<'a>>) {
-        let path =
-            std::iter::successors(member, |member| member.object().get_inner_expression().as_member_expression());
-        let root = path.clone().last().and_then(|member| member.object().get_identifier_reference());
-        root.into_iter().for_each(|variable| self.add_reference(variable, NameUse::NestedWrite));
-        self.add_member(path.skip(1).last(), NameUse::NestedWrite);
-    }
-
-    fn add_reference(&mut self, identifier: &IdentifierReference, name_use: NameUse) {
-        let scoping = &self.graph.modules[self.location.module_index].scoping;
-        if let Some(reference) = identifier.reference_id.get().map(|id| scoping.get_reference(id)) {
-            self.add_variable(reference.symbol_id(), if reference.is_write() { NameUse::Assignment } else { name_use });
+    /// Returns the value of `member` as JavaScript, or `None` unless it is a constant member of an enum.
+    fn print_enum_member(&self, member: &StaticMemberExpression<'a>) -> Option<String> {
+        let object = self.graph.resolve_expression(self.location.module_index, &member.object)?;
+        let Definition::Enum(index, declaration) = object else { return None };
+        let scoping = &self.graph.modules[index].scoping;
+        let symbol = scoping.get_binding(declaration.body.scope_id.get()?, member.property.name.as_str().into())?;
+        match scoping.get_enum_member_value(symbol)? {
+            ConstantValue::Number(number) => (!number.is_nan()).then(|| number.to_string().replace("inf", "Infinity")),
+            ConstantValue::String(text) => Some(format!("\"{}\"", text.escape_default())),
         }
     }
+}
 
-    fn add_variable(&mut self, symbol: Option<SymbolId>, name_use: NameUse) {
-        if let Some(symbol) = symbol.filter(|_| self.is_local_code) {
-            let previous = self.names.variable_uses.entry(symbol).or_insert(name_use);
-            *previous = name_use.max(*previous);
-        }
-    }
+fn is_container(value: &Expression) -> bool {
+    matches!(value, Expression::ObjectExpression(_) | Expression::ArrayExpression(_) | Expression::NewExpression(_))
+}
 
-    fn visit_with_use(&mut self, name_use: NameUse, visit: impl FnOnce(&mut Self)) {
-        let outer_use = std::mem::replace(&mut self.current_use, name_use);
-        visit(self);
-        self.current_use = outer_use;
-    }
+fn is_nested(member: &MemberExpression) -> bool {
+    member.object().get_inner_expression().is_member_expression()
+}
 
-    fn visit_reachable_expression(&mut self, expression: &Expression<'a>) {
+impl<'a> Visit<'a> for NameCollector<'a, '_> {
+    fn visit_ts_type(&mut self, _: &TSType<'a>) {}
+
+    fn visit_expression(&mut self, expression: &Expression<'a>) {
         let resolve = |expression| self.graph.resolve_expression(self.location.module_index, expression);
         match (resolve(expression), expression) {
             (Some(definition), _) if definition.get_module_index().is_some() => {
@@ -394,128 +352,51 @@ impl<'a, 'b> NameCollector<'a, 'b> {
                     return;
                 }
             }
-            (Some(Definition::Runtime(name)), _) if EXTERNAL_FUNCTIONS.contains(&name) => {
-                self.names.external_functions.insert(name);
-            }
-            (_, Expression::StaticMemberExpression(member))
-                if let Some(value) = print_enum_member(self.graph, self.location.module_index, member) =>
-            {
+            (_, Expression::StaticMemberExpression(member)) if let Some(value) = self.print_enum_member(member) => {
                 self.names.enum_values.push(value);
-                return self.add_member(expression.as_member_expression(), self.current_use);
-            }
-            (_, Expression::Identifier(identifier)) if self.location.module_index == self.first_module_index => {
-                let functions = self.local_functions.iter().filter(|(name, _)| identifier.name == *name);
-                self.pending_code.extend(functions.map(|&(_, code)| (self.location, code)));
+                self.add_member(expression.to_member_expression());
+                return;
             }
             (_, Expression::StaticMemberExpression(member)) => match resolve(&member.object) {
                 Some(Definition::Class(index, class)) => self.queue_methods(index, class, &member.property.name),
                 Some(Definition::Global("Object" | "Reflect")) => {
-                    self.has_computed_write |= WRITING_FUNCTIONS.contains(&member.property.name.as_str())
+                    self.names.has_computed_write |= WRITING_FUNCTIONS.contains(&member.property.name.as_str())
                 }
                 _ => {}
             },
             (_, Expression::UnaryExpression(unary)) if unary.operator == UnaryOperator::Delete => {
-                self.add_write(unary.argument.get_member_expr(), NameUse::Deletion);
+                unary.argument.get_member_expr().into_iter().for_each(|member| self.add_write(member));
             }
             _ => {}
         }
-        let name_use = match expression {
-            Expression::BinaryExpression(_) => NameUse::Read,
-            _ if expression.is_function() => NameUse::Mutation,
-            _ => self.current_use,
-        };
-        self.visit_with_use(name_use, |collector| walk::walk_expression(collector, expression));
-    }
-
-    fn add_write(&mut self, member: Option<&MemberExpression<'a>>, name_use: NameUse) {
-        self.has_computed_write |= member.is_some_and(|member| {
-            get_property_name("", member).is_none() && !member.object().get_inner_expression().is_member_expression()
-        });
-        self.add_member(member, name_use);
-        self.add_nested_write(member);
-    }
-}
-
-pub(crate) fn is_container(value: &Expression) -> bool {
-    matches!(value, Expression::ObjectExpression(_) | Expression::ArrayExpression(_) | Expression::NewExpression(_))
-}
-
-impl<'a> Visit<'a> for NameCollector<'a, '_> {
-    fn visit_ts_type(&mut self, _: &TSType<'a>) {}
-
-    fn visit_statement(&mut self, statement: &Statement<'a>) {
-        if !self.is_omitted(statement.span()) {
-            walk::walk_statement(self, statement);
-        }
-    }
-
-    fn visit_expression(&mut self, expression: &Expression<'a>) {
-        if !self.is_omitted(expression.span()) {
-            self.visit_reachable_expression(expression);
-        }
-    }
-
-    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
-        let module_index = self.location.module_index;
-        if !self.graph.modules[module_index].is_library {
-            let callee = self.alloc(call).callee.get_member_expr();
-            self.names.callees.extend(callee.map(|callee| (module_index, callee)));
-        }
-        walk::walk_call_expression(self, call);
+        walk::walk_expression(self, expression);
     }
 
     fn visit_this_expression(&mut self, _: &ThisExpression) {
         self.names.has_this = true;
     }
 
-    fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
-        self.add_reference(identifier, self.current_use);
-    }
-
-    fn visit_binding_identifier(&mut self, identifier: &BindingIdentifier<'a>) {
-        self.add_variable(identifier.symbol_id.get(), NameUse::Assignment);
-    }
-
     fn visit_identifier_name(&mut self, identifier: &IdentifierName<'a>) {
-        self.add_name(&identifier.name, NameUse::Read);
+        self.add_name(&identifier.name);
     }
 
     fn visit_string_literal(&mut self, literal: &StringLiteral<'a>) {
-        self.add_name(&literal.value, self.current_use);
+        self.add_name(&literal.value);
     }
 
     fn visit_private_identifier(&mut self, identifier: &PrivateIdentifier<'a>) {
-        self.add_name(&format_private_name(self.location.class_name, &identifier.name), NameUse::Read);
-    }
-
-    fn visit_binding_property(&mut self, property: &BindingProperty<'a>) {
-        if let PropertyKey::StaticIdentifier(identifier) = &property.key {
-            self.add_name(&identifier.name, NameUse::Mutation);
-        }
-        walk::walk_binding_property(self, property);
+        self.add_name(&format_private_name(self.location.class_name, &identifier.name));
     }
 
     fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
-        self.add_member(Some(member), self.current_use);
-        if member.static_property_name().is_some_and(|name| WRITING_METHODS.contains(&name)) {
-            self.add_nested_write(Some(member));
-        }
-        let is_read = member.static_property_name().is_some_and(|name| READING_MEMBERS.contains(&name));
-        let name_use = if is_read { NameUse::Read } else { self.current_use };
-        self.visit_with_use(name_use, |collector| walk::walk_member_expression(collector, member));
-    }
-
-    fn visit_assignment_expression(&mut self, assignment: &AssignmentExpression<'a>) {
-        self.visit_assignment_target(&assignment.left);
-        // A variable can become an alias.
-        let name_use = if assignment.left.is_member_expression() { NameUse::Read } else { self.current_use };
-        self.visit_with_use(name_use, |collector| collector.visit_expression(&assignment.right));
+        self.add_member(member);
+        walk::walk_member_expression(self, member);
     }
 
     fn visit_simple_assignment_target(&mut self, target: &SimpleAssignmentTarget<'a>) {
         let member = target.as_member_expression().or_else(|| target.get_expression()?.get_member_expr());
         let Some(member) = member else { return walk::walk_simple_assignment_target(self, target) };
-        self.add_write(Some(member), NameUse::Assignment);
-        self.visit_with_use(NameUse::Mutation, |collector| walk::walk_member_expression(collector, member));
+        self.add_write(member);
+        walk::walk_member_expression(self, member);
     }
 }

@@ -1,27 +1,24 @@
 //! Describes what the objects of a class store, so that a deploy can compare it with what earlier code stored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use oxc::{
     ast::ast::*,
     ast_visit::{Visit, walk},
     syntax::scope::ScopeFlags,
 };
-use vatline_bundle::{
-    Content, Declaration, EnumMemberOrigin, FieldOrigin, FieldShape, Guard, MemberDetails, NameUse, Schema, ValueType,
-};
+use vatline_bundle::{Content, Declaration, EnumMembers, FieldOrigin, FieldShape, Guard, Schema, ValueType};
 
 use crate::{
     classes::{
-        ClassTable, PersistentClass, get_class_name, get_literal_default, get_member_name, get_property_name,
-        is_stored_field,
+        ClassTable, PersistentClass, get_class_name, get_member_name, get_property_name, is_stored_field,
+        list_initializers,
     },
     counter_bounds::BoundDescriber,
     diagnostics::Report,
-    graph::{Definition, Graph},
+    graph::Graph,
     guards::{GuardBuilder, Variable},
-    initializers::{describe_initializers, list_initializers},
-    migrations::{declares_version, describe_migration},
+    migrations::{declares_version, has_migration},
     name_uses::{Code, NameCollector, Names},
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
@@ -30,65 +27,34 @@ use crate::{
 const MAX_BOUND_DEPTH: usize = 12;
 
 pub(crate) fn describe_schema<'a>(graph: &Graph<'a>, table: &ClassTable<'a>, report: &mut Report) -> Schema {
-    let mut schema = Schema::default();
-    for class in &table.classes {
-        let mut details = BTreeMap::new();
-        for (name, (owner, function)) in class.find_callable_methods() {
-            let mut builder = GuardBuilder::new(graph, table, report);
-            builder.enter_class(class);
-            builder.describe_method(name.clone(), owner, function);
-            builder.finish();
-            details.insert(
-                name,
-                MemberDetails {
-                    is_refined: builder.is_refined,
-                    enum_members: builder.enum_members,
-                    ..MemberDetails::default()
-                },
-            );
-        }
-        let declaration = describe_class(graph, table, class, &mut details, report);
-        schema.initializers.insert(class.name.to_owned(), describe_initializers(graph, class, &declaration.fields));
-        schema.declarations.push(declaration);
-        details.retain(|_, details| *details != MemberDetails::default());
-        schema.members.extend(details.into_iter().map(|(name, details)| ((class.name.to_owned(), name), details)));
+    Schema {
+        declarations: table.classes.iter().map(|class| describe_class(graph, table, class, report)).collect(),
+        enumerations: GuardBuilder::new(graph, table, report).describe_enumerations(),
+        ..Schema::default()
     }
-    schema.enum_member_origins = describe_enum_origins(graph, &schema);
-    schema
 }
 
-/// Returns [`Schema::enum_member_origins`] for the members that the fields and methods of `schema` use.
-fn describe_enum_origins(graph: &Graph, schema: &Schema) -> BTreeMap<String, EnumMemberOrigin> {
-    let fields = schema.declarations.iter().flat_map(|declaration| &declaration.fields);
-    let used_names: BTreeSet<_> = (fields.flat_map(|field| field.content.list_types()))
-        .flat_map(|value_type| value_type.enum_members.keys())
-        .chain(schema.members.values().flat_map(|details| details.enum_members.keys()))
-        .collect();
-    let mut origins = BTreeMap::new();
-    for module in &graph.modules {
-        for (_, definition) in module.list_definitions() {
-            let Definition::Enum(_, declaration) = definition else { continue };
-            let origin = EnumMemberOrigin {
-                is_merged: module.iter_merged_enums(declaration).any(|part| part.span.start < declaration.span.start),
-                is_ambient: declaration.declare || module.file.source_type.is_typescript_definition(),
-                is_type_only: !module.has_code,
-            };
-            for member in &declaration.body.members {
-                let name = format!("{}.{}", declaration.id.name, member.id.static_name());
-                if (origin.is_merged || origin.is_ambient) && used_names.contains(&name) {
-                    origins.insert(name, origin);
-                }
-            }
-        }
-    }
-    origins
+/// Returns [`Declaration::parameter_enum_members`].
+fn describe_parameter_enums<'a>(
+    graph: &Graph<'a>,
+    table: &ClassTable<'a>,
+    class: &PersistentClass<'a>,
+    report: &mut Report,
+) -> BTreeMap<String, EnumMembers> {
+    let methods = class.find_callable_methods().into_iter().map(|(name, (owner, function))| {
+        let mut builder = GuardBuilder::new(graph, table, report);
+        builder.enter_class(class);
+        builder.describe_method(name.clone(), owner, function);
+        builder.finish();
+        (name, builder.enum_members)
+    });
+    methods.filter(|(_, members)| !members.is_empty()).collect()
 }
 
 fn describe_class<'a>(
     graph: &Graph<'a>,
     table: &ClassTable<'a>,
     class: &PersistentClass<'a>,
-    details: &mut BTreeMap<String, MemberDetails>,
     report: &mut Report,
 ) -> Declaration {
     let mut fields: Vec<FieldShape> = Vec::new();
@@ -109,7 +75,6 @@ fn describe_class<'a>(
             owner,
             assignments: &assignments,
             construction,
-            details,
             report,
         };
         for redeclared in list_fields(owner).filter(|field| field.declare && !field.r#static) {
@@ -131,7 +96,6 @@ fn describe_class<'a>(
                     ..FieldSyntax::default()
                 };
                 fields.push(describer.describe_field(name.clone(), syntax));
-                describer.details.entry(name.clone()).or_default().is_refined |= ambient.is_some();
             }
         }
     }
@@ -140,34 +104,22 @@ fn describe_class<'a>(
         name == "constructor" || methods.any(|method| !method.r#static && method.key.is_specific_static_name(name))
     };
     for &(module_index, owner) in &class.lineage {
-        let mut describer = FieldDescriber {
-            graph,
-            table,
-            class,
-            module_index,
-            owner,
-            assignments: &[],
-            construction,
-            details,
-            report,
-        };
+        let mut describer =
+            FieldDescriber { graph, table, class, module_index, owner, assignments: &[], construction, report };
         for (name, content) in describer.describe_ambient_fields() {
             if !is_method(&name) && fields.iter().all(|field| field.name != name) {
                 let is_required = construction.may_set_field(&name)
                     && matches!(&content, Content::Value(value) if !value.accepts_undefined(ValueType::ROOT));
-                details.insert(
-                    name.clone(),
-                    MemberDetails { is_ambient: true, is_asserted: is_required, ..MemberDetails::default() },
-                );
                 let origin = if is_required { FieldOrigin::Constructor } else { FieldOrigin::None };
-                fields.push(FieldShape { name, origin, content });
+                fields.push(FieldShape { name, origin, content, is_asserted: is_required });
             }
         }
     }
     Declaration {
         fields,
         declares_version: declares_version(class.declaration),
-        migration: describe_migration(graph, class),
+        has_migration: has_migration(class),
+        parameter_enum_members: describe_parameter_enums(graph, table, class, report),
     }
 }
 
@@ -186,10 +138,7 @@ impl<'a> Construction<'a> {
     }
 
     fn may_set_field(&self, name: &str) -> bool {
-        // A write to a computed name turns each use into a deletion, and can set any field.
-        self.0.iter().any(|names| {
-            names.uses.get(name) >= Some(&NameUse::Assignment) || names.uses.values().min() == Some(&NameUse::Deletion)
-        })
+        self.0.iter().any(|names| names.has_computed_write || names.assigned_names.contains(name))
     }
 }
 
@@ -244,8 +193,6 @@ struct FieldDescriber<'a, 'b> {
     owner: &'a Class<'a>,
     assignments: &'b [(String, &'a Expression<'a>)],
     construction: &'b Construction<'a>,
-    /// Of the members of `class`, by name.
-    details: &'b mut BTreeMap<String, MemberDetails>,
     report: &'b mut Report,
 }
 
@@ -255,7 +202,7 @@ impl<'a> FieldDescriber<'a, '_> {
         let parameters = list_parameter_properties(owner).filter_map(|parameter| {
             let syntax = FieldSyntax {
                 variable: Variable::from_parameter(parameter),
-                has_initializer: get_literal_default(parameter).is_some(),
+                has_initializer: false,
                 is_parameter: true,
                 is_definite: false,
             };
@@ -278,7 +225,7 @@ impl<'a> FieldDescriber<'a, '_> {
         let owner = self.owner;
         let fields = list_fields(owner).filter(|field| field.declare && !field.r#static).filter_map(|field| {
             let name = get_member_name(get_class_name(owner), &field.key)?;
-            Some((name, self.describe_content(Variable::from_field(field), &[]).0))
+            Some((name, self.describe_content(Variable::from_field(field), &[])))
         });
         let mut fields: Vec<_> = fields.collect();
         let mut builder = GuardBuilder::new(self.graph, self.table, self.report);
@@ -290,8 +237,7 @@ impl<'a> FieldDescriber<'a, '_> {
     /// Gives the inherited `field` the type with which a `declare` repeats it.
     fn narrow_field(&mut self, field: &mut FieldShape, variable: Variable<'a>) {
         if variable.annotation.is_some() && !matches!(field.content, Content::Counter { .. }) {
-            (field.content, _) = self.describe_content(variable, &[]);
-            self.details.entry(field.name.clone()).or_default().is_refined = true;
+            field.content = self.describe_content(variable, &[]);
         }
     }
 
@@ -299,14 +245,13 @@ impl<'a> FieldDescriber<'a, '_> {
         let assignments = self.assignments.iter().filter(|assignment| assignment.0 == name);
         let assigned_values: Vec<_> = assignments.map(|assignment| assignment.1).collect();
         let assigned_value = assigned_values.last().copied();
-        let (content, is_refined) = self.describe_content(syntax.variable, &assigned_values);
+        let content = self.describe_content(syntax.variable, &assigned_values);
         let is_constructed = assigned_value.is_some() || self.construction.may_set_field(&name);
         let is_set_later = syntax.is_definite && !is_constructed;
         let is_asserted = match [syntax.variable.value, assigned_value] {
             [None, None] => !syntax.is_parameter && !is_set_later && !syntax.variable.is_optional,
             values => values.into_iter().flatten().any(asserts_missing_value),
         };
-        self.details.insert(name.clone(), MemberDetails { is_refined, is_asserted, ..MemberDetails::default() });
         let expects_undefined = syntax.variable.is_optional
             || is_set_later
             || match &content {
@@ -316,16 +261,16 @@ impl<'a> FieldDescriber<'a, '_> {
                 Content::Value(value) => value.accepts_undefined(ValueType::ROOT),
                 _ => !is_constructed,
             };
-        let origin = match (syntax.has_initializer, expects_undefined) {
+        let has_default = syntax.is_parameter && syntax.variable.value.is_some();
+        let origin = match (syntax.has_initializer, expects_undefined && !has_default) {
             (true, _) => FieldOrigin::Initializer,
             (false, true) => FieldOrigin::None,
             (false, false) => FieldOrigin::Constructor,
         };
-        FieldShape { name, origin, content }
+        FieldShape { name, origin, content, is_asserted }
     }
 
-    /// Also returns [`MemberDetails::is_refined`].
-    fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> (Content, bool) {
+    fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> Content {
         let assigned_value = assigned_values.last().copied();
         let values = [assigned_value, variable.value].into_iter().flatten();
         let bounds =
@@ -335,10 +280,9 @@ impl<'a> FieldDescriber<'a, '_> {
         builder.enter_class(self.class);
         let annotated_type =
             variable.annotation.and_then(|annotation| builder.find_annotated_class(self.owner, annotation));
-        let is_evident = annotated_type.is_some() || creation.is_some();
         let runtime_type =
             annotated_type.or_else(|| values.clone().find_map(|value| builder.find_created_class(self.owner, value)));
-        let content = match runtime_type.and_then(|runtime_type| builder.describe_attachment(&runtime_type)) {
+        match runtime_type.and_then(|runtime_type| builder.describe_attachment(&runtime_type)) {
             Some(Content::Counter { .. }) if let Some(value) = creation.or(values.clone().next()) => {
                 Content::Counter { min: bounds.describe_bound(value, "min"), max: bounds.describe_bound(value, "max") }
             }
@@ -348,10 +292,9 @@ impl<'a> FieldDescriber<'a, '_> {
             }
             _ => {
                 let variable = Variable { value: variable.value.or(assigned_value), ..variable };
-                return (Content::Value(builder.describe_stored_value(self.owner, variable)), builder.is_refined);
+                Content::Value(builder.describe_stored_value(self.owner, variable))
             }
-        };
-        (content, builder.is_refined || !is_evident)
+        }
     }
 }
 

@@ -36,6 +36,15 @@ pub(crate) fn list_parameter_properties<'a>(class: &'a Class<'a>) -> impl Iterat
     constructors.flat_map(|constructor| &constructor.value.params.items).filter(|parameter| parameter.has_modifier())
 }
 
+/// Returns the labels of the elements of `tuple`, up to the first element without one.
+pub(crate) fn list_tuple_labels<'a>(tuple: &TSTupleType<'a>) -> Vec<&'a str> {
+    let get_label = |element: &TSTupleElement<'a>| match element {
+        TSTupleElement::TSNamedTupleMember(member) => Some(member.label.name.as_str()),
+        _ => None,
+    };
+    tuple.element_types.iter().map_while(get_label).collect()
+}
+
 /// Removes the positions of generated code, so that it gets no source mapping.
 pub(crate) struct SpanEraser;
 

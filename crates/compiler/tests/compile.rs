@@ -212,7 +212,7 @@ fn class_metadata_lists_callable_methods_and_fields() {
     let expected = [
         ("#Base.secret", true),
         ("name", false),
-        ("rating", true),
+        ("rating", false),
         ("license", false),
         ("#Root.secret", true),
         ("tags", true),

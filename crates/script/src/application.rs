@@ -144,7 +144,7 @@ pub struct Class {
     pub generations: Generations,
     /// The method to call when the version of this class rises.
     pub migrate: Option<Value>,
-    /// The function of each [`bundle::Initializer::Constant`] of earlier code, by its source.
+    /// The function of each [`bundle::legacy::Initializer::Constant`] of earlier code, by its source.
     pub earlier_initializers: FxHashMap<String, Value>,
     /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
@@ -344,11 +344,10 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
     if !bundle.has_library_state {
         helpers.harden.apply(std::slice::from_ref(&modules))?;
     }
-    let keeps_base_calls = bundle.keeps_base_migration_calls();
-    let inputs = bundle::InitializerInputs::new(bundle);
+    let legacy = bundle.schema.legacy.clone().unwrap_or_default();
     let load_class = |(class, declaration): (&bundle::Class, _)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
-        index_class(context, helpers, &inputs, (class, declaration), constructor, deploy, keeps_base_calls)
+        index_class(context, helpers, bundle, &legacy, (class, declaration), constructor, deploy)
     };
     bundle.classes.iter().zip(&bundle.schema.declarations).map(load_class).collect()
 }
@@ -356,13 +355,12 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
 fn index_class(
     context: &Context,
     helpers: &Helpers,
-    inputs: &bundle::InitializerInputs,
+    bundle: &Bundle,
+    legacy: &bundle::legacy::Schema,
     (class, declaration): (&bundle::Class, &bundle::Declaration),
     constructor: Value,
     deploy: DeployNumber,
-    keeps_base_calls: bool,
 ) -> JsResult<Class> {
-    let bundle = inputs.bundle;
     let prototype = constructor.get_named("prototype")?;
     let static_version = match constructor.get_named("version")?.get_kind() {
         Kind::Undefined => 1,
@@ -395,10 +393,10 @@ fn index_class(
         members.insert(name.atom.as_atom().get_id(), ClassMember::Field(name.clone()));
         fields.push(name);
     }
-    let generations = Generations::new(bundle, &class.name, static_version, keeps_base_calls);
+    let generations = Generations::new(bundle, legacy, &class.name, declaration, static_version);
     let (generation, version) = (generations.get_current().id, generations.get_current().get_header_version());
     // Without a history, a class migrates for its whole hierarchy.
-    let has_migration = declaration.migration.is_some() || bundle.schema.histories.is_empty();
+    let has_migration = declaration.has_migration || legacy.histories.is_empty();
     Ok(Class {
         id: class.id,
         name: class.name.clone(),
@@ -413,8 +411,8 @@ fn index_class(
             generation,
         },
         static_version,
-        earlier_initializers: load_earlier_initializers(context, helpers, bundle, &class.name)?,
-        initializers: list_initializers(helpers, inputs, class, &prototype)?,
+        earlier_initializers: load_earlier_initializers(context, helpers, legacy, &class.name)?,
+        initializers: list_initializers(helpers, bundle, legacy, class, &prototype)?,
         generations,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
@@ -428,11 +426,12 @@ fn index_class(
 /// Returns [`Class::initializers`].
 fn list_initializers(
     helpers: &Helpers,
-    inputs: &bundle::InitializerInputs,
+    bundle: &Bundle,
+    legacy: &bundle::legacy::Schema,
     class: &bundle::Class,
     prototype: &Value,
 ) -> JsResult<Vec<(usize, Value)>> {
-    let (bundle, mut member_names) = (inputs.bundle, Vec::new());
+    let mut member_names = Vec::new();
     for key in helpers.list_inherited_keys.apply(std::slice::from_ref(prototype))?.elements()? {
         let key = key?;
         if key.get_kind() == Kind::String {
@@ -454,13 +453,13 @@ fn list_initializers(
             }
         }
     }
-    remove_unread_initializers(inputs, class, &mut initializers);
+    remove_unread_initializers(legacy, class, &mut initializers);
     Ok(initializers)
 }
 
 /// Removes each overridden initializer whose value no other one reads, because it can throw on stored state.
 fn remove_unread_initializers(
-    inputs: &bundle::InitializerInputs,
+    legacy: &bundle::legacy::Schema,
     class: &bundle::Class,
     initializers: &mut Vec<(usize, Value)>,
 ) {
@@ -472,7 +471,7 @@ fn remove_unread_initializers(
         let Some(override_index) = find_override(index) else { continue };
         // The bundle describes only the last initializer of each field.
         let is_independent = |other| {
-            find_override(other).is_none() && !inputs.may_read_field(&class.name, get_name(other), get_name(index))
+            find_override(other).is_none() && !legacy.may_read_field(&class.name, get_name(other), get_name(index))
         };
         if (index + 1..=override_index).all(is_independent) {
             initializers.remove(index);
@@ -483,14 +482,14 @@ fn remove_unread_initializers(
 fn load_earlier_initializers(
     context: &Context,
     helpers: &Helpers,
-    bundle: &Bundle,
+    legacy: &bundle::legacy::Schema,
     class_name: &str,
 ) -> JsResult<FxHashMap<String, Value>> {
-    let histories = bundle.schema.histories.iter().filter(|history| history.class_name == class_name);
+    let histories = legacy.histories.iter().filter(|history| history.class_name == class_name);
     let generations = histories.flat_map(|history| &history.generations);
     let mut functions = FxHashMap::default();
     for earlier in generations.flat_map(|generation| &generation.details.earlier_initializers) {
-        if let bundle::Initializer::Constant(source) = &earlier.initializer
+        if let bundle::legacy::Initializer::Constant(source) = &earlier.initializer
             && !functions.contains_key(source)
         {
             let name = format!("vatline:initializer {class_name} {}", functions.len());

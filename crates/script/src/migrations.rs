@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{
-    Bundle, ClassHistory, FieldOrigin, FieldShape, Generation, GenerationId, GenerationState, MigrationPath,
-    PendingMigration, Shape, compute_class_id,
+    Bundle, Declaration, FieldOrigin, FieldShape, compute_class_id,
+    legacy::{self, ClassHistory, Generation, GenerationState, MigrationPath, PendingMigration, Shape},
 };
 use vatline_model::ClassId;
 
@@ -43,32 +43,21 @@ pub struct Upgrade<'a> {
 }
 
 impl Generations {
-    /// A bundle of format 1 has no history. Its classes have one generation, and one version for their whole hierarchy.
-    pub fn new(bundle: &Bundle, class_name: &str, static_version: u32, keeps_base_calls: bool) -> Self {
-        let mut histories = bundle.schema.histories.iter();
-        let history =
-            histories.find(|history| history.class_name == class_name && history.get_current_generation().is_some());
-        let history = history.cloned().unwrap_or_else(|| {
-            let id = GenerationId(0);
-            let generation = Generation {
-                format_1_version: Some(static_version),
-                ..Generation::new(id, vec![(class_name.into(), static_version)])
-            };
-            ClassHistory {
-                class_name: class_name.into(),
-                declared_version: static_version,
-                current: Some(id),
-                generations: vec![generation],
-            }
-        });
+    pub fn new(
+        bundle: &Bundle,
+        legacy: &legacy::Schema,
+        class_name: &str,
+        declaration: &Declaration,
+        static_version: u32,
+    ) -> Self {
+        let (history, keeps_base_calls) = (legacy.build_history(class_name, static_version), legacy.keeps_base_calls);
         let classes: Vec<_> = bundle.classes.iter().map(|class| class.id).collect();
-        let asserted_members =
-            bundle.schema.members.iter().filter(|((owner, _), member)| owner == class_name && member.is_asserted);
+        let asserted_fields = declaration.fields.iter().filter(|field| field.is_asserted);
         let retained_absences = list_retained_absences(&history);
         Self {
             retyped_collections: history.list_retyped_collections(&classes),
             unverified_fields: history.list_unverified_fields(&classes),
-            asserted_fields: asserted_members.map(|((_, name), _)| name.clone()).collect(),
+            asserted_fields: asserted_fields.map(|field| field.name.clone()).collect(),
             lost_initializers: list_lost_initializers(&history),
             history,
             keeps_base_calls,

@@ -4,160 +4,73 @@ use std::collections::BTreeSet;
 
 use vatline_model::ClassId;
 
-use super::{Bound, Content, FieldOrigin, FieldShape, ValueType, paths::list_replaced_enums};
+use super::{Bound, Content, FieldOrigin, FieldShape, ValueType};
 use crate::{Guard, GuardId};
 
 /// No value is nested more deeply, with one union at each level.
 const MAX_DEPTH: usize = 200;
 
-/// How a stored type compares that says nothing about its values, such as `any` or a `Ref` without a class.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Unchecked {
-    /// It is no evidence of a conflict, so that a deploy can add an annotation.
-    Matches,
-    /// It conflicts with each narrower type, so that the values that need a check are found.
-    Conflicts,
+pub(crate) enum Strictness {
+    /// Like `Readable`, but a stored type that says nothing about its values, such as `any`, matches every type.
+    UncheckedMatches,
+    /// Every stored value passes the guard of the expected type.
+    Readable,
+    /// The expected type is the same or wider: it also keeps each property, and the kind of the field.
+    Lossless,
 }
 
 /// Returns whether `expected` describes every value of `stored`. Only `classes` can have objects.
-pub(super) fn can_read_field(
+pub(crate) fn can_read_field(
     stored: &FieldShape,
     expected: &FieldShape,
     classes: &[ClassId],
-    unchecked: Unchecked,
+    strictness: Strictness,
 ) -> bool {
-    let is_assignable =
-        |stored, expected| is_assignable((stored, ValueType::ROOT), (expected, ValueType::ROOT), classes, unchecked);
+    let is_assignable = |stored, expected| is_assignable(stored, expected, classes, strictness);
     match (&stored.content, &expected.content) {
         (Content::Value(stored_type), Content::Value(expected_type)) => {
             // Without an initializer `undefined` is not stored, so a new initializer replaces it.
             let is_initialized =
                 stored.origin != FieldOrigin::Initializer && expected.origin == FieldOrigin::Initializer;
-            let mut comparison = Comparison::new(stored_type, expected_type, classes, unchecked);
+            let mut comparison = Comparison::new(stored_type, expected_type, classes, strictness);
             stored_type.iter_members(ValueType::ROOT).all(|(id, guard)| {
                 (is_initialized && *guard == Guard::Undefined) || comparison.is_assignable(id, ValueType::ROOT)
             })
         }
         (Content::Counter { min, max }, Content::Counter { min: expected_min, max: expected_max }) => {
             [[min, expected_min], [max, expected_max]].iter().all(|bounds| {
+                let may_be_equal = matches!(
+                    bounds,
+                    [Bound::Unknown, _] | [Bound::Computed, Bound::Source(_)] | [Bound::Source(_), Bound::Computed]
+                );
                 bounds[0] == bounds[1]
-                    || bounds.contains(&&Bound::Unknown)
-                    || matches!(bounds, [Bound::Computed, Bound::Source(_)] | [Bound::Source(_), Bound::Computed])
+                    || *bounds[1] == Bound::Unknown
+                    || (may_be_equal && strictness != Strictness::Lossless)
             })
         }
         (Content::Map { key, value }, Content::Map { key: expected_key, value: expected_value }) => {
             is_assignable(key, expected_key) && is_assignable(value, expected_value)
         }
         (Content::List(element), Content::List(expected_element)) => is_assignable(element, expected_element),
-        (Content::Value(stored_type), _) => unchecked == Unchecked::Matches && stored_type.is_unchecked(),
-        (_, Content::Value(expected_type)) => expected_type.has_member(ValueType::ROOT, &Guard::Any),
+        (Content::Value(stored_type), _) => strictness == Strictness::UncheckedMatches && stored_type.is_unchecked(),
+        (_, Content::Value(expected_type)) => {
+            strictness != Strictness::Lossless && expected_type.has_member(ValueType::ROOT, &Guard::Any)
+        }
         _ => false,
     }
 }
 
-pub(super) fn is_assignable(
-    stored: (&ValueType, GuardId),
-    expected: (&ValueType, GuardId),
-    classes: &[ClassId],
-    unchecked: Unchecked,
-) -> bool {
-    Comparison::new(stored.0, expected.0, classes, unchecked).is_assignable(stored.1, expected.1)
-}
-
-/// Returns the name of a stored enum member that has another value in `expected`, or whose number has another name.
-pub(super) fn find_changed_enum_member<'a>(stored: &'a Content, expected: &Content) -> Option<&'a str> {
-    let mut types = stored.list_types().into_iter().zip(expected.list_types());
-    types.find_map(|(stored, expected)| {
-        let find_replaced_member = |(enum_name, successors): (&str, BTreeSet<&str>)| {
-            let mut names = stored.enum_members.keys().map(String::as_str);
-            names.find(|name| {
-                split_member_name(name).0 == enum_name
-                    && is_member_changed(name, stored, expected, |other| successors.contains(other))
-            })
-        };
-        (list_changed_members(stored, expected).first().copied())
-            .or_else(|| list_replaced_enums(stored, expected).into_iter().find_map(find_replaced_member))
-    })
-}
-
-fn list_changed_members<'a>(stored: &'a ValueType, expected: &ValueType) -> Vec<&'a str> {
-    let is_changed = |name: &&str| {
-        let (enum_name, _) = split_member_name(name);
-        // An enum that is missing may have been renamed to any new one.
-        let is_kept = expected.has_enum(enum_name);
-        is_member_changed(name, stored, expected, |other| match is_kept {
-            true => other == enum_name,
-            false => !stored.has_enum(other) && is_tuple_name(other) == is_tuple_name(enum_name),
-        })
-    };
-    let members = stored.enum_members.iter().filter(|(name, value)| expected.enum_members.get(*name) != Some(value));
-    members.map(|(name, _)| name.as_str()).filter(is_changed).collect()
-}
-
-/// Returns whether the enums of `expected` that `is_successor` accepts would misread the member `name` of `stored`.
-fn is_member_changed(
-    name: &str,
+pub(crate) fn is_assignable(
     stored: &ValueType,
     expected: &ValueType,
-    is_successor: impl Fn(&str) -> bool,
+    classes: &[ClassId],
+    strictness: Strictness,
 ) -> bool {
-    let ((enum_name, member_name), value) = (split_member_name(name), &stored.enum_members[name]);
-    let members = expected.enum_members.iter().map(|(name, value)| (split_member_name(name), value));
-    let mut members = members.filter(|((other, _), _)| is_successor(other));
-    let mut namesakes = members.clone().filter(|((_, other), _)| *other == member_name).peekable();
-    match namesakes.peek() {
-        // Format 2 has this for a computed member.
-        _ if *value == Guard::Number => false,
-        Some(_) => namesakes.all(|(_, other)| other != value),
-        None => {
-            matches!(value, Guard::NumberLiteral(_))
-                && !is_tuple_name(enum_name)
-                && members.any(|(_, other)| other == value)
-        }
-    }
-}
-
-fn split_member_name(name: &str) -> (&str, &str) {
-    name.rsplit_once('.').unwrap_or_default()
-}
-
-/// See [`super::describe_tuple_labels`].
-pub(super) fn is_tuple_name(name: &str) -> bool {
-    name.starts_with('[')
+    Comparison::new(stored, expected, classes, strictness).is_assignable(ValueType::ROOT, ValueType::ROOT)
 }
 
 impl ValueType {
-    /// Returns the names of the enum members that have another value in `expected`, or whose value goes to another of them.
-    pub fn list_renumbered_members(&self, expected: &Self) -> Vec<&str> {
-        let iter_new_values = |name| {
-            let is_namesake = move |other: &str| split_member_name(other).1 == split_member_name(name).1;
-            expected.enum_members.iter().filter(move |(other, _)| is_namesake(other)).map(|(_, value)| value)
-        };
-        let changed = list_changed_members(self, expected);
-        let is_renumbered = |name| {
-            iter_new_values(name).next().is_some()
-                || changed.iter().any(|other| iter_new_values(other).any(|value| *value == self.enum_members[name]))
-        };
-        changed.iter().copied().filter(|&name| !is_tuple_name(name) && is_renumbered(name)).collect()
-    }
-
-    /// Returns the values of the enum to which `member_name` belongs.
-    pub fn list_enum_values(&self, member_name: &str) -> Vec<&Guard> {
-        let is_sibling = |name: &str| split_member_name(name).0 == split_member_name(member_name).0;
-        self.enum_members.iter().filter(|(name, _)| is_sibling(name)).map(|(_, value)| value).collect()
-    }
-
-    /// Returns whether the guards `ids` are known to lack the enum to which `member_name` of `stored` belongs. An enum that
-    /// `stored` lacks may be that one with another name.
-    pub fn has_only_other_enums(&self, ids: &[GuardId], member_name: &str, stored: &Self) -> bool {
-        let is_other = |name: &String| name != split_member_name(member_name).0 && stored.has_enum(name);
-        !ids.is_empty() && ids.iter().all(|id| self.enum_names.get(id).is_some_and(|names| names.iter().all(is_other)))
-    }
-
-    fn has_enum(&self, enum_name: &str) -> bool {
-        self.enum_members.keys().any(|name| split_member_name(name).0 == enum_name)
-    }
-
     fn get_guard(&self, id: GuardId) -> &Guard {
         &self.guards[id.0 as usize]
     }
@@ -184,7 +97,7 @@ struct Comparison<'a> {
     stored: &'a ValueType,
     expected: &'a ValueType,
     classes: &'a [ClassId],
-    unchecked: Unchecked,
+    strictness: Strictness,
     /// The pairs that are assignable if the pairs in progress are, which ends the comparison of recursive types.
     assumed_pairs: Vec<(GuardId, GuardId)>,
     refuted_pairs: BTreeSet<(GuardId, GuardId)>,
@@ -194,12 +107,12 @@ struct Comparison<'a> {
 type Properties = [(String, GuardId)];
 
 impl<'a> Comparison<'a> {
-    fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId], unchecked: Unchecked) -> Self {
+    fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId], strictness: Strictness) -> Self {
         Self {
             stored,
             expected,
             classes,
-            unchecked,
+            strictness,
             assumed_pairs: Vec::new(),
             refuted_pairs: BTreeSet::new(),
             depth: 0,
@@ -232,7 +145,7 @@ impl<'a> Comparison<'a> {
         let expects = |guard: &Guard| expected_type.has_member(expected, guard);
         match (self.stored.get_guard(stored), expected_type.get_guard(expected)) {
             _ if expects(&Any) => true,
-            (Any, _) => self.unchecked == Unchecked::Matches,
+            (Any, _) => self.strictness == Strictness::UncheckedMatches,
             (Union(members), _) => members.iter().all(|member| self.is_assignable(*member, expected)),
             (Boolean, _) => expects(&Boolean) || (expects(&BooleanLiteral(true)) && expects(&BooleanLiteral(false))),
             (literal @ BooleanLiteral(_), _) => expects(literal) || expects(&Boolean),
@@ -259,7 +172,7 @@ impl<'a> Comparison<'a> {
                 classes.iter().all(|class| others.contains(class) || !self.classes.contains(class))
             }
             (AnyReference | Reference { .. }, AnyReference) => true,
-            (AnyReference, Reference { .. }) => self.unchecked == Unchecked::Matches,
+            (AnyReference, Reference { .. }) => self.strictness == Strictness::UncheckedMatches,
             _ => false,
         }
     }
@@ -301,7 +214,10 @@ impl<'a> Comparison<'a> {
         let removed: Vec<_> = stored.iter().filter(|(name, _)| find(expected, name).is_none()).collect();
         let may_be_renamed = !removed.is_empty() && expected.iter().any(|(name, _)| find(stored, name).is_none());
         let mut other_properties = removed.iter().map(|property| property.1).chain(stored_rest);
+        let has_index_signature =
+            expected.is_empty() || expected_rest.is_some_and(|rest| *self.expected.get_guard(rest) != Guard::Any);
         !may_be_renamed
+            && (removed.is_empty() || has_index_signature || self.strictness != Strictness::Lossless)
             && expected.iter().all(|(name, id)| self.compare_member(find(stored, name), stored_rest, *id))
             && other_properties.all(|id| self.compare_rests(Some(id), expected_rest))
     }

@@ -9,12 +9,11 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{ClassId, DeployNumber, Message};
 
 use super::{
-    Content, ValueType,
-    assignability::{Unchecked, find_changed_enum_member, is_assignable},
-    paths::list_extra_properties,
-    refinement::find_deployed_enum_members,
+    Content, Precision, ValueType,
+    assignability::{Strictness, is_assignable},
+    field_enums::list_changed_enum_members,
 };
-use crate::{Bundle, Class, Guard, GuardId, Method};
+use crate::{Bundle, Class, DeployRequest, Guard, GuardId, Method, plan::format_acceptance};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MessageHistory {
@@ -73,20 +72,26 @@ impl MessageHistory {
         later_signatures.find(|earlier| earlier.messages.includes(class, method, deploy))?.misreading.as_deref()
     }
 
-    /// Returns the history of `bundle`, which replaces `deployed`, the bundle of the deploy `previous`.
-    pub(super) fn extend(deployed: &Bundle, previous: DeployNumber, bundle: &Bundle) -> Self {
-        let mut history = deployed.schema.messages.clone();
-        // An earlier format does not show what its predecessors did.
-        history.has_senders |= (deployed.schema.has_earlier_format && previous > DeployNumber(1))
-            || deployed.modules.iter().any(|module| module.code.contains("send"));
-        for class in deployed.classes.iter().filter(|_| history.has_senders) {
+    /// Returns the history of `candidate`, which replaces `active`, and the messages that must not be pending.
+    pub(crate) fn extend(
+        active: &Bundle,
+        candidate: &Bundle,
+        request: &DeployRequest,
+    ) -> (Self, Vec<UnreadableMessages>) {
+        let (mut history, previous) = (active.schema.messages.clone(), request.get_active_number());
+        let is_approximate = active.schema.precision == Precision::Approximate;
+        let classes: Vec<_> = candidate.classes.iter().map(|class| class.id).collect();
+        // Formats 1 and 2 do not show what their predecessors did.
+        history.has_senders |= (is_approximate && previous > DeployNumber(1))
+            || active.modules.iter().any(|module| module.code.contains("send"));
+        for class in active.classes.iter().filter(|_| history.has_senders) {
             for method in &class.methods {
-                let mut signature = Signature::new(deployed, class, method);
-                let next = find_signature(bundle, class.id, &method.name);
-                if let Some(next) = next.as_ref().filter(|_| deployed.schema.has_earlier_format) {
-                    let is_refined =
-                        bundle.schema.get_member(&class.name, &method.name).is_some_and(|member| member.is_refined);
-                    signature.refine(deployed, next, is_refined);
+                let mut signature = Signature::new(active, class, method);
+                let next = find_signature(candidate, class.id, &method.name);
+                if let Some(next) =
+                    next.as_ref().filter(|next| is_approximate && signature.may_have_same_types(next, &classes))
+                {
+                    signature.arguments.clone_from(&next.arguments);
                 }
                 if next.as_ref() != Some(&signature) {
                     let mut filters = history.signatures.iter().map(|earlier| &earlier.messages);
@@ -102,38 +107,46 @@ impl MessageHistory {
                 }
             }
         }
-        history
+        let unreadable_messages = history.close_signatures(candidate, &classes, request);
+        (history, unreadable_messages)
     }
 
     /// Marks each signature that `bundle` cannot handle as drained. Returns those for which the deploy must verify that.
-    pub(super) fn close_signatures(&mut self, bundle: &Bundle) -> Vec<UnreadableMessages> {
-        let classes: Vec<_> = bundle.classes.iter().map(|class| class.id).collect();
+    fn close_signatures(
+        &mut self,
+        bundle: &Bundle,
+        classes: &[ClassId],
+        request: &DeployRequest,
+    ) -> Vec<UnreadableMessages> {
         let close_signature = |earlier: &mut EarlierSignature| {
             // A removed class has no objects, so its messages could not be delivered in any case.
             let class = bundle.get_class(earlier.messages.class)?;
             let name = format!("{}.{}", class.name, earlier.messages.method);
             let current = find_signature(bundle, class.id, &earlier.messages.method);
-            earlier.misreading = current.as_ref().and_then(|current| earlier.signature.find_misreading(current, &name));
-            let [stored, expected] = [Some(&earlier.signature), current.as_ref()]
-                .map(|signature| signature.map(|signature| &signature.arguments));
-            let problem = match stored.zip(expected) {
-                None => format!("removes {name}"),
-                Some(_) if earlier.misreading.is_some() => earlier.misreading.clone()?,
-                Some((stored, expected))
-                    if is_assignable(
-                        (stored, ValueType::ROOT),
-                        (expected, ValueType::ROOT),
-                        &classes,
-                        Unchecked::Conflicts,
-                    ) =>
-                {
-                    return None;
+            if let Some(current) = current.as_ref().filter(|_| !earlier.is_drained && request.accepts_change(&name)) {
+                let names = earlier.signature.parameter_names.iter_mut().zip(&current.parameter_names);
+                names.for_each(|(name, accepted_name)| name.clone_from(accepted_name));
+            }
+            let stored = &earlier.signature;
+            let changed_value = current.as_ref().and_then(|current| stored.find_changed_value(current, &name));
+            let renaming = current.as_ref().and_then(|current| stored.find_renaming(current, &name));
+            earlier.misreading = changed_value.clone().or(renaming.clone());
+            let mut alternative = String::new();
+            let problem = match (current, changed_value) {
+                (None, _) => format!("removes {name}"),
+                (_, Some(changed_value)) => changed_value,
+                (Some(current), _) if !stored.is_assignable(&current, classes, Strictness::Lossless) => {
+                    format!("changes the parameters of {name} from {} to {}", stored.arguments, current.arguments)
                 }
-                Some((stored, expected)) => format!("changes the parameters of {name} from {stored} to {expected}"),
+                _ => {
+                    let option = format_acceptance(&name);
+                    alternative = format!("; if each argument keeps its meaning, confirm that with `{option}`");
+                    renaming?
+                }
             };
             let conflict = format!(
                 "the deploy {problem}, but messages or timers to it are pending; keep the method and its types as they are \
-                 until those have arrived, and give the changed one another name"
+                 until those have arrived, and give the changed one another name{alternative}"
             );
             let was_drained = std::mem::replace(&mut earlier.is_drained, true);
             (!was_drained).then(|| UnreadableMessages { filter: earlier.messages.clone(), conflict })
@@ -148,7 +161,7 @@ fn find_signature(bundle: &Bundle, class: ClassId, method: &str) -> Option<Signa
 }
 
 impl Signature {
-    pub(super) fn new(bundle: &Bundle, class: &Class, method: &Method) -> Self {
+    fn new(bundle: &Bundle, class: &Class, method: &Method) -> Self {
         let mut elements: Vec<_> = method.parameters.iter().map(|parameter| parameter.guard).collect();
         let (mut rest, mut unlisted_rest) = (None, None);
         match method.rest.as_ref().map(|rest| (rest.guard, bundle.get_guard(rest.guard))) {
@@ -173,7 +186,10 @@ impl Signature {
             guards[index] = guard;
             index += 1;
         }
-        let member = bundle.schema.get_member(&class.name, &method.name);
+        let declaration =
+            bundle.classes.iter().zip(&bundle.schema.declarations).find(|(other, _)| other.id == class.id);
+        let enum_members =
+            declaration.and_then(|(_, declaration)| declaration.parameter_enum_members.get(&method.name));
         Self {
             parameter_names: method
                 .parameters
@@ -183,7 +199,7 @@ impl Signature {
                 .collect(),
             arguments: ValueType {
                 guards,
-                enum_members: member.map(|member| member.enum_members.clone()).unwrap_or_default(),
+                enum_members: enum_members.cloned().unwrap_or_default(),
                 enum_names: (copied_ids.iter())
                     .filter_map(|(id, copy)| Some((*copy, bundle.schema.parameter_enum_names.get(id)?.clone())))
                     .collect(),
@@ -191,56 +207,31 @@ impl Signature {
         }
     }
 
-    /// Adds what the compiler of `deployed`, which has an earlier format, did not record, and `next` shows.
-    fn refine(&mut self, deployed: &Bundle, next: &Self, is_refined: bool) {
-        let classes: Vec<_> = deployed.classes.iter().map(|class| class.id).collect();
-        let [stored, expected] = [&*self, next].map(|signature| (&signature.arguments, ValueType::ROOT));
-        if self.parameter_names == next.parameter_names
-            && (is_refined
-                || (is_assignable(stored, expected, &classes, Unchecked::Matches)
-                    && !is_assignable(stored, expected, &classes, Unchecked::Conflicts)))
-        {
-            self.arguments.guards.clone_from(&next.arguments.guards);
-        }
-        if self.arguments.guards == next.arguments.guards {
-            self.arguments.enum_names.clone_from(&next.arguments.enum_names);
-        }
-        self.arguments.enum_members.clone_from(&next.arguments.enum_members);
-        self.arguments.enum_members.extend(find_deployed_enum_members(deployed, &next.arguments));
+    fn is_assignable(&self, expected: &Self, classes: &[ClassId], strictness: Strictness) -> bool {
+        is_assignable(&self.arguments, &expected.arguments, classes, strictness)
     }
 
-    /// Describes a change of meaning in the method `name`, which now has the signature `current`.
-    fn find_misreading(&self, current: &Self, name: &str) -> Option<String> {
-        let names = self.parameter_names.iter().zip(&current.parameter_names).enumerate();
-        let renamed: Vec<_> = names.filter(|(_, (old, new))| old != new).collect();
-        for (_, (old, new)) in &renamed {
-            let moved = current.parameter_names.contains(old).then_some(old);
-            if let Some(moved) = moved.or(self.parameter_names.contains(new).then_some(new)) {
-                return Some(format!("moves the parameter {moved} of {name}"));
-            }
-        }
+    /// Returns whether this signature, which has [`Precision::Approximate`], can describe the same source as `exact`.
+    fn may_have_same_types(&self, exact: &Self, classes: &[ClassId]) -> bool {
+        self.parameter_names.len() == exact.parameter_names.len()
+            && (self.is_assignable(exact, classes, Strictness::UncheckedMatches)
+                || exact.is_assignable(self, classes, Strictness::UncheckedMatches))
+    }
+
+    /// Describes a changed name among the parameters of the method `name`, which now has the signature `current`.
+    fn find_renaming(&self, current: &Self, name: &str) -> Option<String> {
+        let (old, new) = self.parameter_names.iter().zip(&current.parameter_names).find(|(old, new)| old != new)?;
+        Some(format!("renames the parameter {old} of {name} to {new}"))
+    }
+
+    /// Describes a part of the arguments that `current` would misread or ignore, although it may pass the guards.
+    fn find_changed_value(&self, current: &Self, name: &str) -> Option<String> {
         let [stored, expected] = [self, current].map(|signature| Content::Value(signature.arguments.clone()));
-        if let Some(member) = find_changed_enum_member(&stored, &expected) {
+        if let Some(member) = list_changed_enum_members(&stored, &expected).first() {
             return Some(format!("changes the value of {member} in the parameters of {name}"));
         }
-        let (removed, added) = (list_extra_properties(&stored, &expected), list_extra_properties(&expected, &stored));
-        if let Some((removed, added)) = removed.first().zip(added.first()) {
-            return Some(format!("removes the property {removed} and adds {added} in the parameters of {name}"));
-        }
-        let get_type =
-            |signature: &Self, index: usize| signature.arguments.guards[0].list_children().get(index).copied();
-        let fits = |old_index, new_index| {
-            get_type(self, old_index).zip(get_type(current, new_index)).is_some_and(|(old, new)| {
-                is_assignable((&self.arguments, old), (&current.arguments, new), &[], Unchecked::Matches)
-            })
-        };
-        // A name that only one side has may denote any parameter that only the other side has.
-        let [removed, added] = [(self, current), (current, self)].map(|(signature, other)| {
-            let names = signature.parameter_names.iter().enumerate();
-            Vec::from_iter(names.filter(|(index, name)| other.parameter_names.get(*index) != Some(name)))
-        });
-        let mut pairs = removed.iter().flat_map(|old| added.iter().map(move |new| (old, new)));
-        let ((_, old), (_, new)) = pairs.find(|(old, new)| old.0 != new.0 && fits(old.0, new.0))?;
-        Some(format!("renames, and may exchange, parameters of {name}, since {old} may have become {new}"))
+        let removed = (&stored.list_property_names() - &expected.list_property_names()).pop_first()?;
+        (!self.is_assignable(current, &[], Strictness::Lossless))
+            .then(|| format!("removes the property {removed} from the parameters of {name}"))
     }
 }

@@ -35,19 +35,13 @@ pub struct Arguments {
     /// Print the root's token, as the first deploy does.
     #[arg(long = "print-token", conflicts_with = "is_check")]
     is_token_printed: bool,
-    /// Replace code that release 0.1.0 or 0.2.0 deployed with an edited source. Not all edits are then checked.
-    #[arg(long = "accept-changed-source")]
-    accepts_changed_source: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(
-    Arguments { entry_path, is_check, is_token_printed, accepts_changed_source, cluster }: Arguments,
-) -> anyhow::Result<()> {
+pub async fn run(Arguments { entry_path, is_check, is_token_printed, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    let mut bundle = compile_with_warnings(&entry_path).result?;
-    bundle.schema.accepts_changed_source = accepts_changed_source;
+    let bundle = compile_with_warnings(&entry_path).result?;
     let application = build_application(&bundle)?;
     if is_check {
         let version = client.with_timeout(DEPLOY_TIMEOUT).check_deploy(application).await.map_err(explain_error)?;

@@ -177,10 +177,13 @@ impl<'a> SourceModule<'a> {
         &self,
         declaration: &'a TSEnumDeclaration<'a>,
     ) -> impl Iterator<Item = &'a TSEnumDeclaration<'a>> {
-        self.bindings[declaration.id.name.as_str()].iter().filter_map(|binding| match binding {
+        let bindings = self.bindings.get(declaration.id.name.as_str()).into_iter().flatten();
+        let parts = Vec::from_iter(bindings.filter_map(|binding| match binding {
             Binding::Declared(Definition::Enum(_, part)) => Some(*part),
             _ => None,
-        })
+        }));
+        let is_top_level = parts.iter().any(|part| part.span == declaration.span);
+        if is_top_level { parts } else { vec![declaration] }.into_iter()
     }
 
     /// Returns whether `identifier` denotes a top-level or global name, as opposed to a local variable.

@@ -37,12 +37,10 @@ impl<'a> GuardBuilder<'a, '_> {
                     }
                     None => self.defer_created_types(class, (index, parameter), &scope),
                 };
-                self.class_arguments.insert(argument);
                 scope.type_arguments.push((parameter.name.name.as_str(), argument));
             }
             self.class_scopes.push((owner, scope));
         }
-        self.is_refined = false;
     }
 
     /// `owner` is the class that has been entered, or one of its ancestors.

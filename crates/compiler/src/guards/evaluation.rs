@@ -36,10 +36,10 @@ impl<'a> GuardBuilder<'a, '_> {
                 TSLiteral::NumericLiteral(literal) => Guard::NumberLiteral(literal.value),
                 TSLiteral::StringLiteral(literal) => Guard::StringLiteral(literal.value.to_string()),
                 TSLiteral::TemplateLiteral(template) => evaluate_template(template),
-                TSLiteral::BigIntLiteral(literal) => self.make_bigint_guard(literal.value.to_string()),
+                TSLiteral::BigIntLiteral(literal) => Guard::BigIntLiteral(literal.value.to_string()),
                 TSLiteral::UnaryExpression(unary) => match &unary.argument {
                     Expression::NumericLiteral(literal) => Guard::NumberLiteral(-literal.value),
-                    Expression::BigIntLiteral(literal) => self.make_bigint_guard(format!("-{}", literal.value)),
+                    Expression::BigIntLiteral(literal) => Guard::BigIntLiteral(format!("-{}", literal.value)),
                     _ => return Err("this form of literal is not supported".into()),
                 },
             },
@@ -61,18 +61,12 @@ impl<'a> GuardBuilder<'a, '_> {
             TSType::TSIndexedAccessType(access) => {
                 let (object, key) =
                     (self.defer_type(&access.object_type, scope), self.defer_type(&access.index_type, scope));
-                if let TSType::TSTypeQuery(query) = &access.object_type
-                    && let Ok(Guard::Object { properties, .. }) = self.get_single_member(object)
-                {
+                if let TSType::TSTypeQuery(query) = &access.object_type {
                     // The values of a constant object can serve as an enum.
                     let object_name = query.expr_name.as_ts_type_name().map(ToString::to_string).unwrap_or_default();
-                    for (name, value) in properties {
-                        if let Ok(literal @ (Guard::NumberLiteral(_) | Guard::StringLiteral(_))) =
-                            self.get_single_member(value)
-                        {
-                            self.enum_members.insert(format!("{object_name}.{name}"), literal);
-                            self.enum_slots.insert(value, [object_name.clone()].into());
-                        }
+                    for (name, value, literal) in self.list_literal_properties(object) {
+                        self.enum_members.insert(format!("{object_name}.{name}"), literal);
+                        self.enum_slots.insert(value, [object_name.clone()].into());
                     }
                 }
                 self.evaluate_indexed_access(object, key)?
@@ -100,9 +94,14 @@ impl<'a> GuardBuilder<'a, '_> {
         Guard::Object { properties, rest: Some(rest.unwrap_or_else(|| self.add_guard(Guard::Any))) }
     }
 
-    fn make_bigint_guard(&mut self, digits: String) -> Guard {
-        self.is_refined = true;
-        Guard::BigIntLiteral(digits)
+    /// Returns the name, the slot and the literal of each property of `object` that is one number or string.
+    pub(super) fn list_literal_properties(&mut self, object: GuardId) -> Vec<(String, GuardId, Guard)> {
+        let Ok(Guard::Object { properties, .. }) = self.get_single_member(object) else { return Vec::new() };
+        let add_literal = |(name, value)| match self.get_single_member(value) {
+            Ok(literal @ (Guard::NumberLiteral(_) | Guard::StringLiteral(_))) => Some((name, value, literal)),
+            _ => None,
+        };
+        properties.into_iter().filter_map(add_literal).collect()
     }
 
     fn make_non_primitive_guard(&mut self) -> Guard {
@@ -120,12 +119,7 @@ impl<'a> GuardBuilder<'a, '_> {
     }
 
     fn evaluate_tuple(&mut self, tuple: &'a TSTupleType<'a>, scope: &Scope<'a>) -> Result<Guard, Unsupported> {
-        let get_label = |element: &'a TSTupleElement<'a>| match element {
-            TSTupleElement::TSNamedTupleMember(member) => Some(member.label.name.as_str()),
-            _ => None,
-        };
-        let labels: Vec<_> = tuple.element_types.iter().map_while(get_label).collect();
-        self.enum_members.extend(vatline_bundle::describe_tuple_labels(&labels));
+        self.enum_members.extend(vatline_bundle::describe_tuple_labels(&crate::syntax::list_tuple_labels(tuple)));
         let (mut elements, mut rest) = (Vec::new(), None);
         for element in &tuple.element_types {
             if rest.is_some() {
@@ -220,7 +214,11 @@ impl<'a> GuardBuilder<'a, '_> {
     }
 
     /// Evaluates `typeof name`.
-    fn evaluate_type_query(&mut self, name: &'a TSTypeName<'a>, scope: &Scope<'a>) -> Result<GuardId, Unsupported> {
+    pub(super) fn evaluate_type_query(
+        &mut self,
+        name: &'a TSTypeName<'a>,
+        scope: &Scope<'a>,
+    ) -> Result<GuardId, Unsupported> {
         let guard = match (self.graph.resolve_type_name(scope.module_index, name, Meaning::Value), name) {
             (Some(Definition::Constant(index, annotation, value)), _) if annotation.is_some() || value.is_some() => {
                 let scope = Scope { is_queried: true, ..Scope::for_module(index) };

@@ -75,7 +75,6 @@ impl<'a> GuardBuilder<'a, '_> {
         });
         let properties = properties.collect();
         let guard = self.make_object_guard(properties, None);
-        self.is_refined = true;
         self.add_guard(guard)
     }
 
@@ -180,10 +179,7 @@ impl<'a> GuardBuilder<'a, '_> {
         Guard::Union(vec![match (annotation.is_const_type_reference(), literals) {
             (true, Literals::Widened) => self.defer_value(value, literals, scope),
             (true, _) => self.defer_value(value, Literals::Nested, scope),
-            (false, _) => {
-                self.is_refined = true;
-                self.defer_type(annotation, scope)
-            }
+            (false, _) => self.defer_type(annotation, scope),
         }])
     }
 
@@ -354,8 +350,6 @@ impl<'a> GuardBuilder<'a, '_> {
     }
 
     fn infer_variable_use(&mut self, variable: Variable<'a>, literals: Literals, scope: &Scope<'a>) -> Guard {
-        self.is_refined |=
-            variable.annotation.is_some() || matches!(variable.value, Some(Expression::TSAsExpression(_)));
         Guard::Union(vec![self.defer_variable(variable, literals.min(Literals::Outermost), scope)])
     }
 

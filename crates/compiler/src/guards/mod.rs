@@ -10,6 +10,7 @@
 mod calls;
 mod class_scopes;
 mod declarations;
+mod enumerations;
 mod evaluation;
 mod fingerprints;
 mod inference;
@@ -114,10 +115,6 @@ pub(crate) struct GuardBuilder<'a, 'b> {
     slot_sources: BTreeMap<GuardId, (Syntax<'a>, Scope<'a>)>,
     /// The class that is being described and its ancestors, the class first.
     class_scopes: Vec<(&'a Class<'a>, Scope<'a>)>,
-    /// The arguments of their type parameters.
-    class_arguments: BTreeSet<GuardId>,
-    /// See [`vatline_bundle::MemberDetails::is_refined`].
-    pub is_refined: bool,
     /// The slot of each type by its position and scope, which makes recursive types finite.
     slot_ids: BTreeMap<(u32, u32, Option<Literals>, Scope<'a>), GuardId>,
     evaluation_depth: usize,
@@ -140,8 +137,6 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             slots: Vec::new(),
             slot_sources: BTreeMap::new(),
             class_scopes: Vec::new(),
-            class_arguments: BTreeSet::new(),
-            is_refined: false,
             slot_ids: BTreeMap::new(),
             evaluation_depth: 0,
             exported_slots: Vec::new(),
@@ -220,7 +215,6 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             (Purpose::StoredValues, _)
                 if (is_annotation || self.uses_library(id)) && self.slots.len() <= MAX_SLOT_COUNT =>
             {
-                self.is_refined = true;
                 return self.make_opaque_guard(id);
             }
             (Purpose::StoredValues, _) => (
@@ -274,7 +268,6 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             && let Some((_, argument)) =
                 scope.type_arguments.iter().rfind(|(name, _)| *name == identifier.name.as_str())
         {
-            self.is_refined |= self.class_arguments.contains(argument);
             return *argument;
         }
         self.defer_syntax(Syntax::Type(annotation), scope)

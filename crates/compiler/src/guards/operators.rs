@@ -37,7 +37,6 @@ impl GuardBuilder<'_, '_> {
             for part in std::mem::take(&mut parts) {
                 parts.extend((self.is_assignable(part, selection, 0)? == is_extracting).then_some(part));
             }
-            self.is_refined |= (1..part_count).contains(&parts.len());
             selected.extend(if parts.len() == part_count { vec![id] } else { parts });
         }
         Ok(Guard::Union(selected))

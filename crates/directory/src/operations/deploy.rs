@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
 use rand::Rng;
-use vatline_bundle::{DeployPlan, PlanError, UnreadableGeneration};
+use vatline_bundle::{DeployMode, DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
     admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -130,7 +130,7 @@ impl Deployment {
                 application: application.clone(),
                 unreadable_generations: Vec::new(),
                 unreadable_messages: Vec::new(),
-                rollbacks: Vec::new(),
+                backfills: Vec::new(),
             },
             application,
             root_object,
@@ -176,7 +176,7 @@ impl Deployment {
             }
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
-        let rollbacks = std::mem::take(&mut self.plan.rollbacks);
+        let rollbacks = Vec::new();
         let (version, installation_error) = (self.get_number(), self.installation_error.take());
         Some(Ok(DeployReply { root, version, unreachable_nodes, orphaned_classes, rollbacks, installation_error }))
     }
@@ -343,7 +343,14 @@ impl Deployment {
         let deployed = context.map.deploy().map(|deploy| deploy.application.clone());
         let (application, number, (sender, receiver)) = (self.application.clone(), self.get_number(), mpsc::channel());
         vatline_model::run_in_background(move || {
-            drop(sender.send(DeployPlan::new(&application, deployed.as_ref(), number)))
+            drop(sender.send(DeployPlan::new(&DeployRequest {
+                candidate: &application,
+                active: deployed.as_ref(),
+                number,
+                mode: DeployMode::Ordinary,
+                accepted_changes: &[],
+                is_backfill_finished: true,
+            })))
         });
         self.step = Step::Plan(receiver);
         context.wake_now();

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, rc::Rc};
 
-use vatline_bundle::{Initializer, format_field_name};
+use vatline_bundle::{format_field_name, legacy::Initializer};
 use vatline_model::{CellValue, ErrorCode};
 
 use super::{Runner, objects::Instance, upgrades::UpgradeState};

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatline_bundle::PendingMigration;
+use vatline_bundle::legacy::PendingMigration;
 use vatline_model::{CellValue, ErrorCode, Execution, Key, Reference};
 
 use super::{

@@ -1,6 +1,6 @@
 //! Compares each deploy with the stored objects, as the directory does.
 
-use vatline_bundle::{Bundle, DeployPlan};
+use vatline_bundle::{DeployMode, DeployPlan, DeployRequest};
 use vatline_model::{
     DeployNumber, Engine, Failure, Invocation, InvocationKind, KeySpace, Lane, Message, Reference,
     admin::directory::Application, decode_counter,
@@ -15,8 +15,8 @@ const ROOT: &str = "export default class Root extends Persistent { make() { retu
 pub struct Cluster {
     pub harness: Harness,
     deployed: Option<Application>,
-    /// The option `--accept-changed-source`.
-    pub accepts_changed_source: bool,
+    /// The arguments of `--accept-change`.
+    pub accepted_changes: Vec<String>,
 }
 
 /// Returns the source of the class `Item`.
@@ -36,7 +36,7 @@ impl Cluster {
         Self {
             harness: Harness::new(&format!("{classes}\n{ROOT}")),
             deployed: Some(build_application(classes)),
-            accepts_changed_source: false,
+            accepted_changes: Vec::new(),
         }
     }
 
@@ -46,22 +46,23 @@ impl Cluster {
     }
 
     pub fn new(classes: &str) -> Self {
-        let mut cluster = Self {
-            harness: Harness::new(&format!("{classes}\n{ROOT}")),
-            deployed: None,
-            accepts_changed_source: false,
-        };
+        let mut cluster =
+            Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: None, accepted_changes: Vec::new() };
         cluster.deploy(classes);
         cluster
     }
 
     pub fn plan_deploy(&self, classes: &str) -> Result<DeployPlan, String> {
         let number = DeployNumber(self.harness.engine.get_deploy().0 + 1);
-        let mut application = build_application(classes);
-        let mut bundle = Bundle::decode(&application.bundle).unwrap();
-        bundle.schema.accepts_changed_source = self.accepts_changed_source;
-        application.bundle = bundle.encode();
-        DeployPlan::new(&application, self.deployed.as_ref(), number).map_err(|error| error.to_string())
+        DeployPlan::new(&DeployRequest {
+            candidate: &build_application(classes),
+            active: self.deployed.as_ref(),
+            number,
+            mode: DeployMode::Ordinary,
+            accepted_changes: &self.accepted_changes,
+            is_backfill_finished: true,
+        })
+        .map_err(|error| error.to_string())
     }
 
     pub fn install_plan(&mut self, plan: DeployPlan) {

@@ -184,14 +184,6 @@ fn a_nested_property_that_methods_maintain_is_stale_after_a_rollback() {
 }
 
 #[test]
-fn a_revert_that_keeps_some_fields_of_its_step_is_refused() {
-    let (mut cluster, _) = store_twins("", &[format_version(2, "fee = 0; tax = 0;", "this.fee = this.tax = 1;")]);
-    cluster.expect_refusal(&format_item("static version = 2; tax = 0;"), "removes fee, but keeps tax");
-    assert!(cluster.plan_deploy(&format_item("static version = 3; tax = 0;")).unwrap().rollbacks.is_empty());
-    cluster.deploy(&format_item("static version = 2;"));
-}
-
-#[test]
 fn a_migration_reads_a_getter_that_replaced_a_field_without_a_value() {
     let members = "summary = { label: '' }; get label() { return 'new'; }";
     let sources = [format_item(members), format_version(2, members, "this.summary.label = this.label;")];
@@ -292,45 +284,6 @@ fn initializers_and_older_steps_keep_their_static_fields_enums_and_classes() {
             cluster.deploy(&format_source(&third, "2", "9"));
             items.into_iter().for_each(|item| cluster.expect_fields(item, r#"{"price": 5, "fee": 10}"#));
         }
-    }
-}
-
-#[test]
-fn an_initializer_depends_on_namespaces_merged_enums_and_the_statements_of_packages() {
-    for (declarations, rate) in [
-        ("import * as rates from './rates.ts';", "rates[this.region]"),
-        ("import * as rates from './index.ts';", "Object.values(rates)[0]"),
-        ("import * as fees from './fees.ts';", "fees.europe"),
-        ("enum Rate { Free } enum Rate { Base = RATE }", "Rate.Base"),
-        ("import { rates } from './node_modules/tariffs/index.js';", "rates.europe"),
-        ("import { fees } from './node_modules/tariffs/fees.js';", "fees.europe"),
-        ("import { tiers } from './node_modules/tariffs/registry.js';", "tiers[0]"),
-        ("function getRate(): number; function getRate(region?: string) { return RATE; }", "getRate()"),
-    ] {
-        let source = format!(
-            "import {{ Persistent }} from 'vatline'; {declarations}
-             export default class Root extends Persistent {{ region = 'europe'; price = 5; fee: number = this.price * {rate}; }}"
-        );
-        let describe_initializers = |rate, other| {
-            let files = [
-                ("app.ts", &*source),
-                ("index.ts", "export * from './rates.ts';"),
-                ("rates.ts", "export const europe = RATE; const other = OTHER;"),
-                ("fees.ts", "export const europe = RATE, other = OTHER;"),
-                ("node_modules/tariffs/index.js", "export const rates = {}; rates.europe = RATE;"),
-                ("node_modules/tariffs/registry.js", "export const tiers = [], count = tiers.push(RATE);"),
-                ("node_modules/tariffs/table.js", "export const fees = {};"),
-                (
-                    "node_modules/tariffs/fees.js",
-                    "import { fees } from './table.js'; fees.europe = RATE; export { fees };",
-                ),
-            ];
-            let files = files.map(|(name, text)| (name, text.replace("RATE", rate).replace("OTHER", other)));
-            let files = files.each_ref().map(|(name, text)| (*name, text.as_str()));
-            vatline_compiler::compile_sources(&files).unwrap().schema.initializers
-        };
-        assert_ne!(describe_initializers("2", "8"), describe_initializers("3", "8"), "rate={rate}");
-        assert_eq!(describe_initializers("2", "8"), describe_initializers("2", "9"), "rate={rate}");
     }
 }
 

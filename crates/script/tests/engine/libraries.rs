@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use vatline_bundle::DeployPlan;
+use vatline_bundle::{DeployMode, DeployPlan, DeployRequest};
 use vatline_model::{DeployNumber, Engine, ErrorCode, admin::directory::MAX_BUNDLE_BYTES};
 
 use crate::{differential::run_node, harness::*};
@@ -48,7 +48,15 @@ fn a_deploy_compares_a_type_that_a_library_infers_by_its_source() {
     };
     let deployed = compile(source);
     let list_conflicts = |source: &str| {
-        let plan = DeployPlan::new(&compile(source), Some(&deployed), DeployNumber(2)).unwrap();
+        let plan = DeployPlan::new(&DeployRequest {
+            candidate: &compile(source),
+            active: Some(&deployed),
+            number: DeployNumber(2),
+            mode: DeployMode::Ordinary,
+            accepted_changes: &[],
+            is_backfill_finished: true,
+        })
+        .unwrap();
         let conflicts = plan.unreadable_generations.into_iter().flat_map(|generation| generation.conflicts);
         Vec::from_iter(conflicts.map(|conflict| conflict.split_once(" changes").unwrap().0.to_owned()))
     };

@@ -1,6 +1,6 @@
 //! Deploys that change a type which no plain annotation shows, or which was unchecked.
 
-use vatline_model::{ErrorCode, admin::directory::Application};
+use vatline_model::ErrorCode;
 
 use crate::{cluster::*, harness::*};
 
@@ -127,47 +127,6 @@ fn an_untyped_value_is_readable_if_it_has_the_new_type_or_is_converted() {
 }
 
 /// The bundles are those that releases 0.1.0 and 0.2.0 compile from the source.
-#[test]
-fn an_application_of_an_earlier_release_can_be_deployed_again() {
-    let (_, source) = include_str!("../earlier_formats/app.ts").split_once('\n').unwrap();
-    let (source, _) = source.split_once("export default").unwrap();
-    for bundle in
-        [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
-    {
-        let start_cluster = || {
-            let mut cluster = Cluster::without_history(source);
-            let application = vatline_bundle::Bundle::decode(bundle).unwrap().to_application();
-            cluster.install_application(Application { bundle: bundle.into(), ..application });
-            let item = cluster.create_item();
-            cluster.harness.call_on(item, "start", &[]).unwrap();
-            (cluster, item)
-        };
-        let (mut cluster, item) = start_cluster();
-        let expected = cluster.harness.call_on(item, "read", &[]).unwrap();
-        cluster.expect_refusal(&source.replace("  Renew,", "  Refund, Renew,"), "deploy the unchanged source first");
-        cluster.accepts_changed_source = true;
-        cluster.expect_refusal(&source.replace("  Renew,", "  Refund, Renew,"), "Action.Renew");
-        cluster.expect_refusal(&source.replace("  Sync,", "  Print, Sync,"), "Item.uses stores Use.");
-        cluster.expect_refusal(
-            &source.replace("isSold: boolean", "isSold?: boolean").replace("isSold", "isTaken"),
-            "unchanged source",
-        );
-        cluster.accepts_changed_source = false;
-        for _ in 0..2 {
-            cluster.deploy(source);
-            assert_eq!(cluster.harness.call_on(item, "read", &[]).as_ref(), Ok(&expected));
-        }
-        let (message, _) = cluster.harness.store.messages.remove(0);
-        expect_json(cluster.deliver_message(message), r#"["Renew", "open", 1]"#);
-        cluster.expect_refusal(&source.replace("isSold", "isTaken"), "changes from");
-
-        let (mut cluster, item) = start_cluster();
-        cluster.accepts_changed_source = true;
-        cluster.deploy(&source.replace("isSold", "isTaken"));
-        expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::InvalidValue, "Item.state");
-    }
-}
-
 #[test]
 fn a_merged_interface_needs_evident_properties() {
     let declarations = "type Element<T> = T extends (infer E)[] ? E : never; type State = Element<{ a: number }[]>;";

@@ -4,10 +4,6 @@
 //! `super.migrate` works. The version says nothing about those of the base classes.
 
 use super::{Generation, Shape};
-use crate::Bundle;
-
-/// The compiler makes each `super.migrate` that the engine normally replaces depend on this property of `this`.
-pub const BASE_MIGRATION_PROPERTY: &str = "#migrates base classes";
 
 /// How some code gives an object of format 1 the migration that it has missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +20,7 @@ pub enum PendingMigration {
 
 impl Generation {
     /// Returns `None` unless an object with `header_version` has missed a migration of format 1. The code has `shape`,
-    /// and upgrades objects to `target`. For `keeps_base_calls`, see [`Bundle::keeps_base_migration_calls`].
+    /// and upgrades objects to `target`. For `keeps_base_calls`, see [`super::Schema::keeps_base_calls`].
     pub fn find_pending_migration(
         &self,
         header_version: u32,
@@ -51,20 +47,6 @@ impl Generation {
             (_, _, true) => PendingMigration::Steps,
             (true, true, false) => PendingMigration::CallsRemoved,
             (false, _, false) => PendingMigration::Changed,
-        })
-    }
-}
-
-impl Bundle {
-    /// Returns false if the compiler has removed a `super.migrate`, instead of using [`BASE_MIGRATION_PROPERTY`].
-    pub fn keeps_base_migration_calls(&self) -> bool {
-        let iter_classes = || self.classes.iter().zip(&self.schema.declarations);
-        let find_class = |id| iter_classes().find(|(class, _)| Some(class.id) == id);
-        iter_classes().all(|(class, declaration)| {
-            let ancestors = std::iter::successors(find_class(class.parent), |(base, _)| find_class(base.parent));
-            declaration.migration.as_ref().is_none_or(|migration| !migration.calls_base())
-                || !ancestors.take(self.classes.len()).any(|(_, base)| base.declares_version)
-                || self.modules[class.module_index as usize].code.contains(BASE_MIGRATION_PROPERTY)
         })
     }
 }

@@ -1,9 +1,6 @@
 //! Derives the initializers of a bundle of format 1 or 2 from its JavaScript.
 
-use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     allocator::Allocator,
@@ -13,7 +10,7 @@ use oxc::{
     span::{GetSpan, SourceType},
 };
 
-use super::{Initializer, Initializers, format_1::list_initializer_sources, hash_sources};
+use super::{Initializer, format_1::list_initializer_sources};
 use crate::Bundle;
 
 /// An initializer that uses more constants, or a cycle of them, counts as computed.
@@ -22,56 +19,20 @@ const MAX_CONSTANT_COUNT: usize = 64;
 const PREDEFINED_NAMES: [&str; 8] =
     ["Counter", "Infinity", "Map", "NaN", "PersistentList", "PersistentMap", "Set", "undefined"];
 
-/// Returns the initializers of `earlier` by class name. One that is unchanged in `later` has its description from there.
-pub(super) fn derive_initializers(earlier: &Bundle, later: Option<&Bundle>) -> BTreeMap<String, Initializers> {
-    let later_initializers = later.map(describe_sources).unwrap_or_default();
-    let mut classes = BTreeMap::<String, Initializers>::new();
-    for (key @ (class_name, field_name), initializer) in describe_sources(earlier) {
-        let unchanged = later.filter(|_| later_initializers.get(&key) == Some(&initializer));
-        let described = unchanged.and_then(|later| later.schema.initializers.get(class_name)?.get(field_name).cloned());
-        classes.entry(class_name.into()).or_default().insert(field_name.into(), described.unwrap_or(initializer));
-    }
-    classes
-}
-
-/// Tells which fields the initializers of a bundle may read.
-pub struct InitializerInputs<'a> {
-    pub bundle: &'a Bundle,
-    /// Deriving them parses the whole bundle.
-    derived: OnceCell<BTreeMap<String, Initializers>>,
-}
-
-impl<'a> InitializerInputs<'a> {
-    pub fn new(bundle: &'a Bundle) -> Self {
-        Self { bundle, derived: OnceCell::new() }
-    }
-
-    /// Returns whether the initializer of `class_name.field_name` may read the field `input_name`.
-    pub fn may_read_field(&self, class_name: &str, field_name: &str, input_name: &str) -> bool {
-        let schema = &self.bundle.schema;
-        let classes = match schema.has_earlier_format {
-            true => self.derived.get_or_init(|| derive_initializers(self.bundle, None)),
-            false => &schema.initializers,
-        };
-        match classes.get(class_name).and_then(|initializers| initializers.get(field_name)) {
-            Some(Initializer::Constant(_)) => false,
-            // A derived initializer has no `used_fields`.
-            Some(initializer) => schema.has_earlier_format || initializer.uses_field(input_name),
-            None => true,
-        }
-    }
-}
-
-fn describe_sources(bundle: &Bundle) -> BTreeMap<(&str, &str), Initializer> {
+/// Returns [`super::Schema::initializers`].
+pub(super) fn derive_initializers(bundle: &Bundle) -> BTreeMap<String, BTreeMap<String, Initializer>> {
     let constants: Vec<_> = bundle.modules.iter().map(|module| list_constants(&module.code)).collect();
-    let describe_source = |(key, (module_index, source)): (_, (usize, String))| {
+    let mut classes = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for ((class_name, field_name), (module_index, source)) in list_initializer_sources(bundle) {
         let mut binder = ConstantBinder { constants: &constants, constant_count: 0, is_computed: false };
         let source = binder.bind_constants(module_index, &source);
-        let hash = hash_sources([&*source]);
-        let computed = Initializer::Computed { hash, dependency_hash: hash, used_fields: BTreeSet::new() };
-        (key, if binder.is_computed { computed } else { Initializer::Constant(source) })
-    };
-    list_initializer_sources(bundle).into_iter().map(describe_source).collect()
+        let initializer = match binder.is_computed {
+            true => Initializer::Computed { hash: [0; 8], dependency_hash: [0; 8], used_fields: BTreeSet::new() },
+            false => Initializer::Constant(source),
+        };
+        classes.entry(class_name.to_owned()).or_default().insert(field_name.to_owned(), initializer);
+    }
+    classes
 }
 
 /// Returns the source of the value of each top-level variable in `code`, by name.

@@ -5,15 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::ClassId;
 
-use super::{
-    Content, EarlierInitializer, FieldShape, Migration,
-    assignability::{Unchecked, can_read_field},
+use super::{EarlierInitializer, Migration};
+use crate::{
+    Content, FieldOrigin, FieldShape, GenerationId, GuardId,
+    schema::{
+        assignability::{Strictness, can_read_field},
+        find_header_version, find_version,
+    },
 };
-use crate::GuardId;
-
-/// The number of the deploy that started a generation, or 0 for the first generation of a class.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GenerationId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassHistory {
@@ -42,7 +41,6 @@ pub struct Generation {
     pub state: GenerationState,
     /// The fields that the code can read only after a migration. The engine verifies that it has converted them.
     pub converted_fields: BTreeSet<String>,
-    #[serde(skip)]
     pub details: GenerationDetails,
 }
 
@@ -84,17 +82,22 @@ pub struct MigrationStep<'a> {
     pub from_version: u32,
 }
 
-impl GenerationId {
-    /// Returns the column that counts the generation's objects in a timeline's `ClassCount` row.
-    pub fn format_count_column(self, class_name: &str) -> String {
-        match self {
-            Self(0) => class_name.to_owned(),
-            Self(id) => format!("{class_name}@{id}"),
-        }
-    }
-}
-
 impl ClassHistory {
+    pub(super) fn for_format_1(class_name: &str, static_version: u32) -> Self {
+        let generation = Generation {
+            id: GenerationId(0),
+            versions: vec![(class_name.into(), static_version)],
+            shapes: Vec::new(),
+            undeclared_fields: Vec::new(),
+            format_1_version: Some(static_version),
+            state: GenerationState::Open,
+            converted_fields: BTreeSet::new(),
+            details: GenerationDetails::default(),
+        };
+        let (class_name, current) = (class_name.into(), Some(generation.id));
+        Self { class_name, declared_version: static_version, current, generations: vec![generation] }
+    }
+
     pub fn get_generation(&self, id: GenerationId) -> Option<&Generation> {
         let index = self.generations.binary_search_by_key(&id.0, |generation| generation.id.0).ok()?;
         Some(&self.generations[index])
@@ -114,7 +117,7 @@ impl ClassHistory {
         let Some(deployed) = self.get_deployed_shape() else {
             return Vec::new();
         };
-        let iter_shapes = || self.iter_shapes(&self.class_name).map(|(_, shape)| shape);
+        let iter_shapes = || self.generations.iter().flat_map(|generation| &generation.shapes);
         let may_have_moved = |source: &str, destination: &str| {
             let mut migrations = iter_shapes().flat_map(|shape| &shape.migrations);
             deployed.get_field(source).is_none()
@@ -124,13 +127,11 @@ impl ClassHistory {
         let is_retyped = |field: &&FieldShape| {
             iter_shapes().flat_map(|shape| &shape.fields).any(|earlier| {
                 (earlier.name == field.name || may_have_moved(&earlier.name, &field.name))
-                    && (std::mem::discriminant(&earlier.content) == std::mem::discriminant(&field.content)
-                        || matches!(&earlier.content, Content::Value(value) if value.is_unchecked()))
-                    && !can_read_field(earlier, field, classes, Unchecked::Conflicts)
+                    && earlier.may_hold_kind_of(field)
+                    && !can_read_field(earlier, field, classes, Strictness::Readable)
             })
         };
-        let collections =
-            deployed.fields.iter().filter(|field| matches!(field.content, Content::Map { .. } | Content::List(_)));
+        let collections = deployed.fields.iter().filter(|field| field.content.is_collection());
         collections.filter(is_retyped).cloned().collect()
     }
 
@@ -144,62 +145,22 @@ impl ClassHistory {
                 .filter_map(|shape| shape.get_field(&field.name));
             earlier_fields.any(|earlier| {
                 matches!(earlier.content, Content::Value(_))
-                    && can_read_field(earlier, field, classes, Unchecked::Matches)
-                    && !can_read_field(earlier, field, classes, Unchecked::Conflicts)
+                    && can_read_field(earlier, field, classes, Strictness::UncheckedMatches)
+                    && !can_read_field(earlier, field, classes, Strictness::Readable)
             })
         };
         self.get_deployed_shape().into_iter().flat_map(|shape| &shape.fields).filter(is_unverified).cloned().collect()
     }
-
-    /// If the deployed code is a rollback, records the fields of later generations that it does not maintain.
-    pub(super) fn record_stale_fields(&mut self) {
-        let Some(current) = self.get_current_generation().cloned() else { return };
-        let Some(deployed) = current.shapes.last() else { return };
-        for generation in self.generations.iter_mut().filter(|generation| generation.is_ahead_of(&current)) {
-            for field in generation.shapes.iter().flat_map(|shape| shape.iter_extra_fields(deployed)) {
-                if !generation.undeclared_fields.contains(field) {
-                    generation.undeclared_fields.push(field.clone());
-                }
-            }
-        }
-    }
-
-    /// Iterates over the shapes of all generations, each with the version that `class_name` has in it.
-    pub(super) fn iter_shapes(&self, class_name: &str) -> impl DoubleEndedIterator<Item = (u32, &Shape)> {
-        let generations = self.generations.iter();
-        generations
-            .filter_map(move |generation| Some((generation.get_version(class_name)?, &generation.shapes)))
-            .flat_map(|(version, shapes)| shapes.iter().map(move |shape| (version, shape)))
-    }
 }
 
 impl Generation {
-    pub fn new(id: GenerationId, versions: Vec<(String, u32)>) -> Self {
-        let (shapes, undeclared_fields) = (Vec::new(), Vec::new());
-        Self {
-            id,
-            versions,
-            shapes,
-            undeclared_fields,
-            format_1_version: None,
-            state: GenerationState::Open,
-            converted_fields: BTreeSet::new(),
-            details: GenerationDetails::default(),
-        }
-    }
-
-    /// Returns whether any of its shapes has the field `name`.
-    pub fn declares_field(&self, name: &str) -> bool {
-        self.shapes.iter().any(|shape| shape.get_field(name).is_some())
-    }
-
     pub fn get_version(&self, class_name: &str) -> Option<u32> {
-        self.versions.iter().find(|(name, _)| name == class_name).map(|&(_, version)| version)
+        find_version(&self.versions, class_name)
     }
 
-    /// Returns the version in the header of a new object: that of the nearest class that has raised its own.
+    /// See [`crate::Generation::get_header_version`].
     pub fn get_header_version(&self) -> u32 {
-        self.versions.iter().map(|&(_, version)| version).rfind(|&version| version > 1).unwrap_or(1)
+        find_header_version(&self.versions)
     }
 
     /// Returns whether its objects have passed a migration that those of `other` have not, as after a rollback.
@@ -227,22 +188,12 @@ impl Shape {
         self.migrations.iter().find(|(name, _)| name == class_name).map(|(_, migration)| migration)
     }
 
-    /// Returns whether a migration uses `name` for any version.
-    pub(super) fn has_migration_of(&self, name: &str) -> bool {
-        self.migrations.iter().any(|(_, migration)| migration.uses_name(name, 1))
-    }
-
-    pub(super) fn has_same_migration(&self, other: &Self, class_name: &str) -> bool {
-        let get_hash = |shape: &Self| shape.get_migration(class_name).map(|migration| migration.hash);
-        get_hash(self) == get_hash(other)
+    pub fn iter_initialized_names(&self) -> impl Iterator<Item = &str> {
+        self.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer).map(|field| &*field.name)
     }
 
     /// Iterates over the fields that `other` lacks.
     pub fn iter_extra_fields(&self, other: &Self) -> impl Iterator<Item = &FieldShape> {
         self.fields.iter().filter(|field| other.get_field(&field.name).is_none())
-    }
-
-    pub(super) fn has_same_field_names(&self, other: &Self) -> bool {
-        self.iter_extra_fields(other).chain(other.iter_extra_fields(self)).next().is_none()
     }
 }

@@ -1,0 +1,133 @@
+//! Compares the fields of a generation with those that new code declares.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vatline_model::ClassId;
+
+use super::classes::ClassView;
+use crate::{
+    Content, FieldCheck, FieldOrigin, FieldShape, ValueType,
+    schema::assignability::{Strictness, can_read_field},
+};
+
+#[derive(Clone, Copy)]
+pub(super) struct StoredFields<'a> {
+    pub fields: &'a [FieldShape],
+    /// See [`crate::Conversion::is_approximate`].
+    pub is_approximate: bool,
+}
+
+/// The sets are those of a [`crate::Conversion`].
+#[derive(Default)]
+pub(super) struct FieldDifferences {
+    pub initialized_fields: BTreeSet<String>,
+    pub removed_fields: BTreeSet<String>,
+    pub checked_fields: BTreeMap<String, FieldCheck>,
+    /// Those that need a higher version.
+    pub changes: Vec<Change>,
+}
+
+pub(super) struct Change {
+    pub description: String,
+    /// What `migrate` must do about it.
+    pub action: String,
+}
+
+impl FieldDifferences {
+    /// Only `classes` can have objects.
+    pub fn new(stored: StoredFields, class: &ClassView, classes: &[ClassId]) -> Self {
+        let mut differences = Self::default();
+        for removed in stored.fields.iter().filter(|field| class.get_field(&field.name).is_none()) {
+            let description = format!("the deploy removes {}", class.describe_field(&removed.name));
+            let action = format!("run `delete (this as any)[{:?}]`", removed.name);
+            differences.changes.push(Change { description, action });
+            differences.removed_fields.insert(removed.name.clone());
+        }
+        for field in class.fields {
+            let earlier = stored.fields.iter().find(|earlier| earlier.name == field.name);
+            let is_initialized = field.origin == FieldOrigin::Initializer
+                && earlier.is_none_or(|earlier| earlier.origin == FieldOrigin::None && !field.names_undefined());
+            let change = match (earlier, stored.is_approximate) {
+                (Some(earlier), true) if !may_have_same_type(earlier, field, classes) => {
+                    Some(describe_type_change(earlier, field))
+                }
+                (_, true) => None,
+                (earlier, false) => find_change(earlier, field, classes),
+            };
+            if change.is_some() && earlier.is_some() {
+                differences.checked_fields.insert(field.name.clone(), FieldCheck::Exact);
+            } else if change.is_some() || is_initialized || stored.is_approximate {
+                differences.checked_fields.insert(field.name.clone(), FieldCheck::AllowsUndeclared);
+            }
+            differences.initialized_fields.extend(is_initialized.then(|| field.name.clone()));
+            differences.changes.extend(change.map(|(predicate, action)| Change {
+                description: format!("{} {predicate}", class.describe_field(&field.name)),
+                action: action.into(),
+            }));
+        }
+        differences
+    }
+
+    /// Describes each difference that keeps the code of `class` from using a stored object as it is.
+    pub fn describe_all(&self, class: &ClassView) -> Vec<String> {
+        let initialized = self.initialized_fields.iter();
+        (self.changes.iter().map(|change| change.description.clone()))
+            .chain(initialized.map(|name| format!("{} has a new initializer", class.describe_field(name))))
+            .collect()
+    }
+}
+
+/// Returns what happens to `field`, and the [`Change::action`], if that needs a higher version.
+fn find_change(
+    earlier: Option<&FieldShape>,
+    field: &FieldShape,
+    classes: &[ClassId],
+) -> Option<(String, &'static str)> {
+    let is_required = field.origin == FieldOrigin::Constructor;
+    let Some(earlier) = earlier else {
+        return is_required.then(|| ("is new and has no initializer, so stored objects lack it".into(), "assign it"));
+    };
+    if !can_read_field(earlier, field, classes, Strictness::Lossless) {
+        return Some(describe_type_change(earlier, field));
+    }
+    let accepts_undefined = matches!(&field.content, Content::Value(value) if value.accepts_undefined(ValueType::ROOT));
+    (is_required && earlier.origin == FieldOrigin::None && !accepts_undefined)
+        .then(|| ("is now set by the constructor, and stored objects may lack it".into(), "assign it"))
+}
+
+fn describe_type_change(earlier: &FieldShape, field: &FieldShape) -> (String, &'static str) {
+    let action = match field.content {
+        Content::Counter { .. } => "assign it a new Counter",
+        Content::Map { .. } | Content::List(_) => "convert its entries",
+        Content::Value(_) => "convert it",
+    };
+    (format!("changes from {} to {}", earlier.content, field.content), action)
+}
+
+/// Returns whether `approximate` can describe the same source as `field`: one type is a part of the other.
+fn may_have_same_type(approximate: &FieldShape, field: &FieldShape, classes: &[ClassId]) -> bool {
+    can_read_field(approximate, field, classes, Strictness::UncheckedMatches)
+        || can_read_field(field, approximate, classes, Strictness::UncheckedMatches)
+}
+
+/// Returns [`crate::ClassGenerations::retyped_collections`] for `class`, given those of the `stored` fields. A collection
+/// can have the entries of the stored one with its name, or of a removed one that `migrate` has moved.
+pub(super) fn list_retyped_collections(
+    stored: StoredFields,
+    retyped_collections: &BTreeSet<String>,
+    class: &ClassView,
+    classes: &[ClassId],
+) -> BTreeSet<String> {
+    let is_retyped = |field: &&FieldShape| {
+        let mut origins = stored.fields.iter().filter(|earlier| {
+            (earlier.name == field.name || class.get_field(&earlier.name).is_none()) && earlier.may_hold_kind_of(field)
+        });
+        retyped_collections.contains(&field.name)
+            || origins.any(|earlier| {
+                retyped_collections.contains(&earlier.name)
+                    || !can_read_field(earlier, field, classes, Strictness::Lossless)
+            })
+    };
+    let collections = class.fields.iter().filter(|field| field.content.is_collection());
+    collections.filter(is_retyped).map(|field| field.name.clone()).collect()
+}

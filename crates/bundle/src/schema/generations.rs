@@ -1,0 +1,140 @@
+//! The generations that the objects of a class can have, and the conversion between them.
+//!
+//! # Invariants
+//! - A class has objects of its target generation and of at most one source, apart from [`Source::Legacy`].
+//! - An object's versions are those of its generation. A revert raises them without rewriting any header.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use vatline_model::ClassId;
+
+use super::FieldShape;
+use crate::{Bundle, compute_class_id};
+
+/// The number of the deploy that started a generation, or 0 for the first generation of a class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GenerationId(pub u32);
+
+/// The objects of a class that have the same fields and versions. Each timeline counts those of each generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Generation {
+    pub id: GenerationId,
+    /// The name and the version of each ancestor, the base class first, and then those of the class.
+    pub versions: Vec<(String, u32)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClassGenerations {
+    /// The generation of new and upgraded objects.
+    pub target: Generation,
+    /// The objects that the backfill of this deploy converts. The directory knows whether any remain.
+    pub source: Option<Source>,
+    /// The collections that may have entries of an earlier type. The engine checks each entry that is read.
+    pub retyped_collections: BTreeSet<String>,
+    /// The fields, and the nested properties as `field.property`, whose values releases up to 0.3.0 may have kept in
+    /// the objects after a deploy removed them.
+    pub stale_paths: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    Generation(Conversion),
+    Legacy(LegacyConversion),
+}
+
+/// What turns an object of the source generation into one of the target.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conversion {
+    pub generation: Generation,
+    /// Those of `generation`.
+    pub fields: Vec<FieldShape>,
+    /// Whether `fields` have [`super::Precision::Approximate`].
+    pub is_approximate: bool,
+    /// The initializers of each of these fields run first, if the object has no value for it.
+    pub initialized_fields: BTreeSet<String>,
+    /// The name of each class whose `migrate` runs next, with its `fromVersion`, the base class first.
+    pub steps: Vec<(String, u32)>,
+    /// These must have no value afterwards.
+    pub removed_fields: BTreeSet<String>,
+    /// These must match their declarations afterwards.
+    pub checked_fields: BTreeMap<String, FieldCheck>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FieldCheck {
+    /// No object in the value has a property that its type does not declare.
+    Exact,
+    AllowsUndeclared,
+}
+
+/// Objects that get the upgrade that [`super::Schema::legacy`] describes, and then join the target generation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LegacyConversion {
+    pub generations: Vec<GenerationId>,
+    /// These must pass [`FieldCheck::AllowsUndeclared`] afterwards.
+    pub checked_fields: BTreeSet<String>,
+}
+
+/// A class whose stored objects need a dry run and a backfill.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backfill {
+    pub class_name: String,
+    pub class_id: ClassId,
+    pub sources: Vec<GenerationId>,
+}
+
+impl GenerationId {
+    /// Returns the column that counts the generation's objects in a timeline's `ClassCount` row.
+    pub fn format_count_column(self, class_name: &str) -> String {
+        match self {
+            Self(0) => class_name.to_owned(),
+            Self(id) => format!("{class_name}@{id}"),
+        }
+    }
+}
+
+impl Generation {
+    pub fn get_version(&self, class_name: &str) -> Option<u32> {
+        find_version(&self.versions, class_name)
+    }
+
+    /// Returns the version in the header of a new object: that of the nearest class that has raised its own.
+    pub fn get_header_version(&self) -> u32 {
+        find_header_version(&self.versions)
+    }
+}
+
+pub(crate) fn find_version(versions: &[(String, u32)], class_name: &str) -> Option<u32> {
+    versions.iter().find(|(name, _)| name == class_name).map(|&(_, version)| version)
+}
+
+pub(crate) fn find_header_version(versions: &[(String, u32)]) -> u32 {
+    versions.iter().map(|&(_, version)| version).rfind(|&version| version > 1).unwrap_or(1)
+}
+
+impl Source {
+    pub fn list_generations(&self) -> Vec<GenerationId> {
+        match self {
+            Self::Generation(conversion) => vec![conversion.generation.id],
+            Self::Legacy(conversion) => conversion.generations.clone(),
+        }
+    }
+}
+
+impl Backfill {
+    pub fn list_count_columns(&self) -> Vec<String> {
+        self.sources.iter().map(|source| source.format_count_column(&self.class_name)).collect()
+    }
+}
+
+impl Bundle {
+    /// Returns the classes that have a source generation, in ascending order of name.
+    pub fn list_backfills(&self) -> Vec<Backfill> {
+        let describe_backfill = |(class_name, generations): (&String, &ClassGenerations)| {
+            let sources = generations.source.as_ref()?.list_generations();
+            Some(Backfill { class_name: class_name.clone(), class_id: compute_class_id(class_name), sources })
+        };
+        self.schema.generations.iter().filter_map(describe_backfill).collect()
+    }
+}
