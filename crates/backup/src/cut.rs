@@ -118,7 +118,7 @@ impl Pins {
         let is_cached = lost_timelines.contains(&TimelineId::DIRECTORY);
         let mut cut = Cut { timestamp: Timestamp::default(), timelines: Vec::new(), code: None };
         self.extend_catalog(&mut cut, is_cached).await?;
-        let refusal = self.pin_nodes().await?;
+        let refusal = self.pin_nodes(is_salvage).await?;
         if is_cached && let Some(node) = self.find_node_with_newer_map(map_version).await {
             return Ok(Err(anyhow!("node={node} has a cluster map that is newer than map_version={map_version}")));
         }

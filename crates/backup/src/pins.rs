@@ -17,6 +17,7 @@ use vatline_model::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, RowPage},
         directory::{DirectoryRequest, MapDescription, MemberState, Membership},
+        server::ALLOW_SALVAGE_COMMAND,
     },
 };
 use vatline_replication::HistoryRun;
@@ -104,12 +105,19 @@ impl Pins {
         self.relays.contains_key(&node)
     }
 
-    /// Returns the error of a node that takes no part.
-    pub async fn pin_nodes(&mut self) -> Result<Option<Error>> {
+    /// Returns the error of a node that takes no part. A salvage fails if a node lacks its permit, because that node can
+    /// have the most recent replica.
+    pub async fn pin_nodes(&mut self, is_salvage: bool) -> Result<Option<Error>> {
         let members: Vec<Membership> = self.ask_directory(DirectoryRequest::ListMembers).await?;
         let members = members.iter().filter(|membership| membership.state != MemberState::Removed);
         self.nodes = members.map(|membership| membership.member.id).collect();
         let mut replies = self.create_pins().await;
+        let refusals = replies.values().filter_map(|reply| match reply {
+            Err(Error::Refused(failure)) if failure.message.contains(ALLOW_SALVAGE_COMMAND) => Some(&*failure.message),
+            _ => None,
+        });
+        let refusals: Vec<_> = refusals.collect();
+        ensure!(!is_salvage || refusals.is_empty(), "{}", refusals.join("\n"));
         let (reached, unreached): (Vec<NodeId>, Vec<NodeId>) =
             self.nodes.iter().partition(|node| replies[node].is_ok());
         if !unreached.is_empty() {

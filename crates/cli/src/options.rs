@@ -12,7 +12,7 @@ use vatline_model::{
         directory::{DirectoryRequest, Location},
     },
 };
-use vatline_server::{read_key_ring, read_text_file};
+use vatline_server::read_text_file;
 
 use crate::{output::escape_control_characters, syntax::parse_reference};
 
@@ -52,9 +52,7 @@ impl ClusterOptions {
         let config = self.load_client_config()?;
         let path = self.directory.join(OPERATOR_CREDENTIAL_FILE);
         ensure!(config.operator_credential.is_some(), "this command needs the credential in {}", path.display());
-        // The key is optional, and matters only to nodes without a majority.
-        let key_ring = read_key_ring(&self.directory.join(vatline_backup::CLUSTER_KEY_FILE)).ok();
-        Ok(Client::with_cluster_key(config, key_ring.as_ref())?)
+        Ok(Client::new(config)?)
     }
 
     /// Like [`Self::resolve_target`], for an operator's request. It also takes the id of an object, as `TIMELINE/OBJECT` or

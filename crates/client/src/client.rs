@@ -13,10 +13,9 @@ use tokio::{
 };
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, Token, TransactionId,
-    admin::{AdminRequest, server::ServerRequest},
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, ResponseBody},
 };
-use vatline_value::{ClusterKey, KeyRing, Value, validate_transaction_id};
+use vatline_value::{Value, validate_transaction_id};
 
 use crate::{
     CallOptions, ClientConfig, ConfigError, Error, Seed,
@@ -73,37 +72,22 @@ pub struct Client {
 impl Client {
     /// Creates a client. It connects to a node when a request first needs it.
     pub fn new(config: ClientConfig) -> Result<Self, ConfigError> {
-        Self::with_cluster_key(config, None)
-    }
-
-    /// Like [`Self::new`]. An operator who proves a key of `key_ring` is also served by a node that reaches no timeline's
-    /// majority, and so cannot tell whether the credential has been retired.
-    pub fn with_cluster_key(config: ClientConfig, key_ring: Option<&KeyRing>) -> Result<Self, ConfigError> {
-        Self::create_session(config, key_ring, Arc::default())
+        Self::create_session(config, Arc::default())
     }
 
     /// Creates a client with a new session, which knows the keys that this one sends, and so refuses no repeat of them.
     pub fn create_successor(&self, config: ClientConfig) -> Result<Self, ConfigError> {
-        Self::create_session(config, None, self.shared.sent_keys.clone())
+        Self::create_session(config, self.shared.sent_keys.clone())
     }
 
-    fn create_session(
-        config: ClientConfig,
-        key_ring: Option<&KeyRing>,
-        sent_keys: Arc<SentKeys>,
-    ) -> Result<Self, ConfigError> {
+    fn create_session(config: ClientConfig, sent_keys: Arc<SentKeys>) -> Result<Self, ConfigError> {
         if config.seeds.is_empty() {
             return Err(ConfigError::NoSeeds);
         }
         let tls = Arc::new(config.create_tls_config()?).into();
         let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
         let session = Session::new();
-        let key_proof = key_ring.map(|key_ring| {
-            let proofs = key_ring.iter_all_keys().map(ClusterKey::derive_proof).collect();
-            let request = AdminRequest::Server(ServerRequest::ProveClusterKey { proofs });
-            RequestBody::Admin(serde_json::json!(request).to_string())
-        });
-        let router = Router::new(Connector { tls, hello, key_proof }, session.id, config.seeds);
+        let router = Router::new(Connector { tls, hello }, session.id, config.seeds);
         let shared = Arc::new(Shared {
             router,
             session,

@@ -73,8 +73,6 @@ pub(crate) type PendingResponse = oneshot::Receiver<ResponseBody>;
 pub(crate) struct Connector {
     pub tls: Dialer,
     pub hello: Hello,
-    /// The first request of each connection. Its answer is ignored.
-    pub key_proof: Option<RequestBody>,
 }
 
 pub(crate) struct Dialer {
@@ -392,9 +390,6 @@ impl Connection {
                 ErrorCode::TimelineUnavailable => ConnectionError::Transport(failure.message),
                 _ => ConnectionError::Rejected(failure),
             })?;
-            if let Some(request) = &self.connector.key_proof {
-                drop(self.queue_request(state, request));
-            }
             state.last_error = None;
             self.connect_finished.notify_waiters();
         }

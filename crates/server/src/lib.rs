@@ -62,5 +62,5 @@ pub use known_members::KNOWN_MEMBERS_FILE;
 pub use process::{
     exit_on_read_errors, get_process_cpu_seconds, get_resident_memory_bytes, raise_file_descriptor_limit,
 };
-pub use secrets::{Rotation, Secrets, format_secrets_file_name};
+pub use secrets::{Rotation, SalvagePermit, Secrets, format_secrets_file_name};
 pub use server::{EngineFactory, Server, ServerHandle, ServerOptions, check_listen_address};

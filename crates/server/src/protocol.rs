@@ -39,7 +39,7 @@ use crate::{
     reply_thread::ReplyThread,
     request_sampler::RequestSampler,
     sealed_id::{IdKey, select_calls},
-    secrets::{Gossip, InstalledSecrets},
+    secrets::{Gossip, InstalledSecrets, SalvagePermit},
     step_meter::StepMeter,
     transport::{Handler, PeerEvent, Transport},
 };
@@ -89,10 +89,6 @@ impl Handler for Dispatcher {
         }
     }
 
-    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>) {
-        self.access.key_proofs.insert(connection, digests);
-    }
-
     fn handle_request(
         &mut self,
         now: Instant,
@@ -105,14 +101,14 @@ impl Handler for Dispatcher {
 }
 
 impl Dispatcher {
-    pub fn new(node: Node, clock: Clock, secrets: InstalledSecrets) -> Self {
+    pub fn new(node: Node, clock: Clock, secrets: InstalledSecrets, salvage_permit: SalvagePermit) -> Self {
         Self {
             node,
             clock,
             secrets,
             applied_secrets_version: 0,
             gossip: Gossip::default(),
-            access: Access::new(),
+            access: Access::new(salvage_permit),
             id_keys: Vec::new(),
             held_requests: Some(HeldRequests::new()),
             sampler: RequestSampler::new(),
@@ -334,10 +330,6 @@ impl ProtocolThread {
                     serde_json::json!(self.disk.archive.get_config())
                 }
                 AdminRequest::Server(ServerRequest::GetSecretsReport) => serde_json::json!(self.build_secrets_report()),
-                AdminRequest::Server(ServerRequest::ProveClusterKey { proofs }) => {
-                    self.record_key_proofs(connection, &proofs);
-                    serde_json::Value::Null
-                }
                 AdminRequest::Server(ServerRequest::InstallSecrets { update }) => {
                     let body = self.install_secrets(&update);
                     self.transport.send_response(connection, &Response { request_id, body });

@@ -33,7 +33,7 @@ use crate::{
     protocol::{Dispatcher, ProtocolThread, Shutdown},
     record::RecordService,
     reply_thread::ReplyThread,
-    secrets::InstalledSecrets,
+    secrets::{InstalledSecrets, SalvagePermit},
     transport::{CONNECTION_STATE_BYTES, Transport},
 };
 
@@ -273,7 +273,7 @@ impl Startup {
         let transport = Transport::new(config.node_id, listener, tls, operator_digests, config.network.clone())?;
         let inbox = Inbox::new(transport.get_waker());
         Ok(ProtocolThread {
-            dispatcher: Dispatcher::new(node, clock, secrets),
+            dispatcher: Dispatcher::new(node, clock, secrets, SalvagePermit::new(&config)),
             transport,
             known_members,
             founding_permit,

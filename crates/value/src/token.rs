@@ -113,11 +113,6 @@ impl ClusterKey {
         &self.secret
     }
 
-    /// Returns a text that only a holder of the secret can compute, and that does not reveal the secret.
-    pub fn derive_proof(&self) -> String {
-        hex::encode(blake3::derive_key("vatline cluster key proof 1", &self.secret))
-    }
-
     pub fn count_salts(&self) -> usize {
         self.salts.len()
     }

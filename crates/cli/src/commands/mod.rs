@@ -13,6 +13,7 @@ pub mod locate;
 pub mod logs;
 pub mod node;
 pub mod node_membership;
+mod node_salvage;
 pub mod record;
 pub mod request;
 pub mod restore;

@@ -13,16 +13,37 @@ use vatline_server::{
     config::{Config, LogFormat, LogLevel, LoggingConfig},
 };
 
-use super::node_membership;
+use super::{node_membership, node_salvage};
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Membership(node_membership::Command),
+    /// On a node's host: let the node serve its data to operators while it reaches no majority.
+    AllowSalvage(node_salvage::Arguments),
+}
+
+/// The option of the commands that run on a node's host.
+#[derive(clap::Args)]
+pub struct ConfigOption {
+    /// The node.toml that `cluster init` wrote, or its directory.
+    #[arg(long = "config", env = "VATLINE_CONFIG", value_name = "FILE", default_value = "node.toml")]
+    path: PathBuf,
+}
+
+impl ConfigOption {
+    pub fn load_config(self) -> anyhow::Result<Config> {
+        Config::load(&if self.path.is_dir() { self.path.join("node.toml") } else { self.path })
+    }
+}
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
     #[command(subcommand)]
-    command: Option<node_membership::Command>,
-    /// The node.toml that `cluster init` wrote, or its directory.
-    #[arg(long = "config", env = "VATLINE_CONFIG", value_name = "FILE", default_value = "node.toml")]
-    config_path: PathBuf,
+    command: Option<Command>,
+    #[command(flatten)]
+    config: ConfigOption,
     /// Replaces the configuration's data_directory.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
@@ -39,12 +60,14 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { command, config_path, data_directory, is_check, is_reserving_core }: Arguments,
+    Arguments { command, config, data_directory, is_check, is_reserving_core }: Arguments,
 ) -> anyhow::Result<()> {
-    if let Some(command) = command {
-        return crate::block_on(node_membership::run(command));
+    match command {
+        Some(Command::Membership(command)) => return crate::block_on(node_membership::run(command)),
+        Some(Command::AllowSalvage(arguments)) => return node_salvage::run(arguments),
+        None => {}
     }
-    let mut config = Config::load(&if config_path.is_dir() { config_path.join("node.toml") } else { config_path })?;
+    let mut config = config.load_config()?;
     config.data_directory = data_directory.unwrap_or(config.data_directory);
     if is_check {
         return Ok(());

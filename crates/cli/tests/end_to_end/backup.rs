@@ -187,6 +187,7 @@ fn a_lost_majority_is_salvaged_only_on_request() {
     TestCluster::new().assert_failure(&["restore", &path], "the backup did not finish");
 
     let timeline = parse_token(&account).unwrap().reference.timeline;
+    cluster.allow_salvage();
     let summary = cluster.run_json(&["backup", &path, "--salvage"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
     assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "70");
@@ -204,6 +205,7 @@ fn a_salvage_omits_a_vat_without_a_replica_only_on_request() {
     (2..=4).for_each(|node| cluster.signal_node(node, Signal::KILL));
     wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
 
+    cluster.allow_salvage();
     cluster.assert_failure(&["backup", &path, "--salvage"], "--omit-missing-timelines");
     let summary = cluster.run_json(&["backup", &path, "--salvage", "--omit-missing-timelines"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timelines[1])), "{summary}");
@@ -239,6 +241,7 @@ fn a_salvage_names_its_partial_transaction_and_is_restored_only_on_request() {
     });
 
     let path = get_backup_path(&cluster, "backup");
+    cluster.allow_salvage();
     let report = &cluster.run_json(&["backup", &path, "--salvage"])["salvage"];
     let partial = report["partial_transactions"].as_array().unwrap().last().unwrap();
     assert_eq!(partial["missing_timelines"], json!([timelines[0]]), "{report}");
@@ -271,6 +274,7 @@ fn a_salvage_has_the_commits_that_only_a_copy_of_the_files_holds() {
     let timeline = json!(parse_token(&account).unwrap().reference.timeline);
     wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&timeline));
 
+    cluster.allow_salvage();
     let summary = cluster.run_json(&["backup", &path, "--salvage"]);
     assert!(summary["salvaged_timelines"].as_array().unwrap().contains(&timeline), "{summary}");
     assert_eq!(restore_cluster(&path, 3, &["--accept-salvage"]).run(&["query", &account, "getBalance"]), "77");

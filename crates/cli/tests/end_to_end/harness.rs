@@ -157,6 +157,19 @@ impl TestCluster {
         account
     }
 
+    /// Runs `node allow-salvage` for one node.
+    pub fn allow_node_salvage(&self, node: u64, options: &[&str]) {
+        let config_path = self.path.join(format!("nodes/{node}"));
+        self.run(&[&["node", "allow-salvage", "--config", config_path.to_str().unwrap()], options].concat());
+    }
+
+    /// Lets every node serve its data without a majority.
+    pub fn allow_salvage(&self) {
+        for entry in fs::read_dir(self.path.join("nodes")).unwrap() {
+            self.allow_node_salvage(entry.unwrap().file_name().to_str().unwrap().parse().unwrap(), &[]);
+        }
+    }
+
     pub fn read_node(&self, node: u64) -> Json {
         let manifest: Json = serde_json::from_slice(&std::fs::read(self.path.join("cluster.json")).unwrap()).unwrap();
         manifest["nodes"].as_array().unwrap().iter().find(|listed| listed["id"] == node).unwrap().clone()

@@ -13,7 +13,6 @@ use vatline_model::{
         directory::{DirectoryRequest, Membership, Progress},
     },
 };
-use vatline_server::ClusterDirectory;
 
 use crate::{
     backup::{LEDGER_PATH, restore_cluster},
@@ -21,12 +20,12 @@ use crate::{
 };
 
 fn create_operator_client(cluster: &TestCluster) -> Client {
-    let key_ring = ClusterDirectory::open(&cluster.path).unwrap().read_key_ring().unwrap();
-    Client::with_cluster_key(ClientConfig::load(&cluster.path).unwrap(), Some(&key_ring)).unwrap()
+    Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap()
 }
 
 /// Returns the balance of `account` in a cluster that is restored from a salvage of `cluster`.
 fn query_salvaged_balance(cluster: &TestCluster, account: &str) -> String {
+    cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
     cluster.run(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
     restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]).run(&["query", account, "getBalance"])
@@ -83,6 +82,7 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
     let members: Vec<Membership> = client.send_admin_request(Destination::Node(NodeId(1)), &request).await.unwrap();
     assert_eq!(members.len(), 3);
 
+    cluster.allow_salvage();
     let location = Location::Directory(cluster.temporary_directory.path().join("salvage"));
     let options = BackupOptions {
         cluster_key: [0; 32],
@@ -176,6 +176,7 @@ fn a_salvage_names_an_old_transaction_of_a_vat_without_turns() {
         cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&json!(other_timeline))
     });
 
+    cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
     let report =
         &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
@@ -208,6 +209,7 @@ fn a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk() {
     cluster.try_run(&["cluster", "start", "--node", "2"]);
     wait_until(|| cluster.run_json(&["status"])["lost_timelines"].as_array().unwrap().contains(&json!(timeline)));
 
+    cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
     let report =
         &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
@@ -224,9 +226,31 @@ async fn a_vat_that_commits_during_a_move_to_lost_nodes_needs_no_salvage() {
     let errors = String::from_utf8(cluster.try_run(&["backup", path.to_str().unwrap()]).stderr).unwrap();
     let listed = errors.split_once("no backup was made").map_or("", |(_, cause)| cause.split_once('[').unwrap().1);
     assert!(listed.split([',', ']']).all(|id| id.trim() != timeline.to_string()), "{errors}");
+    cluster.allow_salvage();
     let path = cluster.temporary_directory.path().join("salvage");
     let summary = cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
     assert!(!summary["salvaged_timelines"].as_array().unwrap().contains(&json!(timeline)), "{summary}");
     let restored = restore_cluster(path.to_str().unwrap(), 1, &["--accept-salvage"]);
     assert_eq!(restored.run(&["query", &account, "getBalance"]), "77");
+}
+
+#[test]
+fn a_salvage_does_not_skip_the_most_recent_replica_for_lack_of_a_permit() {
+    let cluster = TestCluster::start(5);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    for timeline in 0..cluster.run_json(&["status"])["timeline_count"].as_u64().unwrap() {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1,2,3,4,5"]);
+    }
+    cluster.run(&["cluster", "stop", "--node", "2"]);
+    wait_until(|| cluster.find_leader(&account) == 1);
+    cluster.run(&["call", &account, "deposit", "7"]);
+    kill_nodes(&cluster, &[3, 4, 5]);
+    cluster.try_run(&["cluster", "start", "--node", "2"]);
+    wait_until(|| cluster.run_json(&["status"])["unavailable_timelines"][0] == 0);
+
+    cluster.allow_node_salvage(2, &[]);
+    let path = cluster.temporary_directory.path().join("salvage");
+    cluster.assert_failure(&["backup", path.to_str().unwrap(), "--salvage"], "on the host of node=1");
+    assert_eq!(query_salvaged_balance(&cluster, &account), "77");
 }

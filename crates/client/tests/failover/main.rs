@@ -466,10 +466,10 @@ async fn requests_pass_around_a_cut_link() {
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     cluster.state.lock().seeds[0].address = silent_listener.local_addr().unwrap().to_string();
     wait_for_commit(&cluster.create_client()).await;
-    for key_ring in [None, Some(vatline_value::KeyRing::new([1; 32]))] {
-        let client = Client::with_cluster_key(cluster.config.clone(), key_ring.as_ref()).unwrap();
-        assert_eq!(client.send_admin_json(Destination::Node(NodeId(1)), "{}".into()).await, Ok("1".into()));
-    }
+    assert_eq!(
+        cluster.create_client().send_admin_json(Destination::Node(NodeId(1)), "{}".into()).await,
+        Ok("1".into())
+    );
 }
 
 #[tokio::test]

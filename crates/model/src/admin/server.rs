@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::TimelineId;
 
+/// The command that a node names, and only then, if it refuses an operator because it cannot confirm its secrets.
+pub const ALLOW_SALVAGE_COMMAND: &str = "vatline node allow-salvage";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerRequest {
@@ -19,10 +22,6 @@ pub enum ServerRequest {
     GetSecretsReport,
     /// Installs a version of the secrets that the cluster's authority has signed. Answered with a [`SecretsReport`].
     InstallSecrets { update: String },
-    /// Shows that the connection's operator also has the cluster key, which a node requires while it reaches no
-    /// timeline's majority. Answered with `null`, whether or not one of the `proofs` is right. They include those of
-    /// retired keys, because the node may have missed their rotations.
-    ProveClusterKey { proofs: Vec<String> },
 }
 
 /// How far a node is in the rotation of the cluster's secrets.

@@ -5,9 +5,9 @@
 //! without a majority. Calls with valid tokens never wait.
 //!
 //! Without a confirmation it answers `timeline_unavailable`, with two exceptions for the diagnosis and the salvage of a
-//! cluster without majorities: requests that show no application data, and operators who also prove the cluster key.
+//! cluster without majorities: requests that show no application data, and operators while it has a [`SalvagePermit`].
 
-use std::{collections::BTreeMap, time::Instant};
+use std::time::Instant;
 
 use tokio::sync::oneshot;
 use vatline_model::{
@@ -24,7 +24,7 @@ use super::{Dispatcher, ProtocolThread};
 use crate::{
     credential::{CredentialDigest, generate_random_bytes},
     sealed_id::unseal_request,
-    secrets::{Confirmations, build_unconfirmed_failure},
+    secrets::{Confirmations, SalvagePermit, build_unconfirmed_failure},
 };
 
 /// An operator request that the server parses is at most this long, so that it need not parse a deploy.
@@ -59,16 +59,15 @@ pub enum Waiter {
 
 pub struct Access {
     pub confirmations: Confirmations<Waiter>,
-    /// The digests of the proofs of cluster keys that each operator connection has presented.
-    pub key_proofs: BTreeMap<ConnectionId, Vec<CredentialDigest>>,
+    salvage_permit: SalvagePermit,
     /// The requests that found [`MAX_WAITER_COUNT`] waiters.
     excess_requests: Vec<(ConnectionId, u64)>,
 }
 
 impl Access {
-    pub fn new() -> Self {
+    pub fn new(salvage_permit: SalvagePermit) -> Self {
         let confirmations = Confirmations::new(u64::from_le_bytes(generate_random_bytes()));
-        Self { confirmations, key_proofs: BTreeMap::new(), excess_requests: Vec::new() }
+        Self { confirmations, salvage_permit, excess_requests: Vec::new() }
     }
 }
 
@@ -94,11 +93,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
     matches!(
         request,
         AdminRequest::GetNodeReport
-            | AdminRequest::Server(
-                ServerRequest::GetSecretsReport
-                    | ServerRequest::InstallSecrets { .. }
-                    | ServerRequest::ProveClusterKey { .. }
-            )
+            | AdminRequest::Server(ServerRequest::GetSecretsReport | ServerRequest::InstallSecrets { .. })
             | AdminRequest::Directory(
                 DirectoryRequest::GetStatus
                     | DirectoryRequest::Locate { .. }
@@ -145,31 +140,20 @@ impl Dispatcher {
     pub(super) fn admit_operator_request(&mut self, now: Instant, request: OperatorRequest) {
         let (connection, request_id) = (request.connection, request.request.request_id);
         let diagnostic = parse_admin_request(&request.request.body).filter(is_diagnostic);
-        let skips_wait = self.access.confirmations.is_isolated(now) && self.has_cluster_key(connection);
+        let Access { confirmations, salvage_permit, .. } = &self.access;
         match (diagnostic, &mut self.held_requests) {
             (Some(diagnostic @ (AdminRequest::GetNodeReport | AdminRequest::Server(_))), _) => {
                 self.server_requests.push((connection, request_id, diagnostic));
             }
             (_, Some(held)) => held.requests.push(request),
             (Some(_), None) => self.serve_operator_request(now, request),
-            (None, None) if skips_wait => {
+            (None, None) if confirmations.is_isolated(now) && salvage_permit.check_permission().is_ok() => {
                 // Keeps `is_isolated` current, so that a salvage waits for one timeout and not for one per page.
                 self.access.confirmations.add_waiter(now, Waiter::Channel(oneshot::channel().0));
                 self.serve_operator_request(now, request);
             }
             (None, None) => self.access.confirmations.add_waiter(now, Waiter::OperatorRequest(request.into())),
         }
-    }
-
-    fn has_cluster_key(&self, connection: ConnectionId) -> bool {
-        !self.list_valid_key_proofs(connection).is_empty()
-    }
-
-    fn list_valid_key_proofs(&self, connection: ConnectionId) -> Vec<CredentialDigest> {
-        let keys = self.secrets.secrets().key_ring.iter_accepted_keys();
-        let Some(digests) = self.access.key_proofs.get(&connection) else { return Vec::new() };
-        let valid_digests = keys.map(|key| CredentialDigest::from_credential(&key.derive_proof()));
-        valid_digests.filter(|digest| digests.contains(digest)).collect()
     }
 
     fn serve_operator_request(
@@ -217,18 +201,6 @@ impl Dispatcher {
 }
 
 impl ProtocolThread {
-    pub(super) fn record_key_proofs(&mut self, connection: ConnectionId, proofs: &[String]) {
-        if self.transport.get_protocol_version(connection).is_none() {
-            // Several operators can share the virtual connection of forwarded requests.
-            return;
-        }
-        let digests = &mut self.dispatcher.access.key_proofs;
-        digests.retain(|&other, _| self.transport.is_connection_open(other));
-        digests.insert(connection, proofs.iter().map(|proof| CredentialDigest::from_credential(proof)).collect());
-        // Each distinct list costs its destination a virtual connection, so invented proofs are omitted.
-        self.transport.set_key_proofs(connection, self.dispatcher.list_valid_key_proofs(connection));
-    }
-
     /// Queues the probes that are due, and ends the waits that are over.
     pub(super) fn poll_confirmations(&mut self) {
         while let Some(connection) = self.transport.take_unknown_operator() {
@@ -260,15 +232,13 @@ impl ProtocolThread {
         match waiter {
             // New secrets have closed the connections of a retired credential.
             Waiter::OperatorRequest(request) if !self.transport.is_connection_open(request.connection) => {}
-            Waiter::OperatorRequest(request) if is_confirmed || self.dispatcher.has_cluster_key(request.connection) => {
-                self.dispatcher.serve_operator_request(now, *request);
-            }
-            Waiter::OperatorRequest(request) => {
-                let OperatorRequest { connection, request, .. } = *request;
-                let mut failure = build_unconfirmed_failure();
-                failure.message += "; until then it serves only commands whose cluster directory has cluster.key";
-                self.send_body(connection, request.request_id, ResponseBody::Refused(failure));
-            }
+            Waiter::OperatorRequest(request) if is_confirmed => self.dispatcher.serve_operator_request(now, *request),
+            Waiter::OperatorRequest(request) => match self.dispatcher.access.salvage_permit.check_permission() {
+                Ok(()) => self.dispatcher.serve_operator_request(now, *request),
+                Err(failure) => {
+                    self.send_body(request.connection, request.request.request_id, ResponseBody::Refused(failure));
+                }
+            },
             Waiter::Refusal { connection, request_id, mut failure, version, is_call } => {
                 if is_call
                     && failure.code == ErrorCode::InvalidReference

@@ -17,6 +17,7 @@ mod gossip;
 mod installed;
 mod ownership;
 mod rotation;
+mod salvage_permit;
 mod version_file;
 
 use std::{fs::File, path::Path};
@@ -26,12 +27,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use vatline_model::NodeId;
 use vatline_value::KeyRing;
 
-pub use self::rotation::Rotation;
 pub(crate) use self::{
     confirmation::{Confirmations, build_unconfirmed_failure},
     gossip::Gossip,
     installed::{HttpSecrets, InstalledSecrets},
 };
+pub use self::{rotation::Rotation, salvage_permit::SalvagePermit};
 use crate::{
     certificates::{CertificateAuthority, Identity, verify_signature},
     credential::CredentialDigest,

@@ -1,7 +1,7 @@
 //! Passes a client's request over a peer connection, to a node that the client cannot reach.
 //!
 //! The relay does not decode the request. The destination checks its tokens and credential like those of its own clients, and
-//! sees it on a virtual connection, one for each relay and [`ClientIdentity`].
+//! sees it on a virtual connection, one for each relay and credential.
 
 use std::time::{Duration, Instant};
 
@@ -28,16 +28,9 @@ const PENDING_OVERHEAD_BYTES: usize = 256;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 const INTERRUPTED: ResponseBody = ResponseBody::Interrupted { leader: None };
 
-/// The digests of the secrets that a client has presented to its relay.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ClientIdentity {
-    operator: Option<CredentialDigest>,
-    key_proofs: Vec<CredentialDigest>,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
-    Request { ticket: u64, client: ClientIdentity, request: Bytes },
+    Request { ticket: u64, operator: Option<CredentialDigest>, request: Bytes },
     Response { ticket: u64, body: ResponseBody },
 }
 
@@ -55,8 +48,8 @@ pub(super) struct Forwarding {
     pending_bytes: usize,
     /// Starts at random, so that a restarted node ignores the responses to its earlier requests.
     next_ticket: u64,
-    /// The relay and the client of each virtual connection.
-    origins: Vec<(NodeId, ClientIdentity)>,
+    /// The relay and the client's credential of each virtual connection.
+    origins: Vec<(NodeId, Option<CredentialDigest>)>,
 }
 
 impl Forwarding {
@@ -67,10 +60,10 @@ impl Forwarding {
 
     /// Returns `None` unless `id` is a virtual connection.
     pub fn find_origin(&self, id: ConnectionId) -> Option<(NodeId, Option<CredentialDigest>)> {
-        self.origins.get(id.0.checked_sub(FIRST_VIRTUAL_ID)? as usize).map(|(relay, client)| (*relay, client.operator))
+        self.origins.get(id.0.checked_sub(FIRST_VIRTUAL_ID)? as usize).copied()
     }
 
-    fn register_origin(&mut self, origin: (NodeId, ClientIdentity)) -> ConnectionId {
+    fn register_origin(&mut self, origin: (NodeId, Option<CredentialDigest>)) -> ConnectionId {
         let index = self.origins.iter().position(|other| *other == origin).unwrap_or_else(|| {
             self.origins.push(origin);
             self.origins.len() - 1
@@ -84,13 +77,6 @@ fn build_refusal(code: ErrorCode, message: String) -> ResponseBody {
 }
 
 impl Transport {
-    /// Sets the digests of the proofs of cluster keys that accompany the forwarded requests of `connection`.
-    pub fn set_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>) {
-        if let Some(connection) = self.find_connection(connection) {
-            connection.key_proofs = digests;
-        }
-    }
-
     pub(super) fn forward_request(
         &mut self,
         connection: ConnectionId,
@@ -106,16 +92,14 @@ impl Transport {
                 self.build_backlog_refusal(destination)
             }
             Some(_) => {
-                let client = self.find_connection(connection).map_or_else(ClientIdentity::default, |connection| {
-                    ClientIdentity { operator: connection.operator_digest, key_proofs: connection.key_proofs.clone() }
-                });
+                let operator = self.find_connection(connection).and_then(|connection| connection.operator_digest);
                 let (ticket, deadline) = (self.forwarding.next_ticket, self.now + RESPONSE_TIMEOUT);
                 self.forwarding.next_ticket += 1;
                 self.forwarding.pending_bytes += byte_count;
                 self.forwarding
                     .pending
                     .insert(ticket, PendingRequest { connection, request_id, destination, byte_count, deadline });
-                return self.send_forwarding_message(destination, &Message::Request { ticket, client, request });
+                return self.send_forwarding_message(destination, &Message::Request { ticket, operator, request });
             }
         };
         self.send_response(connection, &Response { request_id, body });
@@ -123,8 +107,7 @@ impl Transport {
 
     pub(super) fn handle_forwarding_message(&mut self, peer: NodeId, message: Message, handler: &mut impl Handler) {
         match message {
-            Message::Request { ticket, client, request } => {
-                let operator = client.operator;
+            Message::Request { ticket, operator, request } => {
                 let body = if !self.is_credential_accepted(operator) {
                     // Either node may have missed a rotation, so the refusal is not final.
                     let message =
@@ -135,10 +118,7 @@ impl Transport {
                 } else {
                     match decode_message(&request) {
                         Ok(body) => {
-                            let connection = self.forwarding.register_origin((peer, client.clone()));
-                            if !client.key_proofs.is_empty() {
-                                handler.handle_key_proofs(connection, client.key_proofs);
-                            }
+                            let connection = self.forwarding.register_origin((peer, operator));
                             return self.dispatch_request(
                                 connection,
                                 operator,

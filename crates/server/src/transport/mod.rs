@@ -75,8 +75,6 @@ pub trait Handler {
     /// An error closes the connection.
     fn handle_peer_frame(&mut self, now: Instant, peer: NodeId, frame: &[u8]) -> Result<(), String>;
     fn handle_peer_event(&mut self, now: Instant, peer: NodeId, event: PeerEvent);
-    /// Precedes each forwarded request whose client has proved cluster keys to its relay.
-    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>);
     fn handle_request(
         &mut self,
         now: Instant,
@@ -114,8 +112,6 @@ struct Connection {
     role: Role,
     /// That of the credential which an operator has presented.
     operator_digest: Option<CredentialDigest>,
-    /// See [`Transport::set_key_proofs`].
-    key_proofs: Vec<CredentialDigest>,
     stream: FramedStream,
     remote_address: SocketAddr,
     created_at: Instant,
@@ -446,7 +442,6 @@ impl Transport {
             role,
             stream: FramedStream::new(socket, tls, id.0, side, self.datagrams.losses.clone()),
             operator_digest: None,
-            key_proofs: Vec::new(),
             remote_address,
             created_at: self.now,
             last_received_at: self.now,

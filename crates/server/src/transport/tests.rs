@@ -25,7 +25,6 @@ struct Recorder {
     frames: Vec<(NodeId, Vec<u8>)>,
     peer_events: Vec<(NodeId, PeerEvent)>,
     requests: Vec<(ConnectionId, bool, Request)>,
-    key_proofs: Vec<(ConnectionId, Vec<CredentialDigest>)>,
 }
 
 impl Handler for Recorder {
@@ -36,10 +35,6 @@ impl Handler for Recorder {
 
     fn handle_peer_event(&mut self, _now: Instant, peer: NodeId, event: PeerEvent) {
         self.peer_events.push((peer, event));
-    }
-
-    fn handle_key_proofs(&mut self, connection: ConnectionId, digests: Vec<CredentialDigest>) {
-        self.key_proofs.push((connection, digests));
     }
 
     fn handle_request(
@@ -676,16 +671,6 @@ fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination
     };
     assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
     assert_eq!(exchange(&mut endpoints, 9, &ping, &answer_ping), (1, Ok(ResponseBody::NotLeader { leader: None })));
-
-    // A client without a proof of the cluster key must not share the connection of one with it.
-    let (keyless_id, digests) = (virtual_id.get(), vec![CredentialDigest::from_credential("proof")]);
-    let relay = &mut endpoints[0].transport;
-    let (_, connection) =
-        relay.connections.iter().find(|(_, connection)| connection.operator_digest.is_some()).unwrap();
-    relay.set_key_proofs(connection.id, digests.clone());
-    assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
-    assert_ne!(virtual_id.get(), keyless_id);
-    assert!(endpoints[1].recorder.key_proofs == [(virtual_id.get().unwrap(), digests)]);
 
     let destination = &mut endpoints[1].transport;
     assert!(destination.is_connection_open(virtual_id.get().unwrap()));

@@ -29,6 +29,15 @@ fn resume_nodes(cluster: &TestCluster, nodes: &[u64]) {
     nodes.iter().for_each(|&node| cluster.signal_node(node, Signal::CONT));
 }
 
+fn start_first_node_without_secrets(cluster: &TestCluster) -> Process {
+    // A node on another host would not have this file.
+    fs::remove_file(cluster.path.join("nodes/1/secrets-1.json")).unwrap();
+    let config_path = cluster.path.join("nodes/1/node.toml");
+    let node = Process(Command::new(BINARY).args(["node", "--config"]).arg(config_path).spawn().unwrap());
+    wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
+    node
+}
+
 /// Returns the error code of a request to node 1.
 fn send_admin_request(config: &ClientConfig, request: &Json) -> Option<ErrorCode> {
     let client = Client::new(config.clone()).unwrap();
@@ -96,15 +105,41 @@ fn an_old_disk_that_names_no_other_member_does_not_confirm_its_own_secrets() {
 }
 
 #[test]
-fn an_isolated_node_serves_an_operator_who_has_the_cluster_key() {
+fn an_isolated_node_serves_both_old_secrets_only_with_a_permit_from_its_host() {
     let (cluster, _) = start_market();
-    [2, 3].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
-    let (key_path, backup_path) = (cluster.path.join("cluster.key"), cluster.temporary_directory.path().join("backup"));
-    let (key, arguments) = (fs::read(&key_path).unwrap(), ["backup", backup_path.to_str().unwrap(), "--salvage"]);
-    fs::write(&key_path, "1".repeat(64)).unwrap();
-    cluster.assert_failure(&arguments, "no timeline's majority");
-    fs::write(&key_path, key).unwrap();
-    cluster.run(&arguments);
+    let [old_path, backup_path] = ["old", "backup"].map(|name| cluster.temporary_directory.path().join(name));
+    fs::create_dir(&old_path).unwrap();
+    for entry in fs::read_dir(&cluster.path).unwrap().map(Result::unwrap).filter(|entry| entry.path().is_file()) {
+        fs::copy(entry.path(), old_path.join(entry.file_name())).unwrap();
+    }
+    cluster.pause_node(1);
+    cluster.run(&["rotate", "operator-credential"]);
+    cluster.run(&["rotate", "cluster-key"]);
+    cluster.run(&["rotate", "cluster-key", "--finish"]);
+    // The sockets of the paused node hold the rotations, so it is restarted.
+    (1..=3).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    cluster.run(&["cluster", "stop"]);
+    let _survivor = start_first_node_without_secrets(&cluster);
+
+    let old_option = format!("--cluster={}", old_path.display());
+    let salvage = ["backup", backup_path.to_str().unwrap(), "--salvage", "--omit-missing-timelines", &old_option];
+    let read_turns = ["timeline", "turns", "1", "--node", "1", &old_option];
+    cluster.assert_failure(&salvage, "run `vatline node allow-salvage --config NODE_DIRECTORY` on the host of node=1");
+    assert_eq!(cluster.run_json(&["status", &old_option])["unavailable_timelines"][0], 0);
+    cluster.allow_node_salvage(2, &[]);
+    cluster.assert_failure(&read_turns, "allow-salvage");
+    cluster.allow_node_salvage(1, &[]);
+    cluster.run(&salvage);
+    cluster.run(&read_turns);
+
+    let permit_path = cluster.path.join("nodes/1/salvage-1.permit");
+    let permit = fs::read_to_string(&permit_path).unwrap();
+    fs::write(&permit_path, permit.replace("\"cluster_id\": \"", "\"cluster_id\": \"other-")).unwrap();
+    cluster.assert_failure(&read_turns, "its permit is for another cluster");
+    fs::write(&permit_path, "").unwrap();
+    cluster.assert_failure(&read_turns, "its permit is unreadable");
+    cluster.allow_node_salvage(1, &["--duration", "0s"]);
+    cluster.assert_failure(&read_turns, "its permit has expired");
 }
 
 #[test]
@@ -115,11 +150,8 @@ fn a_survivor_that_missed_a_rotation_of_the_cluster_key_is_salvaged() {
     cluster.run(&["rotate", "cluster-key"]);
     cluster.run(&["rotate", "cluster-key", "--finish"]);
     [2, 3].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
-    // A node on another host would not have this file.
-    fs::remove_file(cluster.path.join("nodes/1/secrets-1.json")).unwrap();
-    let config_path = cluster.path.join("nodes/1/node.toml");
-    let _survivor = Process(Command::new(BINARY).args(["node", "--config"]).arg(config_path).spawn().unwrap());
-    wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
+    let _survivor = start_first_node_without_secrets(&cluster);
+    cluster.allow_salvage();
     let backup_path = cluster.temporary_directory.path().join("backup");
     cluster.run(&["backup", backup_path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"]);
 }
