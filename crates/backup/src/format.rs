@@ -20,8 +20,9 @@ use vatline_model::{
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
 pub(crate) const CHUNK_DIRECTORY: &str = "chunks";
-/// Version 1 has the same layout, but only the rows that release 0.2.0 can read.
-const FORMAT_VERSION: u32 = 2;
+/// All versions have the same layout. Version 1 has only the rows, values and bundles that release 0.2.0 can read, and version
+/// 2 those of 0.3.0.
+const FORMAT_VERSION: u32 = 3;
 const KEY_CONTEXT: &str = "vatline backup manifest 1";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,8 +1,13 @@
 //! Identifiers.
 
-use std::{fmt, num::NonZeroU64};
+mod revision;
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+pub use self::revision::{FacetId, Revision};
 
 macro_rules! define_integer_id {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
@@ -38,28 +43,6 @@ define_integer_id!(
     /// A hash of a class name. The compiler refuses an application in which two classes collide.
     ClassId(u32)
 );
-define_integer_id!(
-    /// Identifies one of an object's successive own references, and increases with each replacement.
-    ///
-    /// It is the number of replacements followed by random bits, so that a restored cluster does not repeat the
-    /// references that the original issued after the backup. Release 0.2.0 stored only the number.
-    Revision(u64)
-);
-
-impl Revision {
-    /// Matches every revision. Only the target of a message has it, never a value or a token.
-    pub const ANY: Self = Self((1 << 20) - 1);
-    pub const MAX_REPLACEMENT_COUNT: u64 = Self::ANY.0 - 1;
-    pub const MAX: Self = Self((Self::ANY.0 << Self::RANDOM_BIT_COUNT) - 1);
-    const RANDOM_BIT_COUNT: u32 = 24;
-
-    /// Returns `None` after [`Self::MAX_REPLACEMENT_COUNT`] replacements.
-    pub fn get_next(self, random_bits: u64) -> Option<Self> {
-        let replacement_count = if self < Self::ANY { self.0 } else { self.0 >> Self::RANDOM_BIT_COUNT };
-        let random_part = random_bits >> (u64::BITS - Self::RANDOM_BIT_COUNT);
-        Some(Self((replacement_count + 1) << Self::RANDOM_BIT_COUNT | random_part)).filter(|&next| next <= Self::MAX)
-    }
-}
 
 impl TimelineId {
     pub const DIRECTORY: Self = Self(0);
@@ -114,10 +97,6 @@ impl fmt::Display for ObjectId {
     }
 }
 
-/// A facet of one object. The values up to [`Revision::MAX`] are revisions instead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FacetId(pub NonZeroU64);
-
 /// The right to use an object, in the form that exists inside the cluster. It is not a credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Reference {
@@ -132,8 +111,7 @@ pub struct Reference {
 impl Reference {
     /// Returns `None` for a facet.
     pub fn get_revision(&self) -> Option<Revision> {
-        let bits = self.facet.map_or(0, |facet| facet.0.get());
-        Some(Revision(bits)).filter(|&revision| revision <= Revision::MAX)
+        Some(Revision::from_bits(self.get_facet_bits())).filter(|revision| revision.number <= Revision::MAX_NUMBER)
     }
 
     /// Returns `None` for the object's own reference.
@@ -143,7 +121,19 @@ impl Reference {
 
     /// Returns the object's own reference with `revision`.
     pub fn with_revision(self, revision: Revision) -> Self {
-        Self { facet: NonZeroU64::new(revision.0).map(FacetId), ..self }
+        Self { facet: FacetId::from_bits(revision.to_bits()), ..self }
+    }
+
+    /// Returns the form of `facet` in values and digests: 8 little-endian bytes, and 8 more if it has a nonce.
+    #[inline]
+    pub fn encode_facet(&self) -> SmallVec<[u8; 16]> {
+        let has_nonce = self.facet.is_some_and(FacetId::has_nonce);
+        SmallVec::from_buf_and_len(self.get_facet_bits().to_le_bytes(), if has_nonce { 16 } else { 8 })
+    }
+
+    #[inline]
+    fn get_facet_bits(&self) -> u128 {
+        self.facet.map_or(0, FacetId::to_bits)
     }
 }
 

@@ -217,7 +217,7 @@ struct TurnBuilder<'a> {
 impl<'a> TurnBuilder<'a> {
     fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall) {
         let target = Reference { timeline: self.turn.root, object: self.owner.0, class: self.owner.1, facet };
-        self.turn.facet = target.get_facet().map(|facet| facet.0.to_string());
+        self.turn.facet = target.get_facet().map(|facet| facet.number.to_string());
         self.turn.kind = Some(match (kind, caller) {
             (_, Caller::Outbox(_)) => TurnKind::Message,
             (InvocationKind::CreateRoot, _) => TurnKind::CreateRoot,

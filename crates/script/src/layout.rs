@@ -12,8 +12,6 @@
 //!
 //! A declared field that has no initializer and is `undefined` has no column.
 
-use std::num::NonZeroU64;
-
 use serde::{Deserialize, Serialize};
 use vatline_bundle::GenerationId;
 use vatline_model::{
@@ -67,9 +65,11 @@ pub struct Revisions {
 
 impl Revisions {
     /// Like [`Reference::get_facet`], and also right for the one in 2^20 facets of earlier releases whose id is at most
-    /// [`Revision::MAX`]. A later revision, as from before a restore, counts as a facet that has no row.
+    /// [`Revision::MAX_NUMBER`]. A later revision without a nonce, as from before a restore, counts as a facet that has no row.
     pub fn get_facet(&self, reference: &Reference) -> Option<FacetId> {
-        reference.facet.filter(|facet| facet.0.get() > self.current.max(Revision::ANY).0)
+        reference
+            .facet
+            .filter(|facet| !facet.has_nonce() && facet.number.get() > self.current.max(Revision::ANY).number)
     }
 
     /// Returns whether a reference works that has `revision` or is derived from one that has.
@@ -181,12 +181,12 @@ fn decode_tagged<'a, T: Deserialize<'a>>(tag: u8, cell: &'a [u8]) -> Option<T> {
 
 /// The lowest bit of a facet id is set if the target created the facet, so that it can revoke it without a fetch.
 pub fn create_facet_id(random_bytes: [u8; 8], is_created_by_target: bool) -> FacetId {
-    let random_bits = u64::from_le_bytes(random_bytes).max(Revision::MAX.0 + 1);
-    FacetId(NonZeroU64::new(random_bits & !1 | u64::from(is_created_by_target)).expect("it exceeds every revision"))
+    let random_bits = u64::from_le_bytes(random_bytes).max(Revision::MAX_NUMBER + 1);
+    FacetId::from_bits((random_bits & !1 | u64::from(is_created_by_target)).into()).expect("it exceeds every revision")
 }
 
 pub fn is_created_by_target(facet: FacetId) -> bool {
-    facet.0.get() & 1 == 1
+    facet.number.get() & 1 == 1
 }
 
 pub fn get_object_row(target: &Reference) -> RowAddress {
@@ -199,7 +199,7 @@ pub fn get_owned_rows(owner: &Reference, space: KeySpace) -> RowAddress {
 }
 
 pub fn get_facet_row(target: &Reference, facet: FacetId) -> RowAddress {
-    extend_address(get_owned_rows(target, KeySpace::Facet), &facet.0.get().to_le_bytes())
+    extend_address(get_owned_rows(target, KeySpace::Facet), &facet.number.get().to_le_bytes())
 }
 
 /// Returns the common prefix of a collection's entries.
@@ -291,8 +291,15 @@ mod tests {
         let header = Header { generation: GenerationId(7), ..header };
         let encoded = [2, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9, 7];
         assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
-        let header = Header { revisions: Revisions { current: Revision(6), first_with_facets: Revision(5) }, ..header };
+        let header = Header {
+            revisions: Revisions { current: Revision::from_bits(6), first_with_facets: Revision::from_bits(5) },
+            ..header
+        };
         let encoded = [3, 1, 2, 3, 4, 2, 0xac, 2, 9, 9, 9, 9, 7, 6, 5];
+        assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
+        let header =
+            Header { revisions: Revisions { current: Revision { number: 6, nonce: 1 }, ..header.revisions }, ..header };
+        let encoded = [&encoded[..13], &[0x86], &[0x80; 8], &[2, 5]].concat();
         assert_eq!((&header.encode()[..], Header::decode(&encoded)), (&encoded[..], Some(header)));
 
         for (descriptor, encoded) in [
@@ -303,7 +310,7 @@ mod tests {
             assert_eq!((&descriptor.encode()[..], Descriptor::decode(encoded)), (encoded, Some(descriptor)));
         }
 
-        let parent = NonZeroU64::new(5).map(FacetId);
+        let parent = FacetId::from_bits(5);
         let record = FacetRecord { creator: None, parent, methods: ["get"].into_iter().collect() };
         let encoded = b"\x01\x00\x01\x05\x01\x03get";
         assert_eq!((&record.encode()[..], FacetRecord::decode(encoded)), (&encoded[..], Some(record.clone())));

@@ -337,7 +337,7 @@ impl ProtocolThread {
                 }
                 AdminRequest::Record(request) => {
                     let sources = Sources {
-                        node: &self.dispatcher.node,
+                        node: &mut self.dispatcher.node,
                         archiver: self.disk.archive.get_archiver(),
                         resolve_id: &|text| select_calls(&self.dispatcher.id_keys, text),
                     };

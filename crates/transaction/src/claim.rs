@@ -154,7 +154,7 @@ pub(crate) fn is_same_request(digest: Digest, invocation: &Invocation) -> bool {
 }
 
 fn digest_call(Invocation { target, method, .. }: &Invocation, arguments: &[u8]) -> Digest {
-    let facet = target.facet.map_or(0, |facet| facet.0.get()).to_le_bytes();
+    let facet = target.encode_facet();
     Digest::compute([&target.object.0[..], &facet, method.as_bytes(), arguments].map(Some))
 }
 

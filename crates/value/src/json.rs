@@ -58,7 +58,7 @@ impl Value {
             Self::Reference(reference) => {
                 let mut description = json!({"timeline": reference.timeline, "object": reference.object.to_string()});
                 if let Some(facet) = reference.get_facet() {
-                    description["facet"] = facet.0.to_string().into();
+                    description["facet"] = facet.number.to_string().into();
                 }
                 create_tagged("$ref", description)
             }

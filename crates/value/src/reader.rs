@@ -1,9 +1,9 @@
 //! Streaming decoder. It borrows from its input, allocates only for a `bigint`, and never panics on bad input.
 
-use std::{num::NonZeroU64, ops::Range};
+use std::ops::Range;
 
 use num_bigint::{BigInt, Sign};
-use vatline_model::{ClassId, FacetId, ObjectId, Reference, TimelineId, Token};
+use vatline_model::{ClassId, FacetId, ObjectId, Reference, Revision, TimelineId, Token};
 
 use crate::{
     MAX_BIGINT_BYTES, MAX_DATE_MS, MAX_DEPTH, MAX_SAFE_INTEGER, ValueError, tag, text::is_wtf8,
@@ -99,12 +99,11 @@ impl<'a> Reader<'a> {
             tag::OBJECT => Item::Object(self.read_count(tag::SHORT_CONTAINER_LIMIT)?),
             tag::MAP => Item::Map(self.read_count(0)?),
             tag::SET => Item::Set(self.read_count(0)?),
-            tag::REFERENCE | tag::FACET_REFERENCE => {
-                Item::Reference(self.read_reference(first == tag::FACET_REFERENCE)?)
+            tag::REFERENCE | tag::FACET_REFERENCE | tag::REVISION_REFERENCE => {
+                Item::Reference(self.read_reference(first)?)
             }
-            tag::TOKEN | tag::FACET_TOKEN => {
-                let reference = self.read_reference(first == tag::FACET_TOKEN)?;
-                Item::Token(Token { reference, mac: self.read_fixed()? })
+            tag::TOKEN | tag::FACET_TOKEN | tag::REVISION_TOKEN => {
+                Item::Token(Token { reference: self.read_reference(first)?, mac: self.read_fixed()? })
             }
             _ => return Err(self.create_error("unknown tag")),
         })
@@ -144,13 +143,22 @@ impl<'a> Reader<'a> {
         Ok(())
     }
 
-    fn read_reference(&mut self, has_facet: bool) -> Result<Reference, ValueError> {
+    fn read_reference(&mut self, item_tag: u8) -> Result<Reference, ValueError> {
         let timeline = u32::try_from(self.read_unsigned()?).map_err(|_| self.create_error("timeline out of range"))?;
         let object = ObjectId(self.read_fixed()?);
         let class = ClassId(u32::from_le_bytes(self.read_fixed()?));
-        let facet = if has_facet { NonZeroU64::new(u64::from_le_bytes(self.read_fixed()?)) } else { None };
-        self.require(facet.is_some() == has_facet, "facet id is 0")?;
-        Ok(Reference { timeline: TimelineId(timeline), object, class, facet: facet.map(FacetId) })
+        let facet_bits = match item_tag {
+            tag::FACET_REFERENCE | tag::FACET_TOKEN => Some(u64::from_le_bytes(self.read_fixed()?).into()),
+            tag::REVISION_REFERENCE | tag::REVISION_TOKEN => {
+                let bits = u128::from_le_bytes(self.read_fixed()?);
+                self.require(Revision::from_bits(bits).nonce != 0, "nonce is 0")?;
+                Some(bits)
+            }
+            _ => None,
+        };
+        let facet = facet_bits.and_then(FacetId::from_bits);
+        self.require(facet.is_some() == facet_bits.is_some(), "facet id is 0")?;
+        Ok(Reference { timeline: TimelineId(timeline), object, class, facet })
     }
 
     fn read_bigint(&mut self, sign: Sign) -> Result<BigInt, ValueError> {

@@ -28,12 +28,16 @@ pub const MAP: u8 = 14;
 pub const SET: u8 = 15;
 /// A varint timeline, a 12-byte object id and a 4-byte class id.
 pub const REFERENCE: u8 = 16;
-/// Like [`REFERENCE`], then an 8-byte facet id.
+/// Like [`REFERENCE`], then an 8-byte facet id, or the number of a revision without a nonce.
 pub const FACET_REFERENCE: u8 = 17;
 /// Like [`REFERENCE`], then a 16-byte authentication code.
 pub const TOKEN: u8 = 18;
 /// Like [`FACET_REFERENCE`], then a 16-byte authentication code.
 pub const FACET_TOKEN: u8 = 19;
+/// Like [`REFERENCE`], then the 8-byte number and the 8-byte nonce of a revision. Neither is 0.
+pub const REVISION_REFERENCE: u8 = 20;
+/// Like [`REVISION_REFERENCE`], then a 16-byte authentication code.
+pub const REVISION_TOKEN: u8 = 21;
 
 // 0x1d to 0x1f never start an item. The engine marks the columns of counters and collections with 0x1f.
 

@@ -5,6 +5,7 @@ use std::{cell::Cell, fmt, ops::Range};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use vatline_model::{ObjectId, Reference, Token};
 
 use crate::{
@@ -16,7 +17,7 @@ pub const TOKEN_PREFIX: &str = "vt1_";
 /// No token has fewer characters after its prefix.
 const MIN_TOKEN_LENGTH: usize = 40;
 /// No token has more characters after its prefix.
-const MAX_TOKEN_LENGTH: usize = 64;
+const MAX_TOKEN_LENGTH: usize = 72;
 
 /// Returns the text of a token: `vt1_` and the unpadded base64url of its encoding as a value. It is a credential.
 pub fn format_token(token: &Token) -> String {
@@ -133,13 +134,16 @@ impl ClusterKey {
     }
 
     pub fn issue_token(&self, reference: Reference) -> Token {
-        let (mut message, salt) = ([0; 32], self.get_salt(&reference));
-        message[..4].copy_from_slice(&reference.timeline.0.to_le_bytes());
-        message[4..16].copy_from_slice(&reference.object.0);
-        message[16..20].copy_from_slice(&reference.class.0.to_le_bytes());
-        message[20..28].copy_from_slice(&reference.facet.map_or(0, |facet| facet.0.get()).to_le_bytes());
-        message[28..].copy_from_slice(&salt.unwrap_or(0).to_le_bytes());
-        let hash = blake3::keyed_hash(&self.secret, if salt.is_some() { &message } else { &message[..28] });
+        // The length shows whether the message has a nonce, a salt or both.
+        let mut message = SmallVec::<[u8; 64]>::new();
+        message.extend_from_slice(&reference.timeline.0.to_le_bytes());
+        message.extend_from_slice(&reference.object.0);
+        message.extend_from_slice(&reference.class.0.to_le_bytes());
+        message.extend_from_slice(&reference.encode_facet());
+        if let Some(salt) = self.get_salt(&reference) {
+            message.extend_from_slice(&salt.to_le_bytes());
+        }
+        let hash = blake3::keyed_hash(&self.secret, &message);
         Token { reference, mac: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") }
     }
 

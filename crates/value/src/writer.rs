@@ -150,13 +150,11 @@ impl Writer {
 
     #[inline]
     pub fn write_reference(&mut self, reference: &Reference) {
-        let tag = if reference.facet.is_some() { tag::FACET_REFERENCE } else { tag::REFERENCE };
-        self.write_reference_fields(tag, reference);
+        self.write_reference_fields([tag::REFERENCE, tag::FACET_REFERENCE, tag::REVISION_REFERENCE], reference);
     }
 
     pub fn write_token(&mut self, token: &Token) {
-        let tag = if token.reference.facet.is_some() { tag::FACET_TOKEN } else { tag::TOKEN };
-        self.write_reference_fields(tag, &token.reference);
+        self.write_reference_fields([tag::TOKEN, tag::FACET_TOKEN, tag::REVISION_TOKEN], &token.reference);
         self.buffer.extend_from_slice(&token.mac);
     }
 
@@ -170,12 +168,13 @@ impl Writer {
         self.buffer.splice(range, encoded.iter().copied());
     }
 
-    fn write_reference_fields(&mut self, tag: u8, reference: &Reference) {
+    fn write_reference_fields(&mut self, [plain_tag, facet_tag, revision_tag]: [u8; 3], reference: &Reference) {
+        let tag = reference.facet.map_or(plain_tag, |facet| if facet.has_nonce() { revision_tag } else { facet_tag });
         self.write_unsigned(tag, reference.timeline.0.into());
         self.buffer.extend_from_slice(&reference.object.0);
         self.buffer.extend_from_slice(&reference.class.0.to_le_bytes());
-        if let Some(facet) = reference.facet {
-            self.buffer.extend_from_slice(&facet.0.get().to_le_bytes());
+        if reference.facet.is_some() {
+            self.buffer.extend_from_slice(&reference.encode_facet());
         }
     }
 

@@ -1,7 +1,5 @@
 //! Round trips, byte-level fixtures, and refusals of bad input.
 
-use std::num::NonZeroU64;
-
 use bytes::Bytes;
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use serde_json::json;
@@ -12,8 +10,8 @@ fn create_key() -> ClusterKey {
     ClusterKey::new([7; 32])
 }
 
-fn create_reference(timeline: u32, facet: u64) -> Reference {
-    let facet = NonZeroU64::new(facet).map(FacetId);
+fn create_reference(timeline: u32, facet_bits: u128) -> Reference {
+    let facet = FacetId::from_bits(facet_bits);
     Reference { timeline: TimelineId(timeline), object: ObjectId([0xab; 12]), class: ClassId(0x0403_0201), facet }
 }
 
@@ -35,7 +33,7 @@ fn generate_value() -> impl Strategy<Value = Value> {
         generate_text().prop_map(Value::String),
         vec(any::<u8>(), 0..200).prop_map(Value::Bytes),
         (-MAX_DATE_MS..=MAX_DATE_MS, 0..20).prop_map(|(time_ms, shift)| Value::Date((time_ms >> shift) as f64)),
-        (any::<u32>(), 0..3_u64)
+        (any::<u32>(), prop_oneof![Just(0), 1..1u128 << 64, any::<u128>()])
             .prop_map(|(timeline, facet)| create_key().issue_token(create_reference(timeline, facet)).into()),
     ];
     scalar.prop_recursive(4, 64, 20, |element| {
@@ -101,6 +99,30 @@ fn encodings_match_their_fixtures() {
         format_token(&create_key().issue_token(create_reference(300, 0))),
         "vt1_EqwCq6urq6urq6urq6urAQIDBLCx4ABXdsUmsqDAtOoWBdY"
     );
+}
+
+#[test]
+fn the_nonce_of_a_revision_is_encoded_and_authenticated() {
+    let [old, new] = [5, 7 << 64 | 5].map(|bits| create_reference(u32::MAX, bits));
+    let prefix = "14ffffffff0fabababababababababababab01020304";
+    assert_eq!(hex::encode(Value::from(new).encode().unwrap()), format!("{prefix}05000000000000000700000000000000"));
+    for revision in ["05000000000000000000000000000000", "00000000000000000700000000000000"] {
+        let encoded = hex::decode(format!("{prefix}{revision}")).unwrap();
+        assert!(matches!(validate_value(&encoded), Err(ValueError::Malformed { .. })), "{revision}");
+    }
+    let token = create_key().issue_token(new);
+    let text = format_token(&token);
+    assert_eq!(vatline_value::find_token(format!("{text}abc").as_bytes()), Some((0..text.len(), Ok(token))));
+    for reference in [old, create_reference(u32::MAX, 8 << 64 | 5)] {
+        assert_eq!(
+            create_key().verify_token(&vatline_model::Token { reference, ..token }),
+            Err(ValueError::ForgedToken)
+        );
+    }
+    for (reference, expected) in [(old, json!(5)), (new, json!([5, 7]))] {
+        assert_eq!(json!(reference)["facet"], expected);
+        assert_eq!(serde_json::from_value::<Reference>(json!(reference)).unwrap(), reference);
+    }
 }
 
 #[test]

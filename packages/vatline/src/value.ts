@@ -6,7 +6,7 @@ import { prependAnnotation, type Annotation, type IndexRange } from "./annotatio
 import { ByteReader, ByteWriter } from "./bytes.js";
 import { RefusedError } from "./errors.js";
 import { findToken } from "./reference.js";
-import { FACET_TOKEN_TAG, TOKEN_TAG, readToken, writeToken, type Token } from "./token.js";
+import { FACET_TOKEN_TAG, REVISION_TOKEN_TAG, TOKEN_TAG, readToken, writeToken, type Token } from "./token.js";
 
 const MAX_DEPTH = 100;
 const MAX_INSPECTED_BYTES = 4096;
@@ -276,6 +276,7 @@ export function decodeValue(encoded: Buffer, createReference: (token: Token) => 
         return new Set(reader.readSequence(readValue));
       case TOKEN_TAG:
       case FACET_TOKEN_TAG:
+      case REVISION_TOKEN_TAG:
         return createReference(readToken(reader, tag));
       default:
         throw new RangeError(`value has the unknown tag=${tag}`);

@@ -1,6 +1,6 @@
 // The application that the client's tests deploy. Compiling it also checks the types of the application API.
 
-import { Counter, Persistent, create, facet, getRef, isSameObject, revoke, send, tryCall, type Ref } from "vatline";
+import { Counter, Persistent, create, facet, getRef, isSameObject, replaceRef, revoke, send, tryCall, type Ref } from "vatline";
 
 class SelfPaymentError extends Error {
   constructor(readonly data: { owner: string; amount: bigint }) {
@@ -36,6 +36,10 @@ export class Account extends Persistent {
     if (this.viewer) await revoke(this.viewer);
     this.viewer = await facet(this, ["getBalance"]);
     return this.viewer;
+  }
+
+  resetAccess() {
+    return replaceRef<Account>(this);
   }
 
   async scheduleDeposit(amount: number) {

@@ -91,6 +91,16 @@ test("references pass as arguments and results, and print no token", async () =>
   await assert.rejects(viewer.getBalance(), { name: "AbortedError", code: "reference_revoked" });
 });
 
+test("a replaced reference works as a target, an argument and a text", async () => {
+  const [payer, oldPayee] = await Promise.all([openFundedAccount(10), bank.openAccount("bob")]);
+  const payee = await oldPayee.resetAccess();
+  assert.notEqual(parseToken(getToken(payee)).facet! >> 64n, 0n);
+  assert.equal(await payer.transfer(payee, 4), 4);
+  assert.equal(await client.query(client.getRef<Account>(getToken(payee))).getBalance(), 4);
+  assert.equal(getToken((await bank.echo(payee)) as Ref), getToken(payee));
+  await assert.rejects(oldPayee.getBalance(), { name: "AbortedError", code: "reference_revoked" });
+});
+
 test("client.json can have a byte order mark, and its errors name the file", async () => {
   const [config, directory] = [await loadClientConfig(clusterDirectory), join(clusterDirectory, "copie éditée")];
   await assert.rejects(loadClientConfig(directory), /copie éditée.client\.json: ENOENT/);

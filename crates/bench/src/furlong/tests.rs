@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    num::NonZeroU64,
     time::{Duration, Instant},
 };
 
@@ -28,7 +27,7 @@ fn generate_operations(layout: Layout, mix: Mix, count: usize) -> Vec<Operation>
 }
 
 fn create_license(number: usize) -> Token {
-    let facet = NonZeroU64::new(number as u64 + 1).map(FacetId);
+    let facet = FacetId::from_bits(number as u128 + 1);
     let reference = Reference { timeline: TimelineId(1), object: ObjectId([0; 12]), class: ClassId(0), facet };
     Token { reference, mac: [0; 16] }
 }

@@ -313,12 +313,12 @@ fn damaged_backups_and_wrong_keys_are_refused() {
     assert_edit_is_refused(&chunk, &|bytes| bytes[50] ^= 1, "does not match its checksum");
     assert_edit_is_refused(&chunk, &|bytes| bytes.truncate(50), "byte_count=50");
     assert_edit_is_refused(&manifest, &replace_text("\"row_count\": 0", "\"row_count\": 1"), "their checksum");
-    // Releases 0.1.0 and 0.2.0 would restore version 1, and misread its rows.
-    assert!(fs::read_to_string(&manifest).unwrap().contains("\"format_version\": 2"));
-    assert_edit_is_refused(&manifest, &replace_text("format_version\": 2", "format_version\": 3"), "format_version=3");
+    // Release 0.3.0 would restore version 2, and misread its rows.
+    assert!(fs::read_to_string(&manifest).unwrap().contains("\"format_version\": 3"));
+    assert_edit_is_refused(&manifest, &replace_text("format_version\": 3", "format_version\": 4"), "format_version=4");
     assert_edit_is_refused(&directory.join("cluster.key"), &|bytes| *bytes = vec![b'0'; 64], "is not the key");
     restored.run(&["restore", &path, "--verify-only"]);
-    fs::write(&manifest, fs::read_to_string(&manifest).unwrap().replace("format_version\": 2", "format_version\": 1"))
+    fs::write(&manifest, fs::read_to_string(&manifest).unwrap().replace("format_version\": 3", "format_version\": 1"))
         .unwrap();
     restored.run(&["restore", &path, "--verify-only"]);
 

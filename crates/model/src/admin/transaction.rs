@@ -34,7 +34,7 @@ pub enum TransactionRequest {
         #[serde(default)]
         entries: Option<EntryPage>,
     },
-    /// Like `Inspect`, but the value is only the [`crate::Revision`] of the object's own reference.
+    /// Like `Inspect`, but the value is only [`crate::Revision::to_bits`] of the object's own reference, as a decimal string.
     GetRevision { target: Reference },
 }
 

@@ -30,7 +30,7 @@ impl Runner<'_> {
             if !self.invocation.arguments.is_empty() {
                 return self.inspect_entries(target, &row);
             }
-            writer.write_integer(header.revisions.current.0.cast_signed());
+            writer.write_string(header.revisions.current.to_bits().to_string());
             return Ok(writer.finish());
         }
         let class = self.application.get_class(ClassId(header.class_id));
@@ -38,7 +38,7 @@ impl Runner<'_> {
         writer.write_object_header(5 + usize::from(is_replaced));
         if is_replaced {
             writer.write_string("revision");
-            writer.write_integer(header.revisions.current.0.cast_signed());
+            writer.write_integer(header.revisions.current.number.cast_signed());
         }
         writer.write_string("class");
         writer.write_string(class.map_or("(unknown)", |class| &class.name));

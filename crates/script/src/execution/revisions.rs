@@ -52,8 +52,7 @@ impl Runner<'_> {
     /// Returns the new own reference.
     fn advance_revision(&self, instance: &Rc<Instance>, revokes_facets: bool) -> JsResult<Reference> {
         let mut revisions = instance.header.get().revisions;
-        let random_bits = u64::from_le_bytes(self.id_generator.generate_bytes());
-        revisions.current = revisions.current.get_next(random_bits).ok_or_else(|| {
+        revisions.current = revisions.current.get_next(self.id_generator.generate_bytes()).ok_or_else(|| {
             let (object, count) = (self.describe_reference(&instance.reference), Revision::MAX_REPLACEMENT_COUNT);
             self.fail(ErrorCode::LimitExceeded, format!("{object} has reached max_replacement_count={count}"))
         })?;

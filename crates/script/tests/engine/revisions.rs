@@ -112,21 +112,38 @@ fn store_revision(harness: &mut Harness, revision: Revision) {
 fn revisions_and_low_facet_ids_of_earlier_releases_keep_their_meaning() {
     let mut harness = Harness::new(APPLICATION);
     let holder = harness.call_for_reference("createHolder", &[]);
-    store_revision(&mut harness, Revision(5));
+    store_revision(&mut harness, Revision::from_bits(5));
     let (old_root, shared) = (harness.root, harness.call_for_reference("share", &[]));
-    let low_facet = old_root.with_revision(Revision(1 << 40 | 1));
+    let low_facet = old_root.with_revision(Revision::from_bits(1 << 40 | 1));
     let row = harness.store.rows[&get_facet_row(&shared, shared.facet.unwrap())].clone();
     harness.store.rows.insert(get_facet_row(&low_facet, low_facet.facet.unwrap()), row);
-    assert_validity(&mut harness, holder, &[old_root, low_facet], &[old_root.with_revision(Revision(4))]);
+    assert_validity(&mut harness, holder, &[old_root, low_facet], &[old_root.with_revision(Revision::from_bits(4))]);
 
     replace_root(&mut harness, &[]);
     let root = harness.root;
-    assert_validity(&mut harness, holder, &[root, shared, low_facet], &[old_root, root.with_revision(Revision(6))]);
+    assert_validity(
+        &mut harness,
+        holder,
+        &[root, shared, low_facet],
+        &[old_root, root.with_revision(Revision::from_bits(6))],
+    );
     expect_failure(harness.call_on(low_facet, "getOwn", &[]), ErrorCode::MethodNotAllowed, "getOwn");
     harness.call("cancel", &[low_facet.into()]).unwrap();
     assert_validity(&mut harness, holder, &[shared], &[low_facet]);
 
-    store_revision(&mut harness, Revision(Revision::MAX_REPLACEMENT_COUNT - 1));
+    store_revision(&mut harness, Revision::from_bits((Revision::MAX_REPLACEMENT_COUNT - 1).into()));
     replace_root(&mut harness, &[]);
     harness.expect_failure("replace", ErrorCode::LimitExceeded, "max_replacement_count=1048574");
+}
+
+#[test]
+fn a_revision_with_the_same_number_and_another_nonce_is_revoked() {
+    let mut harness = Harness::new(APPLICATION);
+    let holder = harness.call_for_reference("createHolder", &[]);
+    replace_root(&mut harness, &[]);
+    let (root, revision) = (harness.root, harness.root.get_revision().unwrap());
+    let others =
+        [0, revision.nonce - 1, revision.nonce + 1].map(|nonce| root.with_revision(Revision { nonce, ..revision }));
+    let facet = create_facet(&mut harness, holder, root);
+    assert_validity(&mut harness, holder, &[root, facet], &others);
 }

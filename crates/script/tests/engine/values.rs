@@ -18,11 +18,13 @@ fn generate_text() -> impl Strategy<Value = Text> {
 }
 
 fn generate_value() -> impl Strategy<Value = Value> {
-    let reference = any::<(u32, [u8; 12], u32, u64)>().prop_map(|(timeline, object, class, facet)| Reference {
+    let reference = any::<(u32, [u8; 12], u32, [u64; 2])>().prop_map(|(timeline, object, class, halves)| Reference {
         timeline: TimelineId(timeline),
         object: ObjectId(object),
         class: ClassId(class),
-        facet: facet.saturating_sub(u64::MAX / 2).try_into().ok().map(FacetId),
+        facet: FacetId::from_bits(
+            halves.iter().fold(0, |bits, half| bits << 64 | u128::from(half.saturating_sub(u64::MAX / 2))),
+        ),
     });
     let scalar = prop_oneof![
         prop::sample::select(vec![Value::Undefined, Value::Null, Value::Date(f64::NAN), Value::Number(-0.0)]),

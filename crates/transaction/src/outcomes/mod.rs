@@ -46,7 +46,7 @@ impl OutcomeId {
         match *id {
             TransactionId::Numbered { session, number } => Self::Numbered { session, number },
             TransactionId::Keyed(ref key) => {
-                let facet = target.facet.map_or(0, |facet| facet.0.get()).to_le_bytes();
+                let facet = target.encode_facet();
                 Self::Keyed(Digest::compute([&target.object.0[..], &facet, key.as_bytes()].map(Some)))
             }
         }

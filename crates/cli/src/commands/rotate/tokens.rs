@@ -133,9 +133,9 @@ async fn fetch_live_reference(publisher: &Publisher, target: Reference) -> anyho
         return Ok(target);
     }
     let request = AdminRequest::Transaction(TransactionRequest::GetRevision { target });
-    match publisher.client.send_admin_request(Destination::Leader(target.timeline), &request).await {
+    match publisher.client.send_admin_request::<String>(Destination::Leader(target.timeline), &request).await {
         Err(error) if error.code() == ErrorCode::ObjectDestroyed => Ok(target),
-        reply => Ok(target.with_revision(Revision(reply.map_err(explain_error)?))),
+        reply => Ok(target.with_revision(Revision::from_bits(reply.map_err(explain_error)?.parse()?))),
     }
 }
 

@@ -81,6 +81,34 @@ fn a_restored_cluster_does_not_reissue_the_references_of_the_original() {
 }
 
 #[test]
+fn a_revision_with_a_nonce_outlasts_rotations_and_restarts() {
+    let (cluster, _) = start_market();
+    let account = cluster.run(&["call", "root", "openAccount"]);
+    let token = cluster.run(&["call", &account, "resetAccess"]);
+    let reference = vatline_client::parse_token(&token).unwrap().reference;
+    let revision = reference.get_revision().unwrap();
+    assert_ne!(revision.nonce, 0);
+
+    // Another history of the cluster issues this token if the 24 random bits of the number collide.
+    let key_ring = vatline_server::read_key_ring(&cluster.path.join("cluster.key")).unwrap();
+    let colliding = reference.with_revision(vatline_model::Revision { nonce: !revision.nonce, ..revision });
+    let colliding = vatline_client::format_token(&key_ring.current().issue_token(colliding));
+    cluster.run(&["call", &token, "setNote", &token, "--id", "note"]);
+    cluster.assert_failure(&["call", &colliding, "setNote", &token, "--id", "note"], "reference_revoked");
+
+    let replacement = cluster.run(&["rotate", "token", &token]);
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+    assert_refused(&cluster, &token);
+    cluster.run(&["rotate", "cluster-key"]);
+    cluster.run(&["rotate", "cluster-key", "--finish"]);
+    let converted = convert_tokens(&cluster, &replacement).unwrap();
+    assert_eq!(cluster.run(&["outcome", &converted, "note"]), "committed");
+    let (status, body) = cluster.call(1, &converted, "pay", serde_json::json!([{"$ref": converted}]));
+    assert_eq!((status, body["result"]["$ref"].as_str()), (200, Some(&*converted)));
+}
+
+#[test]
 fn a_token_is_converted_whatever_follows_it() {
     let (cluster, old_root) = start_market();
     cluster.run(&["rotate", "cluster-key"]);
