@@ -9,7 +9,7 @@ use std::{
 use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
-use vatline_client::{Client, Destination};
+use vatline_client::Client;
 use vatline_model::{
     Key, NodeId, Row, TimelineId, Timestamp,
     admin::{
@@ -226,9 +226,9 @@ impl<'a> SurvivorReader<'a> {
     async fn read_page(&self, request: &PageRequest) -> Result<RecordPage, u64> {
         let (hosts, others): (Vec<_>, _) =
             self.nodes.iter().partition(|(_, replicas)| replicas.contains(&request.timeline));
-        let (admin_request, mut next_index) = (AdminRequest::Record(RecordRequest::Read(request.clone())), u64::MAX);
+        let mut next_index = u64::MAX;
         for (node, _) in hosts.into_iter().chain(others) {
-            match self.client.send_admin_request::<RecordPage>(Destination::Node(*node), &admin_request).await {
+            match self.client.read_node_page(*node, RecordRequest::Read, request).await {
                 Ok(page) if page.next_index > request.from_index => return Ok(page),
                 Ok(RecordPage { resumes_after: Some(end), .. }) => next_index = next_index.min(end.turn_count + 1),
                 _ => {}

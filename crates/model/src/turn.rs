@@ -17,8 +17,6 @@ use crate::{
     TransactionId, decode_sequence,
 };
 
-/// An effect that would make the details of a turn larger is left out, unless it is a [`TurnEffect::Object`].
-pub const MAX_TURN_DETAIL_BYTES: usize = 8 << 20;
 const WALL_TIME_TAG: u8 = 2;
 pub(crate) const NANOSECONDS_PER_MILLISECOND: u64 = 1_000_000;
 
@@ -76,7 +74,7 @@ pub struct RecordedCall<'a> {
     #[serde(borrow)]
     pub caller: Caller<'a>,
     pub participants: SmallVec<[TimelineId; 8]>,
-    /// An encoded array with references, or nothing if that is too large.
+    /// An encoded array with references, or nothing if release 0.2.0 or 0.3.0 has omitted it for its size.
     #[serde(with = "serde_bytes")]
     pub arguments: &'a [u8],
 }
@@ -131,10 +129,18 @@ pub enum TurnEffect<'a> {
     },
     FacetCreated,
     FacetRevoked,
-    /// Effects were left out because of [`MAX_TURN_DETAIL_BYTES`].
+    /// Release 0.2.0 or 0.3.0 has left out effects, because they exceeded 8 MiB.
     Truncated,
     ReferenceReplaced {
         revokes_facets: bool,
+    },
+    /// An `Entry` with the `field` of the previous one, so that a turn is not much larger than its writes.
+    /// [`TurnView::decode_details`] yields it as an `Entry`.
+    NextEntry {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
     },
 }
 
@@ -189,7 +195,16 @@ impl<'a> TurnView<'a> {
 
     pub fn decode_details(&self) -> (TurnOrigin<'a>, impl Iterator<Item = TurnEffect<'a>> + use<'a>) {
         let (origin, effects) = TurnOrigin::split_details(self.get_details());
-        (origin, decode_sequence(effects))
+        let mut last_field = &[][..];
+        let expand_entry = move |effect| match effect {
+            TurnEffect::NextEntry { key, value } => TurnEffect::Entry { field: last_field, key, value },
+            TurnEffect::Entry { field, .. } => {
+                last_field = field;
+                effect
+            }
+            _ => effect,
+        };
+        (origin, decode_sequence(effects).map(expand_entry))
     }
 }
 

@@ -13,7 +13,7 @@ use vatline_bundle::{Bundle, compute_class_id};
 use vatline_model::{
     Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, TransactionId,
     TurnEffect,
-    admin::record::{Change, ChangeAction, JsonText, RecordedTurn, TurnKind},
+    admin::record::{Change, ChangeAction, JsonText, RecordedTurn, TextPosition, TurnKind, TurnPart},
     decode_counter,
 };
 use vatline_replication::{HistoryRun, compute_turn_digest};
@@ -22,8 +22,6 @@ use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact
 
 use crate::run::{IndexedTurn, TurnRun};
 
-/// Keeps a page below the size of a frame. JSON can be many times larger than the encoded value.
-const MAX_TURN_JSON_BYTES: usize = 24 << 20;
 /// The JSON of a turn or of a change, without its names and values.
 const FIXED_JSON_BYTES: usize = 160;
 
@@ -75,7 +73,8 @@ pub fn describe_history(
 ) -> impl Iterator<Item = RecordedTurn> {
     TurnRun::split_history(timeline, history).flat_map(move |run| {
         let turns = run.iter_turns().filter(|turn| indexes.contains(&turn.index));
-        turns.map(|turn| describe_turn(&turn, class_names).0).collect::<Vec<_>>()
+        let described = turns.map(|turn| describe_turn(&turn, class_names).build_turn(usize::MAX));
+        described.map(|turn| turn.expect("max_bytes is unbounded").0).collect::<Vec<_>>()
     })
 }
 
@@ -88,8 +87,7 @@ pub(crate) fn format_transaction(turn: &IndexedTurn) -> String {
     }
 }
 
-/// Also returns the approximate size of the JSON.
-pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (RecordedTurn, usize) {
+pub(crate) fn describe_turn<'a>(turn: &IndexedTurn<'a>, class_names: &'a ClassNames) -> TurnBuilder<'a> {
     let IndexedTurn { timeline, index, entry_digest, view } = *turn;
     let time = DateTime::from_timestamp_nanos(view.get_time().0 as i64);
     let description = RecordedTurn {
@@ -114,12 +112,12 @@ pub(crate) fn describe_turn(turn: &IndexedTurn, class_names: &ClassNames) -> (Re
         counter_uses: list_counter_uses(view.decode_details().1),
         moves: list_moves(view.decode_details().1),
         destroyed_objects: HashSet::new(),
-        byte_count: 2 * FIXED_JSON_BYTES + view.method.len(),
+        changes: Vec::new(),
     };
     let (origin, effects) = view.decode_details();
     origin.call.into_iter().for_each(|call| builder.add_call(call));
     effects.for_each(|effect| builder.add_effect(effect));
-    (builder.turn, builder.byte_count)
+    builder
 }
 
 /// What the other effects of a turn tell about a field's counter cell, which is absent while it is 0.
@@ -203,7 +201,38 @@ fn decode_entry_key(key: &[u8]) -> Value {
     }
 }
 
-struct TurnBuilder<'a> {
+#[derive(Clone, Copy, Default)]
+enum StoredValue<'a> {
+    #[default]
+    Absent,
+    Cell(&'a [u8]),
+    EntryKey(&'a [u8]),
+    Count(i64),
+}
+
+impl StoredValue<'_> {
+    fn to_json(self) -> Option<JsonText> {
+        match self {
+            Self::Absent => None,
+            Self::Cell(cell) => convert_value(cell),
+            Self::EntryKey(key) => convert_json(&decode_entry_key(key).to_json()),
+            Self::Count(count) => convert_json(&count),
+        }
+    }
+}
+
+/// A [`Change`] before its conversion to JSON, which can be many times larger.
+struct StoredChange<'a> {
+    owner: (ObjectId, ClassId),
+    action: ChangeAction,
+    /// `field` and `source_field`.
+    fields: [Option<&'a [u8]>; 2],
+    /// `key`, `value` and `previous`.
+    values: [StoredValue<'a>; 3],
+}
+
+pub(crate) struct TurnBuilder<'a> {
+    /// It has no changes.
     turn: RecordedTurn,
     class_names: &'a ClassNames,
     /// The object that the next changes belong to.
@@ -211,10 +240,53 @@ struct TurnBuilder<'a> {
     counter_uses: HashMap<(ObjectId, &'a [u8]), CounterUse>,
     moves: HashMap<ObjectId, Moves<'a>>,
     destroyed_objects: HashSet<ObjectId>,
-    byte_count: usize,
+    changes: Vec<StoredChange<'a>>,
 }
 
 impl<'a> TurnBuilder<'a> {
+    /// Also returns the approximate size of the JSON. Returns `None` if that exceeds `max_bytes`.
+    pub fn build_turn(&self, max_bytes: usize) -> Option<(RecordedTurn, usize)> {
+        let RecordedTurn { method, arguments, result, failure, .. } = &self.turn;
+        let mut byte_count = FIXED_JSON_BYTES + estimate_json_bytes([Some(method)], [arguments, result, failure]);
+        let mut changes = Vec::new();
+        for change in self.changes.iter().map(|change| self.describe_change(change)) {
+            let Change { class, field, source_field, key, value, previous, .. } = &change;
+            byte_count += estimate_json_bytes([class, field, source_field].map(Option::as_ref), [key, value, previous]);
+            if byte_count > max_bytes {
+                break;
+            }
+            changes.push(change);
+        }
+        (byte_count <= max_bytes).then(|| (RecordedTurn { changes, ..self.turn.clone() }, byte_count))
+    }
+
+    /// Returns at most `max_bytes` of text from `start` on. It converts no line before `start`.
+    pub fn build_part(&self, start: TextPosition, max_bytes: usize) -> TurnPart {
+        let mut text = String::new();
+        for line_index in start.line_index..=self.changes.len() {
+            let line = match line_index.checked_sub(1) {
+                None => serde_json::to_string(&self.turn),
+                Some(index) => serde_json::to_string(&self.describe_change(&self.changes[index])),
+            };
+            let line = line.expect("a turn is serializable") + "\n";
+            let offset = if line_index == start.line_index { line.floor_char_boundary(start.byte_offset) } else { 0 };
+            let byte_offset = line.floor_char_boundary(offset + max_bytes - text.len());
+            text.push_str(&line[offset..byte_offset]);
+            if byte_offset < line.len() {
+                return TurnPart { text, next: Some(TextPosition { line_index, byte_offset }) };
+            }
+        }
+        TurnPart { text, next: None }
+    }
+
+    fn describe_change(&self, &StoredChange { owner, action, fields, values }: &StoredChange) -> Change {
+        let (timeline, object) = (self.turn.timeline, owner.0.to_string());
+        let class = self.class_names.get_name(owner.1).cloned();
+        let [field, source_field] = fields.map(|field| field.map(describe_name));
+        let [key, value, previous] = values.map(StoredValue::to_json);
+        Change { timeline, object, class, action, field, source_field, key, value, previous }
+    }
+
     fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall) {
         let target = Reference { timeline: self.turn.root, object: self.owner.0, class: self.owner.1, facet };
         self.turn.facet = target.get_facet().map(|facet| facet.number.to_string());
@@ -234,19 +306,19 @@ impl<'a> TurnBuilder<'a> {
             Caller::Outbox(source) => self.turn.source = Some(source),
         }
         self.turn.participants = participants.into_vec();
-        self.turn.arguments = self.convert_value(arguments);
+        self.turn.arguments = convert_value(arguments);
         self.turn.is_truncated |= self.turn.arguments.is_none();
         // Nobody receives the return value of a handler.
         if self.turn.error.is_none() && self.turn.source.is_none() {
-            self.turn.result = self.convert_json(&Json::Null);
+            self.turn.result = convert_json(&Json::Null);
         }
     }
 
     fn add_effect(&mut self, effect: TurnEffect<'a>) {
         match effect {
             TurnEffect::Result(ENCODED_UNDEFINED) => {}
-            TurnEffect::Result(result) => self.turn.result = self.convert_value(result),
-            TurnEffect::Failure(failure) => self.turn.failure = self.convert_json(&describe_failure(&failure)),
+            TurnEffect::Result(result) => self.turn.result = convert_value(result),
+            TurnEffect::Failure(failure) => self.turn.failure = convert_json(&describe_failure(&failure)),
             TurnEffect::Object { object, class } => {
                 self.owner = (object, ClassId(u32::from_le_bytes(class)));
                 self.add_moves();
@@ -268,6 +340,7 @@ impl<'a> TurnBuilder<'a> {
             }
             TurnEffect::FacetCreated => self.add_change(ChangeAction::CreateFacet, None, Default::default()),
             TurnEffect::FacetRevoked => self.add_change(ChangeAction::RevokeFacet, None, Default::default()),
+            TurnEffect::NextEntry { .. } => unreachable!("decode_details yields it as an Entry"),
             TurnEffect::Truncated => self.turn.is_truncated = true,
             TurnEffect::Addition { column, previous, delta } => {
                 self.add_count(column, previous.wrapping_add(delta), previous);
@@ -290,11 +363,11 @@ impl<'a> TurnBuilder<'a> {
                     Some(Descriptor::List(_)) => ChangeAction::NewList,
                     None => choose_write_action(value),
                 };
-                let values = [None, self.convert_value(value), self.convert_value(previous)];
+                let values = [StoredValue::Absent, StoredValue::Cell(value), StoredValue::Cell(previous)];
                 self.add_change(action, Some(column), values);
             }
             TurnEffect::Entry { field, key, value } => {
-                let values = [self.convert_json(&decode_entry_key(key).to_json()), self.convert_value(value), None];
+                let values = [StoredValue::EntryKey(key), StoredValue::Cell(value), StoredValue::Absent];
                 self.add_change(choose_write_action(value), Some(field), values);
             }
         }
@@ -309,7 +382,8 @@ impl<'a> TurnBuilder<'a> {
         let Some(moves) = self.moves.get_mut(&self.owner.0).filter(|moves| !moves.is_described) else { return };
         moves.is_described = true;
         for (field, source) in moves.fields.clone() {
-            self.add_named_change(ChangeAction::Move, [Some(field), Some(source)], Default::default());
+            let (action, fields) = (ChangeAction::Move, [Some(field), Some(source)]);
+            self.changes.push(StoredChange { owner: self.owner, action, fields, values: Default::default() });
         }
     }
 
@@ -322,61 +396,34 @@ impl<'a> TurnBuilder<'a> {
         let CounterUse { is_new, is_hidden, .. } = self.get_counter_use(field);
         // Release 0.2.0 recorded the size of an empty collection when its cell went from 0 to absent.
         if !is_hidden && (is_new || count != previous) {
-            let previous = if is_new { None } else { self.convert_json(&previous) };
-            let values = [None, self.convert_json(&count), previous];
+            let previous = if is_new { StoredValue::Absent } else { StoredValue::Count(previous) };
+            let values = [StoredValue::Absent, StoredValue::Count(count), previous];
             self.add_change(ChangeAction::Set, Some(field), values);
         }
     }
 
-    fn add_change(&mut self, action: ChangeAction, field: Option<&[u8]>, values: [Option<JsonText>; 3]) {
-        self.add_named_change(action, [field, None], values);
+    fn add_change(&mut self, action: ChangeAction, field: Option<&'a [u8]>, values: [StoredValue<'a>; 3]) {
+        self.changes.push(StoredChange { owner: self.owner, action, fields: [field, None], values });
     }
+}
 
-    fn add_named_change(
-        &mut self,
-        action: ChangeAction,
-        fields: [Option<&[u8]>; 2],
-        [key, value, previous]: [Option<JsonText>; 3],
-    ) {
-        let class = self.class_names.get_name(self.owner.1).cloned();
-        let [field, source_field] = fields.map(|field| field.map(describe_name));
-        let name_bytes = class.iter().chain(&field).chain(&source_field).flat_map(|name| name.escape_default()).count();
-        if self.reserve_bytes(FIXED_JSON_BYTES + name_bytes) {
-            let (timeline, object) = (self.turn.timeline, self.owner.0.to_string());
-            self.turn.changes.push(Change {
-                timeline,
-                object,
-                class,
-                action,
-                field,
-                source_field,
-                key,
-                value,
-                previous,
-            });
-        }
-    }
+/// Returns `None` unless `cell` is a value.
+fn convert_value(cell: &[u8]) -> Option<JsonText> {
+    let value = split_annotation(cell).1;
+    vatline_value::validate_value(value).ok()?;
+    convert_json(&vatline_value::JsonStream::new(value))
+}
 
-    /// Returns `None` unless `cell` is a value.
-    fn convert_value(&mut self, cell: &[u8]) -> Option<JsonText> {
-        let value = split_annotation(cell).1;
-        vatline_value::validate_value(value).ok()?;
-        self.convert_json(&vatline_value::JsonStream::new(value))
-    }
+fn convert_json(json: &impl serde::Serialize) -> Option<JsonText> {
+    RawValue::from_string(redact_tokens(&serde_json::to_string(json).ok()?)).ok()
+}
 
-    fn convert_json(&mut self, json: &impl serde::Serialize) -> Option<JsonText> {
-        let text = redact_tokens(&serde_json::to_string(json).ok()?);
-        let json = self.reserve_bytes(text.len()).then(|| RawValue::from_string(text).ok()).flatten();
-        self.turn.is_truncated |= json.is_none();
-        json
-    }
-
-    fn reserve_bytes(&mut self, byte_count: usize) -> bool {
-        let is_within_limit = self.byte_count + byte_count <= MAX_TURN_JSON_BYTES;
-        self.byte_count += if is_within_limit { byte_count } else { 0 };
-        self.turn.is_truncated |= !is_within_limit;
-        is_within_limit
-    }
+fn estimate_json_bytes<const NAME_COUNT: usize>(
+    names: [Option<&String>; NAME_COUNT],
+    values: [&Option<JsonText>; 3],
+) -> usize {
+    let name_bytes = names.into_iter().flatten().flat_map(|name| name.escape_default()).count();
+    FIXED_JSON_BYTES + name_bytes + values.into_iter().flatten().map(|value| value.get().len()).sum::<usize>()
 }
 
 fn choose_write_action(value: &[u8]) -> ChangeAction {

@@ -4,9 +4,9 @@ use std::ops::ControlFlow;
 
 use vatline_backup::archive::ArchivedRuns;
 use vatline_model::{
-    MAX_TURN_DETAIL_BYTES, TimelineId, Timestamp, TurnEffect,
+    TimelineId, Timestamp, TurnEffect,
     admin::{
-        record::{PageRequest, RecordPage, TurnFilter, TurnPosition},
+        record::{PageRequest, RecordPage, TextPosition, TurnFilter, TurnPosition},
         replication::ChainPosition,
     },
     split_turn_time,
@@ -21,6 +21,10 @@ use crate::{
 
 /// A page ends with the turn that reaches this much JSON.
 const MAX_PAGE_BYTES: usize = 1 << 20;
+/// A turn with more JSON is sent in parts of this size. Escaping at most doubles a part, so it fits in a frame.
+const MAX_PART_BYTES: usize = vatline_model::client::MAX_FRAME_BYTES / 4;
+/// Releases 0.2.0 and 0.3.0 truncated the details of a turn at this size.
+const LEGACY_MAX_DETAIL_BYTES: usize = 8 << 20;
 /// Bounds the time of a page whose filter selects few turns.
 const MAX_SCANNED_BYTES: usize = 16 << 20;
 
@@ -31,6 +35,8 @@ pub struct PageReader<'a> {
     class_names: &'a ClassNames,
     /// The page ends before a turn with an unknown class. A bundle names all classes of earlier ones, so a later one has it.
     lacks_deploy: bool,
+    /// The page ends before a turn that needs parts, or has only a part.
+    has_found_large_turn: bool,
     page: RecordPage,
     scanned_bytes: usize,
 }
@@ -47,7 +53,7 @@ pub fn find_calls_in_history(
 impl<'a> PageReader<'a> {
     pub fn new(request: &'a PageRequest, calls: Option<&'a dyn CallSelector>, class_names: &'a ClassNames) -> Self {
         let page = RecordPage { next_index: request.from_index.max(1), ..RecordPage::default() };
-        Self { request, calls, class_names, lacks_deploy: false, page, scanned_bytes: 0 }
+        Self { request, calls, class_names, lacks_deploy: false, has_found_large_turn: false, page, scanned_bytes: 0 }
     }
 
     /// `detached_runs` are those of earlier replicas on this node. They and `recent` must have been copied before this call,
@@ -106,6 +112,7 @@ impl<'a> PageReader<'a> {
 
     fn check_limits(&self) -> ControlFlow<()> {
         let is_full = self.lacks_deploy
+            || self.has_found_large_turn
             || self.page.turns.len() >= self.request.limit.max(1)
             || self.page.byte_count >= MAX_PAGE_BYTES
             || self.scanned_bytes >= MAX_SCANNED_BYTES;
@@ -159,13 +166,29 @@ impl<'a> PageReader<'a> {
             if self.is_selected(&turn) {
                 self.lacks_deploy = !self.class_names.has_all_classes(&turn);
                 self.check_limits()?;
-                let (description, byte_count) = describe_turn(&turn, self.class_names);
-                self.page.turns.push(description);
-                self.page.byte_count += byte_count;
+                self.add_turn(&turn)?;
             }
             self.page.next_index = turn.index + 1;
             self.scanned_bytes += size_of::<IndexedTurn>() + turn.view.get_details().len();
         }
+        ControlFlow::Continue(())
+    }
+
+    /// Breaks if `turn` is left to the next page.
+    fn add_turn(&mut self, turn: &IndexedTurn) -> ControlFlow<()> {
+        let builder = describe_turn(turn, self.class_names);
+        if self.request.part_start == TextPosition::default()
+            && let Some((description, byte_count)) = builder.build_turn(MAX_PART_BYTES)
+        {
+            self.page.turns.push(description);
+            self.page.byte_count += byte_count;
+            return ControlFlow::Continue(());
+        }
+        self.has_found_large_turn = true;
+        if !self.page.turns.is_empty() {
+            return ControlFlow::Break(());
+        }
+        self.page.turn_part = Some(builder.build_part(self.request.part_start, MAX_PART_BYTES));
         ControlFlow::Continue(())
     }
 
@@ -176,7 +199,7 @@ impl<'a> PageReader<'a> {
             // Release 0.1.0 named no changed objects, and 0.2.0, which wrote no time, no further ones in a full turn.
             let details = view.get_details();
             let may_lack_objects = (details.is_empty() && view.get_error().is_none())
-                || (details.len() > MAX_TURN_DETAIL_BYTES && split_turn_time(details).0.is_none());
+                || (details.len() > LEGACY_MAX_DETAIL_BYTES && split_turn_time(details).0.is_none());
             (view.root == turn.timeline && view.object == expected)
                 || may_lack_objects
                 || view.decode_details().1.any(is_change)

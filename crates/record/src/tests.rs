@@ -65,7 +65,7 @@ fn append_turns_with_clock(writer: &mut RecordWriter, indexes: RangeInclusive<u6
 /// Returns the indexes of one page, and the index that follows a gap at its end.
 fn read_page(writer: &RecordWriter, from_index: u64, filter: TurnFilter) -> (Vec<u64>, Option<u64>) {
     let (request, class_names) = (
-        PageRequest { timeline: TIMELINE, from_index, limit: 20, filter, includes_archive: false },
+        PageRequest { timeline: TIMELINE, from_index, limit: 20, filter, ..PageRequest::default() },
         ClassNames::from_iter([(ClassId(9), "Account".into())]),
     );
     let mut reader = PageReader::new(&request, None, &class_names);

@@ -11,9 +11,8 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 use vatline_model::{
-    Caller, Invocation, Key, KeySpace, MAX_TURN_DETAIL_BYTES, ObjectId, RecordedCall, Row, SmallBytes, TimelineId,
-    Timelines, Timestamp, TurnEffect, TurnOrigin, TurnRecord, append_encoded, decode_counter, decode_sequence,
-    encode_turn_time,
+    Caller, Invocation, Key, KeySpace, ObjectId, RecordedCall, Row, SmallBytes, TimelineId, Timelines, Timestamp,
+    TurnEffect, TurnOrigin, TurnRecord, append_encoded, decode_counter, decode_sequence, encode_turn_time,
 };
 
 use crate::{
@@ -23,7 +22,6 @@ use crate::{
     outcomes::StoredResult,
 };
 
-const MAX_ARGUMENT_BYTES: usize = MAX_TURN_DETAIL_BYTES / 2;
 /// Holds a number, a reference or a short string.
 const MAX_PREVIOUS_VALUE_BYTES: usize = 32;
 const TYPICAL_DETAIL_BYTES: usize = 512;
@@ -45,7 +43,7 @@ pub(crate) fn encode_origins(
     // The seed itself would reveal the transaction's random numbers.
     let compute_tag = || *blake3::hash(&invocation.seed).as_bytes().first_chunk().expect("a hash has 32 bytes");
     let tag = (participants.len() > 1).then(compute_tag);
-    let arguments = if invocation.arguments.len() <= MAX_ARGUMENT_BYTES { &invocation.arguments[..] } else { &[] };
+    let arguments = &invocation.arguments[..];
     let (class, facet) = (invocation.target.class.0.to_le_bytes(), invocation.target.facet);
     let call =
         RecordedCall { kind: invocation.kind, class, facet, caller, participants: participants.clone(), arguments };
@@ -89,7 +87,8 @@ pub(crate) struct TurnRecorder {
     /// The turn whose details are being written.
     turn: Option<TurnRecord>,
     details: Vec<u8>,
-    is_truncated: bool,
+    /// The field of the latest [`TurnEffect::Entry`].
+    entry_field: Option<Key>,
     /// The object of the latest effect.
     object: Option<ObjectId>,
     /// The row of the object that was looked up last, as the turn leaves it.
@@ -154,7 +153,7 @@ impl TurnRecorder {
             committed_at,
             turn: None,
             details: Vec::with_capacity(TYPICAL_DETAIL_BYTES),
-            is_truncated: false,
+            entry_field: None,
             object: None,
             owner: None,
             member_rows: BTreeMap::new(),
@@ -189,19 +188,14 @@ impl TurnRecorder {
         }
         if key.is_in(KeySpace::Result) {
             match after.get_value().map(|value| decode_cell::<StoredResult>(value).verdict) {
-                // Without the effect, the result would read as `undefined`.
-                Some(Ok(result)) if !self.has_capacity(result.len()) => {
-                    self.is_truncated = true;
-                    self.add_effect(&TurnEffect::Result(&[]), 0);
-                }
-                Some(Ok(result)) => self.add_effect(&TurnEffect::Result(&result), result.len()),
-                Some(Err(failure)) => self.add_effect(&TurnEffect::Failure(failure), 0),
+                Some(Ok(result)) => self.add_effect(&TurnEffect::Result(&result)),
+                Some(Err(failure)) => self.add_effect(&TurnEffect::Failure(failure)),
                 None => {}
             }
         } else if key.is_in(KeySpace::DeadLetter)
             && let Some(value) = after.get_value()
         {
-            self.add_effect(&TurnEffect::Failure(decode_cell::<StoredDeadLetter>(value).failure), 0);
+            self.add_effect(&TurnEffect::Failure(decode_cell::<StoredDeadLetter>(value).failure));
         } else if let Some((&object, suffix)) = key[1..].split_first_chunk() {
             let object = ObjectId(object);
             if key.is_in(KeySpace::Object) {
@@ -211,10 +205,7 @@ impl TurnRecorder {
                 self.add_entry_row(suffix, after);
             } else if key.is_in(KeySpace::Facet) && before.is_empty() != after.is_empty() {
                 self.load_owner(timelines, object);
-                self.add_change(
-                    if after.is_empty() { &TurnEffect::FacetRevoked } else { &TurnEffect::FacetCreated },
-                    0,
-                );
+                self.add_change(if after.is_empty() { &TurnEffect::FacetRevoked } else { &TurnEffect::FacetCreated });
             }
         }
     }
@@ -229,9 +220,6 @@ impl TurnRecorder {
 
     fn finish_turn(&mut self, timelines: &mut dyn Timelines) {
         let Some(TurnRecord { root, object, method, error, .. }) = self.turn.take() else { return };
-        if std::mem::take(&mut self.is_truncated) {
-            append_encoded(&mut self.details, &TurnEffect::Truncated);
-        }
         let (timestamp, details) = (self.committed_at, self.details[..].into());
         let turn = TurnRecord { timestamp, root, object, method, error, details };
         if self.is_successor {
@@ -240,7 +228,7 @@ impl TurnRecorder {
             timelines.record_turn(self.timeline, turn);
         }
         self.details.clear();
-        self.object = None;
+        (self.object, self.entry_field) = (None, None);
     }
 
     fn replay_member(&mut self, timelines: &mut dyn Timelines, encoded_rows: &[u8]) {
@@ -268,8 +256,8 @@ impl TurnRecorder {
         self.owner = Some((object, if after.is_empty() { before } else { after }.clone()));
         match (before.is_empty(), after.is_empty()) {
             (true, true) => return,
-            (false, true) => return self.add_change(&TurnEffect::Destroyed, 0),
-            (true, false) => self.add_change(&TurnEffect::Created, 0),
+            (false, true) => return self.add_change(&TurnEffect::Destroyed),
+            (true, false) => self.add_change(&TurnEffect::Created),
             (false, false) => {}
         }
         let is_collection_size = |column: &[u8]| {
@@ -287,13 +275,13 @@ impl TurnRecorder {
                     if value != previous {
                         let previous = previous.filter(|previous| previous.len() <= MAX_PREVIOUS_VALUE_BYTES);
                         let (value, previous) = (value.unwrap_or_default(), previous.unwrap_or_default());
-                        self.add_change(&TurnEffect::Cell { column, value, previous }, value.len());
+                        self.add_change(&TurnEffect::Cell { column, value, previous });
                     }
                 }
                 Write::Add(addition) if addition.delta != 0 => {
                     let offset = self.counter_offsets.get(&(object, column.clone())).copied().unwrap_or(0);
                     let previous = decode_counter(before.get_column(column)).wrapping_add(offset);
-                    self.add_change(&TurnEffect::Addition { column, previous, delta: addition.delta }, 0);
+                    self.add_change(&TurnEffect::Addition { column, previous, delta: addition.delta });
                 }
                 _ => {}
             }
@@ -303,7 +291,7 @@ impl TurnRecorder {
     fn add_revisions(&mut self, before: &Row, after: &Row) {
         let [previous, current] = [before, after].map(get_revisions);
         if previous != current {
-            self.add_change(&TurnEffect::ReferenceReplaced { revokes_facets: previous[0] != current[0] }, 0);
+            self.add_change(&TurnEffect::ReferenceReplaced { revokes_facets: previous[0] != current[0] });
         }
     }
 
@@ -312,7 +300,7 @@ impl TurnRecorder {
         let column = &field.clone().with_suffix(&[COUNTER_SUFFIX]);
         let [previous, value] = [before, after].map(|row| row.get_column(column).unwrap_or_default());
         if value == previous {
-            self.add_change(&TurnEffect::Cell { column, value, previous }, value.len());
+            self.add_change(&TurnEffect::Cell { column, value, previous });
         }
     }
 
@@ -325,30 +313,26 @@ impl TurnRecorder {
         let is_descriptor = |cell: &[u8]| matches!(cell, [DESCRIPTOR_TAG, _, id @ ..] if id == collection);
         let field = owner.columns().find_map(|(column, cell)| is_descriptor(cell).then_some(column));
         let value = after.get_value().unwrap_or_default();
-        self.add_change(&TurnEffect::Entry { field: field.unwrap_or_default(), key, value }, value.len());
+        let field = field.unwrap_or_default();
+        if self.entry_field.as_deref() == Some(field) {
+            return self.add_change(&TurnEffect::NextEntry { key, value });
+        }
+        self.entry_field = Some(field.into());
+        self.add_change(&TurnEffect::Entry { field, key, value });
     }
 
     /// Adds an effect on `self.owner`.
-    fn add_change(&mut self, effect: &TurnEffect, value_bytes: usize) {
+    fn add_change(&mut self, effect: &TurnEffect) {
         if let Some((object, row)) = self.owner.as_ref().filter(|(object, _)| self.object != Some(*object)) {
             let class = row.get_value().and_then(|header| header.get(CLASS_OFFSET_IN_HEADER..)?.first_chunk());
             self.object = Some(*object);
-            // An object's history selects turns by this effect, so it is also in a full turn.
             let effect = TurnEffect::Object { object: *object, class: class.copied().unwrap_or_default() };
             append_encoded(&mut self.details, &effect);
         }
-        self.add_effect(effect, value_bytes);
+        self.add_effect(effect);
     }
 
-    fn has_capacity(&self, value_bytes: usize) -> bool {
-        self.details.len() + value_bytes <= MAX_TURN_DETAIL_BYTES
-    }
-
-    fn add_effect(&mut self, effect: &TurnEffect, value_bytes: usize) {
-        if self.has_capacity(value_bytes) {
-            append_encoded(&mut self.details, effect);
-        } else {
-            self.is_truncated = true;
-        }
+    fn add_effect(&mut self, effect: &TurnEffect) {
+        append_encoded(&mut self.details, effect);
     }
 }

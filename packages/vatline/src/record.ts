@@ -81,7 +81,7 @@ export interface RecordedTurn {
   failure?: { code: ErrorCode; message: string; stack?: string; name?: string; data?: RecordedValue };
   participants?: number[];
   changes: RecordedChange[];
-  /** Values are missing, because the turn is too large or release 0.1.0 committed it. */
+  /** Values are missing, because the earlier release that committed the turn did not store them. */
   is_truncated?: true;
 }
 
@@ -161,6 +161,8 @@ interface Survey {
 
 interface Page {
   turns: RecordedTurn[];
+  /** A part of a large turn in JSON Lines: the turn without its changes, and then each change. It replaces `turns`. */
+  turn_part?: { text: string; next: object | null } | null;
   resumes_after: { turn_count: number } | null;
   has_archive: boolean;
 }
@@ -484,7 +486,7 @@ export class RecordFollower {
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
     const readNode = async (node: number, type = "read") => {
-      const page = await this.#askNode<Page>(node, { record: { [type]: request } }, READ_TIMEOUT_MS);
+      const page = await this.#readNodePage(node, type, request);
       if (page.turns.length === 0) return Promise.reject(void emptyPages.push({ ...page, node }));
       backlog.node = node;
       return { turns: page.turns };
@@ -514,6 +516,26 @@ export class RecordFollower {
     errors.push(archiveError);
     const lastMissingIndex = Math.min(...emptyPages.map((page) => page.resumes_after?.turn_count ?? Infinity));
     return { turns: [], error: errors.find(Boolean), lastMissingIndex: lastMissingIndex === Infinity ? undefined : lastMissingIndex };
+  }
+
+  /** Joins the parts of a turn that is too large for one reply. Its whole text can exceed the maximum length of a string. */
+  async #readNodePage(node: number, type: string, request: { timeline: number; from_index: number }): Promise<Page> {
+    const readPart = (part_start: object) => this.#askNode<Page>(node, { record: { [type]: { ...request, part_start } } }, READ_TIMEOUT_MS);
+    const page = await readPart({ line_index: 0, byte_offset: 0 });
+    let [part, incompleteLine] = [page.turn_part, ""];
+    while (part) {
+      const lines = part.text.split("\n");
+      lines[0] = incompleteLine + lines[0];
+      incompleteLine = lines.pop()!;
+      for (const line of lines) (page.turns[0]?.changes ?? page.turns).push(JSON.parse(line));
+      if (!part.next) break;
+      part = (await readPart(part.next)).turn_part;
+      if (!part) {
+        const message = `node=${node} no longer has turn index=${request.from_index} of timeline=${request.timeline}`;
+        throw new RefusedError({ code: "timeline_unavailable", message });
+      }
+    }
+    return page;
   }
 
   async #surveyTurns(includesPending: boolean): Promise<Survey> {

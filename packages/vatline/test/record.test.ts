@@ -120,27 +120,29 @@ test("the example pays once and indexes every title while it and a leader are ki
   assert.deepEqual([...new Map(JSON.parse(readFileSync(statePath, "utf8")).index).keys()], ["amen", "brother"]);
 });
 
-test("the example stops at a truncated turn, and continues after it when its position is set", async (context) => {
+test("a follower gets the whole of a turn that exceeds a frame, and the example continues after it", async (context) => {
   const statePath = join(clusterDirectory, "worker.json");
   const applicationPath = join(clusterDirectory, "app.ts");
   const source = readFileSync(join(EXAMPLE_DIRECTORY, "app.ts"), "utf8");
   writeFileSync(applicationPath, source.replace("addTrack(title: string", "$&, _notes?: string"));
   runVatline("deploy", applicationPath);
-  await (shop as any).addTrack("Truncated", " ".repeat(5 << 20));
+  // In JSON, a control character takes six bytes.
+  const [cursor, notes] = [await waitForEndCursor(), "\u0001\u0001é".repeat(3_000_000)];
+  await (shop as any).addTrack("Large", notes);
+  for await (const { turns } of client.followRecord({ cursor })) {
+    const turn = turns.find((turn) => turn.arguments?.[0] === "Large");
+    if (!turn) continue;
+    assert.ok(turn.arguments![1] === notes && !turn.is_truncated);
+    break;
+  }
+
   const provider = startExample("provider.ts");
   context.after(() => provider.kill());
   const [providerUrl] = await once(createInterface(provider.stdout), "line");
-  const startWorker = () => startExample("worker.ts", clusterDirectory, statePath, providerUrl);
-  let worker = startWorker();
-  context.after(() => worker.kill());
-  await waitUntil(() => worker.exitCode === 1);
-
-  const [state, { timeline }] = [JSON.parse(readFileSync(statePath, "utf8")), runVatline("locate", "root")];
-  state.cursor.positions[timeline]++;
-  writeFileSync(statePath, JSON.stringify(state));
   await shop.addTrack("Latest");
-  worker = startWorker();
-  await waitUntil(() => readFileSync(statePath, "utf8").includes("latest"));
+  const worker = startExample("worker.ts", clusterDirectory, statePath, providerUrl);
+  context.after(() => worker.kill());
+  await waitUntil(() => ["large", "latest"].every((word) => readFileSync(statePath, "utf8").includes(word)));
   assert.equal(worker.exitCode, null);
 });
 

@@ -3,13 +3,10 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use vatline_client::{Client, Destination, Error};
+use vatline_client::{Client, Error};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, Timestamp,
-    admin::{
-        AdminRequest,
-        record::{PageRequest, RecordPage, RecordRequest, TurnFilter},
-    },
+    admin::record::{PageRequest, RecordPage, RecordRequest, TurnFilter},
 };
 
 use super::timeline_archive::{print_archive, print_dropped_turns};
@@ -150,10 +147,9 @@ impl PageReader {
     async fn read_page(&mut self, from_index: u64, needs_turns: bool) -> Result<RecordPage, Error> {
         let timeline = self.timeline;
         let filter = TurnFilter { until: (!needs_turns).then_some(Timestamp(0)), ..TurnFilter::default() };
-        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, includes_archive: false };
+        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, ..PageRequest::default() };
         if let Some(node) = self.fixed_node {
-            let request = AdminRequest::Record(RecordRequest::Read(request));
-            let page: RecordPage = self.client.send_admin_request(Destination::Node(node), &request).await?;
+            let page = self.client.read_node_page(node, RecordRequest::Read, &request).await?;
             let message = format!("node={node} has no replica of timeline={timeline}");
             let is_known = page.replica.is_some() || page.resumes_after.is_some() || page.next_index > from_index;
             return if is_known {

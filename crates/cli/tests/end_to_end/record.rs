@@ -209,17 +209,57 @@ fn a_reserved_key_of_serde_json_is_readable() {
 }
 
 #[test]
-fn a_truncated_turn_is_in_the_history_of_every_object_that_it_changed() {
+fn a_large_turn_is_in_the_history_of_every_object_that_it_changed() {
     let cluster = start_cluster(1, "");
     let periods = [(); 3].map(|()| cluster.run(&["call", "root", "openPeriod"]));
     let references = json!(periods.each_ref().map(|period| json!({"$ref": period})));
     run_large_call(&cluster, &["root", "fillPeriods", &references.to_string()]);
     for period in periods {
         let turn = &search_record(&cluster, &period)[1];
-        assert_eq!(turn["is_truncated"], true);
+        assert_eq!((turn["changes"].as_array().unwrap().len(), turn.get("is_truncated")), (13_500, None));
         // The size of a map is no change of its field.
         assert!(turn["changes"].as_array().unwrap().iter().all(|change| change["key"].is_string()));
     }
+}
+
+/// Each call is near one limit of transactions. In JSON, a control character takes six bytes.
+#[test]
+fn the_largest_transactions_are_complete_in_the_nodes_and_in_the_archive() {
+    let cluster = start_cluster(1, "[archive]\nlocation = '../../archive'\nupload_interval = '200ms'");
+    let [payer, payee] = [(); 2].map(|()| cluster.run(&["call", "root", "openAccount"]));
+    run_large_call(&cluster, &[&payer, "importNotes", &payee, "120000"]);
+    run_large_call(&cluster, &[&payee, "fillNotes", "23000", "1000"]);
+    run_large_call(&cluster, &[&payee, "repeatNote", "2", "\"\\u0001\\u0001é\"", "1000000"]);
+    let (argument, note) = ("x".repeat(15 << 20), "\u{1}\u{1}é".repeat(1_000_000));
+    assert_eq!(cluster.call(1, &payee, "importText", json!([{"$ref": payer}, argument])).0, 200);
+    let check_turns = |turns: &[Json]| {
+        let change_counts = turns[1..].iter().map(|turn| list_changes(turn, &payee).as_array().unwrap().len());
+        assert_eq!(Vec::from_iter(change_counts), [120_000, 23_000, 2, 0]);
+        assert!(turns.iter().all(|turn| turn.get("is_truncated").is_none()));
+        assert!(turns[3]["changes"].as_array().unwrap().iter().all(|change| change["value"] == note));
+        assert!(turns[4]["arguments"][1] == argument);
+    };
+    check_turns(search_record(&cluster, &payee).as_array().unwrap());
+
+    let timeline = get_timeline(&payee);
+    cluster.restart_until(|| cluster.run(&["status"]).contains("no turn has expired"));
+    let (mut turns, mut cursor) = (Vec::new(), Json::Null);
+    while turns.len() < 5 {
+        let request = json!({"timelines": [timeline.parse::<u32>().unwrap()], "cursor": cursor, "wait_ms": 60_000});
+        let (status, mut reply) = read_record(&cluster, request);
+        assert_eq!(status, 200, "{reply}");
+        turns.append(reply["turns"].as_array_mut().unwrap());
+        cursor = reply["cursor"].take();
+    }
+    check_turns(&turns);
+
+    let archive_path = cluster.path.join("archive").join(cursor["cluster_id"].as_str().unwrap());
+    wait_until(|| {
+        let output = cluster.try_run(&["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()]);
+        turns = output.stdout.lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+        turns.len() == 5
+    });
+    check_turns(&turns);
 }
 
 /// Returns an account whose call with the id `first` has left a record of 1 MiB.
@@ -266,7 +306,7 @@ fn the_record_stays_within_its_bound_and_refuses_an_older_cursor() {
     let cursor = read_record(&cluster, json!({"skip_to_end": true})).1["cursor"].clone();
     cluster.run(&["call", &payer, "fillNotes", "3", "4000000"]);
     let turn = &read_record(&cluster, json!({"cursor": cursor, "wait_ms": 60_000})).1["turns"][0];
-    assert_eq!((turn["changes"].as_array().unwrap().len(), &turn["is_truncated"]), (2, &json!(true)));
+    assert_eq!((turn["changes"].as_array().unwrap().len(), &turn["is_truncated"]), (3, &Json::Null));
 }
 
 #[test]

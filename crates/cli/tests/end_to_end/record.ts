@@ -43,6 +43,14 @@ export class Account extends Persistent {
     await receiver.setNotes(count);
   }
 
+  repeatNote(count: number, text: string, repeatCount: number) {
+    for (let index = 0; index < count; index++) void this.notes.set(`${index}`, text.repeat(repeatCount));
+  }
+
+  async importText(receiver: Ref<Account>, text: string) {
+    await receiver.credit(text.length);
+  }
+
   createCreditFacet() {
     return facet(this, ["credit"]);
   }
@@ -98,7 +106,6 @@ export default class Ledger extends Persistent {
     return period.resetAccess(revokeFacets);
   }
 
-  /** The entries of two periods fill the turn. */
   async fillPeriods(periods: Ref<Period>[]) {
     for (const period of periods) for (let index = 0; index < 4500; index++) await period.setEntry(`${index}`.padEnd(1000), 1);
   }

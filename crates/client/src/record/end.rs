@@ -131,7 +131,7 @@ impl Client {
         let request = PageRequest { timeline, from_index: u64::MAX, ..PageRequest::default() };
         let mut last_index = None;
         loop {
-            let page: RecordPage = self.ask_node(leader, RecordRequest::Read(request.clone())).await.1?;
+            let page: RecordPage = self.ask_node(leader, RecordRequest::Read(request.clone())).await?;
             // A later leader can have replaced the pending turns.
             let is_leading = epoch.is_some() && self.get_prepared_range(leader, timeline).await?.epoch == epoch;
             let Some(progress) = page.replica.filter(|_| is_leading) else {

@@ -6,6 +6,7 @@
 mod digests;
 mod end;
 mod follower;
+mod parts;
 mod search;
 mod survey;
 
@@ -53,12 +54,12 @@ impl Client {
     /// A page that does not advance is either at the end of the timeline, or has `resumes_after` because no source has
     /// the turn. Its `replica` is that of `preferred_node` if that has one, since another node may be a follower that lags.
     pub async fn read_record_page(&self, preferred_node: NodeId, request: &PageRequest) -> Result<FoundPage, Error> {
-        let (node, reply) = self.ask_node::<RecordPage>(preferred_node, RecordRequest::Read(request.clone())).await;
+        let reply = self.read_node_page(preferred_node, RecordRequest::Read, request).await;
         let replica = reply.as_ref().ok().and_then(|page| page.replica);
         if let Ok(page) = reply
             && (page.next_index > request.from_index || (replica.is_some() && page.resumes_after.is_none()))
         {
-            return Ok(FoundPage { node, page, outage: None });
+            return Ok(FoundPage { node: preferred_node, page, outage: None });
         }
         let mut found = self.find_record_page(request, replica.map(|_| preferred_node)).await?;
         found.page.replica = replica.or(found.page.replica);
@@ -68,7 +69,7 @@ impl Client {
     /// Asks every node, and then the archive.
     async fn find_record_page(&self, request: &PageRequest, map_node: Option<NodeId>) -> Result<FoundPage, Error> {
         let has_advanced = |page: &RecordPage| page.next_index > request.from_index;
-        let read_node = |node| self.ask_node::<RecordPage>(node, RecordRequest::Read(request.clone()));
+        let read_node = |node| async move { (node, self.read_node_page(node, RecordRequest::Read, request).await) };
         let members = self.list_record_nodes(map_node).await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
         let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);
@@ -107,7 +108,7 @@ impl Client {
     ) -> Result<Option<(NodeId, RecordPage)>, Error> {
         let (mut result, start_time) = (Ok(None), Instant::now());
         for node in nodes {
-            let (_, reply) = self.ask_node(node, RecordRequest::ReadArchive(request.clone())).await;
+            let reply = self.read_node_page(node, RecordRequest::ReadArchive, request).await;
             result = reply.map(|page| Some((node, page)));
             if result.is_ok() || start_time.elapsed() >= 2 * READ_TIMEOUT {
                 break;
@@ -143,11 +144,7 @@ impl Client {
     }
 
     /// Waits while `node` answers pings, and repeats `request` while the node is overloaded, for at most [`READ_TIMEOUT`].
-    async fn ask_node<Reply: DeserializeOwned>(
-        &self,
-        node: NodeId,
-        request: RecordRequest,
-    ) -> (NodeId, Result<Reply, Error>) {
+    async fn ask_node<Reply: DeserializeOwned>(&self, node: NodeId, request: RecordRequest) -> Result<Reply, Error> {
         let (client, request) = (self.with_timeout(READ_TIMEOUT), AdminRequest::Record(request));
         let start_time = Instant::now();
         let send_request = async {
@@ -170,8 +167,8 @@ impl Client {
             }
         };
         tokio::select! {
-            reply = send_request => (node, reply),
-            () = wait_for_silence => (node, Err(Error::Timeout { id: None, timeout: NODE_TIMEOUT })),
+            reply = send_request => reply,
+            () = wait_for_silence => Err(Error::Timeout { id: None, timeout: NODE_TIMEOUT }),
         }
     }
 }

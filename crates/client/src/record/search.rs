@@ -150,7 +150,14 @@ fn describe_unreadable_turn(TurnPosition { timeline, index }: TurnPosition) -> E
 impl Client {
     /// Turns count from 1.
     pub fn scan_timeline(&self, timeline: TimelineId, from_index: u64, filter: TurnFilter) -> TimelineScan {
-        let request = PageRequest { timeline, from_index: from_index.max(1), limit: 0, filter, includes_archive: true };
+        let request = PageRequest {
+            timeline,
+            from_index: from_index.max(1),
+            limit: 0,
+            filter,
+            includes_archive: true,
+            ..PageRequest::default()
+        };
         TimelineScan {
             client: self.clone(),
             request,
@@ -285,8 +292,14 @@ impl Client {
         position @ TurnPosition { timeline, index }: TurnPosition,
         filter: &TurnFilter,
     ) -> Result<Option<RecordedTurn>, Error> {
-        let request =
-            PageRequest { timeline, from_index: index, limit: 1, filter: filter.clone(), includes_archive: true };
+        let request = PageRequest {
+            timeline,
+            from_index: index,
+            limit: 1,
+            filter: filter.clone(),
+            includes_archive: true,
+            ..PageRequest::default()
+        };
         let mut page = self.read_record_page(node, &request).await?.page;
         if page.next_index <= index {
             return Err(describe_unreadable_turn(position));
@@ -341,8 +354,7 @@ impl Client {
     async fn search_node(&self, node: NodeId, id: &str) -> Result<CallSearch, Error> {
         let (mut matches, mut start) = (Vec::new(), None);
         loop {
-            let mut search: CallSearch =
-                self.ask_node(node, RecordRequest::FindCall { id: id.into(), start }).await.1?;
+            let mut search: CallSearch = self.ask_node(node, RecordRequest::FindCall { id: id.into(), start }).await?;
             matches.append(&mut search.matches);
             start = search.next;
             if start.is_none() {

@@ -68,6 +68,9 @@ pub struct PageRequest {
     /// Whether the page may come from the archive or from its spool.
     #[serde(default)]
     pub includes_archive: bool,
+    /// The [`TurnPart::next`] of the previous part of the turn `from_index`. It is required, because a client that
+    /// knows nothing of parts would skip that turn.
+    pub part_start: TextPosition,
 }
 
 /// Selects the turns that meet every condition.
@@ -136,6 +139,8 @@ pub struct Leadership {
 pub struct RecordPage {
     /// Every selected turn from the requested index to just before `next_index`.
     pub turns: Vec<RecordedTurn>,
+    /// Replaces `turns` if the first selected turn is too large for a reply. That turn is the one before `next_index`.
+    pub turn_part: Option<TurnPart>,
     pub next_index: u64,
     /// The source lacks the turn `next_index`, and has later ones from here on.
     pub resumes_after: Option<ChainPosition>,
@@ -144,6 +149,21 @@ pub struct RecordPage {
     /// The approximate size of `turns` in JSON.
     pub byte_count: usize,
     pub has_archive: bool,
+}
+
+/// A part of a turn in JSON Lines: the [`RecordedTurn`] without its changes, and then each [`Change`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TurnPart {
+    /// It can begin and end within a line.
+    pub text: String,
+    /// `None` in the last part.
+    pub next: Option<TextPosition>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TextPosition {
+    pub line_index: usize,
+    pub byte_offset: usize,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -208,7 +228,7 @@ pub struct RecordedTurn {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub participants: Vec<TimelineId>,
     pub changes: Vec<Change>,
-    /// Values are missing, because the turn is too large or release 0.1.0 committed it.
+    /// Values are missing, because the earlier release that committed the turn did not store them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_truncated: bool,
     /// Only in a whole transaction: the participants whose changes could not be read.
