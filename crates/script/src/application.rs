@@ -1,6 +1,6 @@
 //! A deploy, loaded into a frozen QuickJS context. It is immutable once loaded.
 
-use std::{ffi::CString, fmt::Write, rc::Rc, time::Instant};
+use std::{fmt::Write, rc::Rc, time::Instant};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{self as bundle, Bundle, RUNTIME_MODULE};
@@ -8,9 +8,9 @@ use vatline_model::{ClassId, DeployNumber, ErrorCode, Failure, Key, Lane};
 
 use crate::{
     Limits,
-    layout::{self, Header},
+    execution::ClassUpgrades,
+    layout,
     load_time::{get_load_time_ms, is_loading_library},
-    migrations::{Generations, hash_initializers},
     native::Native,
     quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Snapshot, Thrown, Value},
     stack_trace,
@@ -138,17 +138,13 @@ pub struct Class {
     pub name: String,
     pub constructor: Value,
     pub prototype: Value,
-    /// The header of an object that this deploy creates or upgrades.
-    pub header: Header,
     pub static_version: u32,
-    pub generations: Generations,
+    pub upgrades: ClassUpgrades,
     /// The method to call when the version of this class rises.
     pub migrate: Option<Value>,
-    /// The function of each [`bundle::legacy::Initializer::Constant`] of earlier code, by its source.
-    pub earlier_initializers: FxHashMap<String, Value>,
     /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
-    /// Each initializer with the index of its field, in initialization order. It includes overridden ones that others may read.
+    /// Each initializer with the index of its field, in initialization order. It includes overridden ones.
     pub initializers: Vec<(usize, Value)>,
     /// By atom. Any other string is the name of an undeclared field.
     members: FxHashMap<u32, ClassMember>,
@@ -325,6 +321,7 @@ fn load_sandbox(context: &Context, bundle: &Bundle, async_natives: &mut AsyncNat
         host.define_named(name, async_natives.create_function(context, native, context.new_undefined())?)?;
     }
     host.define_named("hasLibraryState", context.new_boolean(bundle.has_library_state))?;
+    host.define_named("hasLegacyObjects", context.new_boolean(bundle.schema.legacy.is_some()))?;
     context.get_global().define_named("host", host)?;
     for &(name, source) in SANDBOX_MODULES {
         context.add_module(name, source.into());
@@ -344,23 +341,22 @@ fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: D
     if !bundle.has_library_state {
         helpers.harden.apply(std::slice::from_ref(&modules))?;
     }
-    let legacy = bundle.schema.legacy.clone().unwrap_or_default();
-    let load_class = |(class, declaration): (&bundle::Class, _)| {
+    let load_class = |(class_index, class): (usize, &bundle::Class)| {
         let constructor = modules.get_named(&format!("module{}", class.module_index))?.get_named(&class.export_name)?;
-        index_class(context, helpers, bundle, &legacy, (class, declaration), constructor, deploy)
+        index_class(context, helpers, bundle, class_index, constructor, deploy)
     };
-    bundle.classes.iter().zip(&bundle.schema.declarations).map(load_class).collect()
+    bundle.classes.iter().enumerate().map(load_class).collect()
 }
 
 fn index_class(
     context: &Context,
     helpers: &Helpers,
     bundle: &Bundle,
-    legacy: &bundle::legacy::Schema,
-    (class, declaration): (&bundle::Class, &bundle::Declaration),
+    class_index: usize,
     constructor: Value,
     deploy: DeployNumber,
 ) -> JsResult<Class> {
+    let (class, declaration) = (&bundle.classes[class_index], &bundle.schema.declarations[class_index]);
     let prototype = constructor.get_named("prototype")?;
     let static_version = match constructor.get_named("version")?.get_kind() {
         Kind::Undefined => 1,
@@ -393,27 +389,15 @@ fn index_class(
         members.insert(name.atom.as_atom().get_id(), ClassMember::Field(name.clone()));
         fields.push(name);
     }
-    let generations = Generations::new(bundle, legacy, &class.name, declaration, static_version);
-    let (generation, version) = (generations.get_current().id, generations.get_current().get_header_version());
-    // Without a history, a class migrates for its whole hierarchy.
-    let has_migration = declaration.has_migration || legacy.histories.is_empty();
+    // In format 1, a class migrates for its whole hierarchy.
+    let has_migration =
+        declaration.has_migration || bundle.schema.legacy.as_ref().is_some_and(|legacy| legacy.histories.is_empty());
     Ok(Class {
         id: class.id,
         name: class.name.clone(),
-        header: Header {
-            revisions: Default::default(),
-            class_id: class.id.0,
-            version,
-            deploy,
-            initializer_hash: hash_initializers(
-                class.fields.iter().filter(|field| field.initializer.is_some()).map(|field| &*field.name),
-            ),
-            generation,
-        },
         static_version,
-        earlier_initializers: load_earlier_initializers(context, helpers, legacy, &class.name)?,
-        initializers: list_initializers(helpers, bundle, legacy, class, &prototype)?,
-        generations,
+        upgrades: ClassUpgrades::load(context, helpers, bundle, class_index, deploy, static_version)?,
+        initializers: list_initializers(helpers, bundle, class, &prototype)?,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
         prototype,
@@ -427,7 +411,6 @@ fn index_class(
 fn list_initializers(
     helpers: &Helpers,
     bundle: &Bundle,
-    legacy: &bundle::legacy::Schema,
     class: &bundle::Class,
     prototype: &Value,
 ) -> JsResult<Vec<(usize, Value)>> {
@@ -453,54 +436,7 @@ fn list_initializers(
             }
         }
     }
-    remove_unread_initializers(legacy, class, &mut initializers);
     Ok(initializers)
-}
-
-/// Removes each overridden initializer whose value no other one reads, because it can throw on stored state.
-fn remove_unread_initializers(
-    legacy: &bundle::legacy::Schema,
-    class: &bundle::Class,
-    initializers: &mut Vec<(usize, Value)>,
-) {
-    for index in (0..initializers.len()).rev() {
-        let get_name = |index: usize| &class.fields[initializers[index].0].name;
-        let find_override = |index: usize| {
-            (index + 1..initializers.len()).find(|&other| initializers[other].0 == initializers[index].0)
-        };
-        let Some(override_index) = find_override(index) else { continue };
-        // The bundle describes only the last initializer of each field.
-        let is_independent = |other| {
-            find_override(other).is_none() && !legacy.may_read_field(&class.name, get_name(other), get_name(index))
-        };
-        if (index + 1..=override_index).all(is_independent) {
-            initializers.remove(index);
-        }
-    }
-}
-
-fn load_earlier_initializers(
-    context: &Context,
-    helpers: &Helpers,
-    legacy: &bundle::legacy::Schema,
-    class_name: &str,
-) -> JsResult<FxHashMap<String, Value>> {
-    let histories = legacy.histories.iter().filter(|history| history.class_name == class_name);
-    let generations = histories.flat_map(|history| &history.generations);
-    let mut functions = FxHashMap::default();
-    for earlier in generations.flat_map(|generation| &generation.details.earlier_initializers) {
-        if let bundle::legacy::Initializer::Constant(source) = &earlier.initializer
-            && !functions.contains_key(source)
-        {
-            let name = format!("vatline:initializer {class_name} {}", functions.len());
-            let imports = format!("import {{ Counter, PersistentList, PersistentMap }} from {RUNTIME_MODULE:?};");
-            context.add_module(&name, format!("{imports} export default () => ({source});"));
-            let name = CString::new(name).map_err(|error| context.throw_type_error(&error.to_string()))?;
-            let function = context.evaluate_module(&name)?.get_named("default")?;
-            functions.insert(source.clone(), helpers.harden.apply(&[function])?);
-        }
-    }
-    Ok(functions)
 }
 
 /// Returns the key with which code accesses a declared field. That of a `#private` field is a private name, which only

@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use vatline_model::{
-    DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, Lane, MemoryBudget, Turn, admin::directory::Class,
+    Candidate, ClassId, DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane,
+    MemoryBudget, Row, Turn, admin::directory::Class,
 };
 
 use crate::{
     ConsoleLine, ConsoleSink, Limits,
     application::Application,
+    candidate::LoadedCandidate,
     execution::{Runner, Settings, Tables, run_checked},
+    layout::{HEADER_COLUMN, Header},
     quickjs::busy_clock::BusyClock,
     quickjs::heap_account::HeapAccount,
     quickjs::loader::{Loader, load_application, unload_application},
@@ -31,6 +34,7 @@ pub struct ScriptEngine {
     bundle: Bytes,
     /// Loads the successor of `application`.
     loader: Option<Loader>,
+    candidate: Option<LoadedCandidate>,
     /// The driver has called [`Engine::prepare_deploy`], so its thread must not wait for a load.
     is_loading_detached: bool,
     /// Empty between executions. It is kept for its capacity.
@@ -55,6 +59,7 @@ impl ScriptEngine {
             application: None,
             bundle: Bytes::new(),
             loader: None,
+            candidate: None,
             is_loading_detached: false,
             tables: Tables::default(),
             console_sink: None,
@@ -117,6 +122,25 @@ impl Engine for ScriptEngine {
         self.loader.as_ref().is_none_or(Loader::is_finished)
     }
 
+    fn prepare_candidate(&mut self, candidate: &Candidate) -> Result<bool, Failure> {
+        if self.candidate.as_ref().is_some_and(|loaded| loaded.get_id() != candidate.id) {
+            self.unload_candidate();
+        }
+        self.candidate
+            .get_or_insert_with(|| LoadedCandidate::new(candidate.clone(), self.is_loading_detached))
+            .poll_load()
+    }
+
+    fn unload_candidate(&mut self) {
+        let application = self.candidate.take().and_then(LoadedCandidate::into_application);
+        application.filter(|_| self.is_loading_detached).into_iter().for_each(unload_application);
+    }
+
+    fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {
+        let header = Header::decode(row.get_column(HEADER_COLUMN)?)?;
+        Some((ClassId(header.class_id), header.generation.0))
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.application.as_ref().map_or(DeployNumber(0), |application| application.deploy)
     }
@@ -132,9 +156,18 @@ impl Engine for ScriptEngine {
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
-        let Some(application) = &self.application else { return Execution::DeployMissing(DeployNumber(1)) };
+        let is_dry_run = invocation.kind == InvocationKind::DryRun;
+        let application = if is_dry_run {
+            self.candidate.as_ref().and_then(|candidate| candidate.find_application(invocation))
+        } else {
+            self.application.as_ref()
+        };
+        let Some(application) = application else {
+            return Execution::DeployMissing(DeployNumber(self.get_deploy().0 + 1));
+        };
         let start = self.busy_clock.start_execution();
-        let settings = Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() };
+        let settings =
+            Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() && !is_dry_run };
         let (mut console_lines, mut retained_bytes) = (Vec::new(), 0);
         let execution = run_checked(turn, self.limits.label_timeout, |turn, replay| {
             let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
@@ -155,7 +188,10 @@ impl Engine for ScriptEngine {
             matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_));
         self.console_lines = if is_complete { console_lines } else { Vec::new() };
         if retained_bytes > application.initial_heap_bytes + MAX_RETAINED_HEAP_BYTES {
-            self.reload_application();
+            match &mut self.candidate {
+                Some(candidate) if is_dry_run => candidate.reload_application(),
+                _ => self.reload_application(),
+            }
         }
         self.busy_clock.end_execution(start);
         execution

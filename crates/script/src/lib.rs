@@ -16,6 +16,7 @@
 //! - The first failure ends the execution. Application code cannot catch it.
 
 mod application;
+mod candidate;
 mod collation;
 mod engine;
 mod execution;
@@ -23,14 +24,11 @@ pub mod layout;
 mod limits;
 mod load_time;
 pub mod memory;
-mod migrations;
 mod native;
 mod pure_natives;
 mod quickjs;
 mod random;
-mod renumbering;
 mod stack_trace;
-mod stale_properties;
 
 pub use engine::ScriptEngine;
 pub use limits::{Limits, REQUIRED_THREAD_STACK_BYTES};

@@ -174,8 +174,10 @@ impl Runner<'_> {
         if is_immutable {
             return Ok(value.clone());
         }
-        let copy =
-            || self.copy_labels(value, self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)?);
+        let copy = || {
+            self.as_legacy()
+                .copy_labels(value, self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)?)
+        };
         self.label_copy(copy, || self.context.compute_fingerprint(value))
     }
 

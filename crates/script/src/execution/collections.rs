@@ -104,8 +104,8 @@ impl Runner<'_> {
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         self.release_entry_copies(&key, value)?;
-        self.report_entry_write(&collection, &key);
-        self.record_stale_part(&collection, &key, value.zip(cell.as_deref()))?;
+        self.as_legacy().report_entry_write(&collection, &key);
+        self.as_legacy().record_stale_part(&collection, &key, value.zip(cell.as_deref()))?;
         self.record_write(value, || Location::Entry(collection.index, key.clone()));
         self.record_access(Access::Addition, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
@@ -157,7 +157,7 @@ impl Runner<'_> {
         let index = self.get_count(&list);
         let key = list.get_index_key(index);
         self.track_entry_copy(&list, &key, value, &cell)?;
-        self.report_entry_write(&list, &key);
+        self.as_legacy().report_entry_write(&list, &key);
         self.record_effect(|| list.create_entry_effect(&key, Some(cell.clone())));
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
@@ -316,7 +316,7 @@ impl Runner<'_> {
     }
 
     fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
-        let value = self.mark_entry(collection, key, self.decode_value(cell)?)?;
+        let value = self.as_legacy().mark_entry(collection, key, self.decode_value(cell)?)?;
         self.verify_entry(collection, key, &value)?;
         self.track_entry_copy(collection, key, &value, cell).map(|()| value)
     }

@@ -245,7 +245,7 @@ impl Runner<'_> {
             .has_labels()
             .then(|| self.context.compute_fingerprint(receiver) ^ self.context.compute_fingerprint(delta));
         let delta = self.require_integer(delta, "Counter.add: delta")?;
-        self.report_counter_write(&counter);
+        self.as_legacy().report_counter_write(&counter);
         let get_location = || Location::Attachment(counter.index);
         let access = match counter.descriptor {
             Descriptor::Counter { min: None, max: None } => Access::Addition,
@@ -277,7 +277,7 @@ impl Runner<'_> {
         self.require_changeable(&counter)?;
         let value = self.require_integer(value, "Counter.set: value")?;
         self.check_bounds(&counter, value)?;
-        self.report_counter_write(&counter);
+        self.as_legacy().report_counter_write(&counter);
         self.record_access(Access::Write, || Location::Attachment(counter.index));
         self.set_count(&counter, value)?;
         Ok(self.context.new_undefined())

@@ -238,7 +238,7 @@ impl Runner<'_> {
                 && (index == first_index || field.list_linked_columns().first() == columns.first())
             {
                 let value = self.decode_linked_value(cell, &mut shared_objects)?;
-                self.verify_stored_value(instance, column, Some(&value))?;
+                self.as_legacy().verify_stored_value(instance, column, Some(&value))?;
                 self.watch_value(&value);
                 field.content = Content::Dirty(Some(value));
             }
@@ -257,7 +257,7 @@ impl Runner<'_> {
             (Content::Clean(value), _) => return Ok(Some(value.clone())),
             (Content::Dirty(value), _) => return Ok(value.clone()),
             (Content::Undecoded, None) => {
-                self.verify_stored_value(instance, &field.name.column, None)?;
+                self.as_legacy().verify_stored_value(instance, &field.name.column, None)?;
                 return Ok(field.name.is_undefined_omitted.then(|| self.context.new_undefined()));
             }
             (Content::Undecoded, Some(cell)) => cell,
@@ -266,7 +266,7 @@ impl Runner<'_> {
             Some(descriptor) => self.load_attachment(instance, descriptor, &field.name)?,
             None => self.decode_value(cell)?,
         };
-        self.verify_stored_value(instance, &field.name.column, Some(&value))?;
+        self.as_legacy().verify_stored_value(instance, &field.name.column, Some(&value))?;
         self.watch_value(&value);
         let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
         field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };
@@ -314,7 +314,7 @@ impl Runner<'_> {
         if layout::is_private_column(&name.column) && !name.is_declared() && value.is_some() {
             return Err(self.refuse_field_name(instance, name.atom.as_atom()));
         }
-        self.with_migration(instance, |state| self.insert_written_key(&state.assigned_columns, &name.column));
+        self.as_legacy().report_field_write(instance, &name.column);
         if has_dependents {
             self.load_field(instance, index)?;
         }
@@ -338,6 +338,7 @@ impl Runner<'_> {
         let class = self.get_class(instance);
         self.record_access(Access::Read, || Location::FieldNames(instance.reference.object));
         let row = self.read_object_row(instance);
+        self.observe_enumeration(instance, &row);
         for (column, _) in row.columns().filter(|(column, _)| layout::is_field_column(column)) {
             self.find_field(instance, self.get_field_key(instance, column)?.as_atom())?;
             self.context.budget().check_clock();

@@ -4,7 +4,7 @@
 
 use std::slice;
 
-use vatline_bundle::{Guard, GuardId, Method, Parameter, ValueType};
+use vatline_bundle::{Guard, GuardId, Method, Parameter, ValueType, describe_guard};
 use vatline_model::ErrorCode;
 
 use super::Runner;
@@ -48,23 +48,39 @@ type Check = Result<(), Mismatch>;
 struct Checker<'a, 'b> {
     runner: &'a Runner<'b>,
     guards: &'a [Guard],
+    options: CheckOptions,
+}
+
+/// The default is the check of an argument.
+#[derive(Clone, Copy, Default)]
+pub struct CheckOptions {
     /// Whether every guard accepts `undefined` and `null`.
-    allows_missing_values: bool,
+    pub allows_missing_values: bool,
+    /// Whether an object type with named properties and no index signature rejects other properties that have a value.
+    pub forbids_undeclared: bool,
 }
 
 impl Runner<'_> {
-    /// Returns whether `value` has the declared type of a field.
-    pub(super) fn has_type(&self, value: &Value, expected: &ValueType, allows_missing_values: bool) -> JsResult<bool> {
-        match (Checker { runner: self, guards: &expected.guards, allows_missing_values })
-            .check_value(ValueType::ROOT, value)
-        {
+    /// Returns `None` if `value` has the declared type of a field, and otherwise a text such as `.price: expected number`.
+    pub(super) fn find_type_mismatch(
+        &self,
+        value: &Value,
+        expected: &ValueType,
+        options: CheckOptions,
+    ) -> JsResult<Option<String>> {
+        match (Checker { runner: self, guards: &expected.guards, options }).check_value(ValueType::ROOT, value) {
+            Ok(()) => Ok(None),
             Err(Mismatch::Thrown) => Err(Thrown),
-            result => Ok(result.is_ok()),
+            Err(Mismatch::Found { path, guard: None, .. }) => Ok(Some(format!("{path} is not declared"))),
+            Err(Mismatch::Found { path, guard: Some(guard), .. }) => {
+                Ok(Some(format!("{path}: expected {}", describe_guard(&expected.guards, guard))))
+            }
         }
     }
 
     pub(super) fn check_arguments(&self, class: &Class, method: &Method, arguments: &[Value]) -> JsResult<()> {
-        let checker = Checker { runner: self, guards: &self.application.bundle.guards, allows_missing_values: false };
+        let checker =
+            Checker { runner: self, guards: &self.application.bundle.guards, options: CheckOptions::default() };
         let check_parameter = |parameter: &Parameter, value: &Value| {
             checker.check_value(parameter.guard, value).map_err(|mismatch| {
                 self.fail_on_mismatch(mismatch.within(|| format!("{}.{}: {}", class.name, method.name, parameter.name)))
@@ -114,7 +130,7 @@ impl Runner<'_> {
 impl Checker<'_, '_> {
     fn check_value(&self, id: GuardId, value: &Value) -> Check {
         let is_valid = match (&self.guards[id.0 as usize], value.get_kind()) {
-            (_, Kind::Undefined | Kind::Null) if self.allows_missing_values => true,
+            (_, Kind::Undefined | Kind::Null) if self.options.allows_missing_values => true,
             (Guard::Any | Guard::Opaque(_), _)
             | (Guard::Undefined, Kind::Undefined)
             | (Guard::Null, Kind::Null)
@@ -193,8 +209,12 @@ impl Checker<'_, '_> {
             let value = object.get_own(key.as_atom())?.unwrap_or_else(|| self.runner.context.new_undefined());
             self.check_value(*guard, &value).map_err(|mismatch| mismatch.within(|| format!(".{name}")))?;
         }
+        let is_closed = self.options.forbids_undeclared
+            && !properties.is_empty()
+            && rest.is_some_and(|rest| self.guards[rest.0 as usize] == Guard::Any);
         for key in &other_keys {
-            let result = self.check_member(rest, &object.get(key.as_atom())?);
+            let value = object.get(key.as_atom())?;
+            let result = self.check_member(rest.filter(|_| !is_closed || value.is_undefined()), &value);
             result.map_err(|mismatch| mismatch.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))?;
         }
         Ok(())

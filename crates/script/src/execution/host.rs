@@ -46,7 +46,7 @@ impl Host for Runner<'_> {
                 context.new_string(reference.map_or("Ref".into(), |reference| self.describe_reference(&reference)))
             }
             Native::AdoptInstance => self.adopt_instance(first),
-            Native::MigratesBaseClasses => Ok(self.context.new_boolean(self.migrates_base_classes(first))),
+            Native::MigratesBaseClasses => Ok(self.context.new_boolean(self.as_legacy().migrates_base_classes(first))),
             Native::Destroy => self.destroy_object(first).map(return_undefined),
             Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.get_own_reference()),
             Native::ReplaceRef => self.replace_own_reference(first, second),
@@ -67,9 +67,11 @@ impl Host for Runner<'_> {
                 self.create_collection(Descriptor::List)
             }
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
-            Native::StructuredClone => self.copy_marks(first, self.copy_labels(first, self.clone_value(first)?)?),
-            Native::MarkJsonText => self.mark_json_text(first, second),
-            Native::MarkParsedJson => self.mark_parsed_json(first, second),
+            Native::StructuredClone => {
+                self.as_legacy().copy_marks(first, self.as_legacy().copy_labels(first, self.clone_value(first)?)?)
+            }
+            Native::MarkJsonText => self.as_legacy().mark_json_text(first, second),
+            Native::MarkParsedJson => self.as_legacy().mark_parsed_json(first, second),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
             // In a pool, a job draws other numbers under another schedule.
             Native::GetRandom if self.has_labels() => Ok(context.new_number(self.draw_fraction()?).with_label(1)),

@@ -42,7 +42,8 @@ impl Runner<'_> {
         }
         writer.write_string("class");
         writer.write_string(class.map_or("(unknown)", |class| &class.name));
-        for (name, integer) in [("version", header.version), ("deploy", header.deploy.0)] {
+        let version = class.map_or(header.version, |class| class.upgrades.get_version(&header));
+        for (name, integer) in [("version", version), ("deploy", header.deploy.0)] {
             writer.write_string(name);
             writer.write_integer(integer.into());
         }

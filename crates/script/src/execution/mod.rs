@@ -11,18 +11,14 @@ mod calls;
 mod codec;
 mod collections;
 mod constants;
-mod conversions;
 mod counters;
 mod entry_copies;
 mod facets;
 mod fields;
 mod guards;
-mod hidden_fields;
 mod host;
 mod identity;
-mod initializers;
 mod inspect;
-mod migration_order;
 mod objects;
 mod opaque;
 mod prefetch;
@@ -32,8 +28,6 @@ mod races;
 mod revisions;
 mod scheduler;
 mod speculation;
-mod stored_copies;
-mod stored_values;
 mod tables;
 mod thrown;
 mod try_call;
@@ -51,7 +45,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{
     CellValue, ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane, NotFetched,
-    ObjectId, Reference, RowAddress, Turn,
+    ObjectId, RowAddress, Turn,
 };
 
 use self::{
@@ -61,8 +55,9 @@ use self::{
     scheduler::Frame,
     speculation::FieldSource,
     try_call::UndoLog,
+    upgrades::Upgrades,
 };
-pub use self::{races::run_checked, tables::Tables};
+pub use self::{races::run_checked, tables::Tables, upgrades::ClassUpgrades};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -108,14 +103,7 @@ pub struct Runner<'a> {
     result: Cell<Option<Bytes>>,
     /// Set by the first failure.
     early_end: Cell<Option<Box<Execution>>>,
-    /// The objects that a query has upgraded for its own calls, including calls that were undone.
-    upgraded_objects: RefCell<Vec<Reference>>,
-    /// The object whose migration has used a field too early; see `migration_order.rs`.
-    early_observer: Cell<Option<Reference>>,
-    /// That of the latest field in [`stored_values`], or of the latest text in `json_sources`.
-    last_mark: Cell<u32>,
-    /// Copies of the values that a migration has converted to JSON, by the mark of the text.
-    json_sources: RefCell<BTreeMap<u32, Value>>,
+    upgrades: Upgrades,
     has_copied_stateful_constant: Cell<bool>,
     /// By the identity of a changed value, the object whose flushed fields have it.
     changed_value_owners: RefCell<BTreeMap<usize, ObjectId>>,
@@ -172,10 +160,7 @@ impl<'a> Runner<'a> {
             unconstructed: Cell::new(None),
             result: Cell::new(None),
             early_end: Cell::new(None),
-            upgraded_objects: RefCell::default(),
-            early_observer: Cell::new(None),
-            last_mark: Cell::new(0),
-            json_sources: RefCell::default(),
+            upgrades: Upgrades::default(),
             has_copied_stateful_constant: Cell::new(false),
             changed_value_owners: RefCell::default(),
             written_bytes: Cell::new(0),

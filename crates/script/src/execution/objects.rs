@@ -105,7 +105,7 @@ impl Runner<'_> {
             is_new: stored_header.is_none(),
             is_destroyed: Cell::new(false),
             is_undone: Cell::new(false),
-            header: Cell::new(stored_header.unwrap_or(class.header)),
+            header: Cell::new(stored_header.unwrap_or(class.upgrades.header)),
         });
         self.tables.instances.borrow_mut().push(instance.clone());
         self.tables.instance_indexes.borrow_mut().insert((instance.row.timeline, object), index);
@@ -199,7 +199,7 @@ impl Runner<'_> {
             self.turn().create_row(&row);
         }
         let instance = self.add_instance(class_index, object, row, None)?;
-        self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).header.encode()))?;
+        self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).upgrades.header.encode()))?;
         self.add_to_class_count(&instance, 1);
         self.record_effect(|| Effect::Creation(instance.reference));
         Ok(Some(instance))

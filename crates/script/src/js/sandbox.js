@@ -112,18 +112,20 @@ for (const prototype of functionPrototypes) {
 }
 globalThis.Function = functionPrototypes[0].constructor;
 globalThis.structuredClone = host.structuredClone;
-// A copy through JSON keeps the marks of stored values, unless a callback computes it. See `stored_copies.rs`.
-const { parse: parseJson, stringify: formatJson } = JSON;
-Object.assign(JSON, {
-  parse(text, reviver) {
-    const value = parseJson(text, reviver);
-    return typeof value === "object" && !reviver ? host.markParsedJson(value, text) : value;
-  },
-  stringify(value, replacer, space) {
-    const text = formatJson(value, replacer, space);
-    return typeof value === "object" && typeof replacer !== "function" ? host.markJsonText(text, value) : text;
-  },
-});
+// A copy through JSON keeps the marks of stored values, unless a callback computes it. See `legacy/stored_copies.rs`.
+if (host.hasLegacyObjects) {
+  const { parse: parseJson, stringify: formatJson } = JSON;
+  Object.assign(JSON, {
+    parse(text, reviver) {
+      const value = parseJson(text, reviver);
+      return typeof value === "object" && !reviver ? host.markParsedJson(value, text) : value;
+    },
+    stringify(value, replacer, space) {
+      const text = formatJson(value, replacer, space);
+      return typeof value === "object" && typeof replacer !== "function" ? host.markJsonText(text, value) : text;
+    },
+  });
+}
 // The compiler passes each module-level binding to it.
 globalThis.__harden = harden;
 globalThis.__hardenData = hardenData;

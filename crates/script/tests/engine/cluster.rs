@@ -1,20 +1,15 @@
-//! Compares each deploy with the stored objects, as the directory does.
+//! Deploys successive versions of a class `Item`.
 
-use vatline_bundle::{DeployMode, DeployPlan, DeployRequest};
-use vatline_model::{
-    DeployNumber, Engine, Failure, Invocation, InvocationKind, KeySpace, Lane, Message, Reference,
-    admin::directory::Application, decode_counter,
-};
-use vatline_script::ScriptEngine;
+use vatline_bundle::{DeployMode, DeployPlan};
+use vatline_model::{Engine, ErrorCode, Failure, Invocation, InvocationKind, Message, Reference, UpgradeSample};
 use vatline_value::Value;
 
-use crate::harness::*;
+use crate::{backfills::build_application, harness::*};
 
 const ROOT: &str = "export default class Root extends Persistent { make() { return create(Item, []); } }";
 
 pub struct Cluster {
     pub harness: Harness,
-    deployed: Option<Application>,
     /// The arguments of `--accept-change`.
     pub accepted_changes: Vec<String>,
 }
@@ -24,74 +19,60 @@ pub fn format_item(members: &str) -> String {
     format!("export class Item extends Persistent {{ {members}\n read() {{ return {{ ...this }}; }} }}")
 }
 
-fn build_application(classes: &str) -> Application {
-    let application = compile_source(&format!("{classes}\n{ROOT}")).to_application();
-    let mut engine = ScriptEngine::new(Lane::Background);
-    engine.install_deploy(DeployNumber(1), &application.bundle).unwrap();
-    Application { classes: engine.list_classes(), ..application }
+pub fn format_version(version: u32, members: &str, steps: &str) -> String {
+    format_item(&format!("static version = {version}; {members} async migrate(from: number) {{ {steps} }}"))
 }
 
 impl Cluster {
-    pub fn without_history(classes: &str) -> Self {
-        Self {
-            harness: Harness::new(&format!("{classes}\n{ROOT}")),
-            deployed: Some(build_application(classes)),
-            accepted_changes: Vec::new(),
-        }
-    }
-
-    /// Deploys as release 0.1.0 did, with no comparison and no generations.
-    pub fn deploy_without_history(&mut self, classes: &str) {
-        self.install_application(build_application(classes));
-    }
-
     pub fn new(classes: &str) -> Self {
-        let mut cluster =
-            Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), deployed: None, accepted_changes: Vec::new() };
-        cluster.deploy(classes);
-        cluster
+        Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), accepted_changes: Vec::new() }
+    }
+
+    fn plan_in_mode(&self, classes: &str, mode: DeployMode) -> Result<DeployPlan, String> {
+        self.harness.plan_deploy(&build_application(&format!("{classes}\n{ROOT}")), mode, &self.accepted_changes)
     }
 
     pub fn plan_deploy(&self, classes: &str) -> Result<DeployPlan, String> {
-        let number = DeployNumber(self.harness.engine.get_deploy().0 + 1);
-        DeployPlan::new(&DeployRequest {
-            candidate: &build_application(classes),
-            active: self.deployed.as_ref(),
-            number,
-            mode: DeployMode::Ordinary,
-            accepted_changes: &self.accepted_changes,
-            is_backfill_finished: true,
-        })
-        .map_err(|error| error.to_string())
+        self.plan_in_mode(classes, DeployMode::Ordinary)
     }
 
     pub fn install_plan(&mut self, plan: DeployPlan) {
-        self.install_application(plan.application);
+        self.harness.install_application(plan.application);
     }
 
-    pub fn install_application(&mut self, application: Application) {
-        let engine = &mut self.harness.engine;
-        engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &application.bundle).unwrap();
-        self.deployed = Some(application);
+    /// Implements `deploy --check`.
+    #[track_caller]
+    pub fn check_deploy(&mut self, classes: &str) -> Result<Vec<UpgradeSample>, Failure> {
+        self.harness.perform_dry_run(&self.plan_deploy(classes).unwrap())
     }
 
+    /// Waits for the previous backfill, and deploys without a dry run.
     pub fn try_deploy(&mut self, classes: &str) -> Result<(), String> {
-        let plan = self.plan_deploy(classes)?;
-        let has_objects = |column: &str| {
-            let mut rows =
-                self.harness.store.rows.iter().filter(|(address, _)| address.key.is_in(KeySpace::ClassCount));
-            rows.any(|(_, row)| decode_counter(row.get_column(column.as_bytes())) > 0)
-        };
-        for unreadable in &plan.unreadable_messages {
-            if self.harness.store.messages.iter().any(|(message, _)| unreadable.filter.matches(message)) {
-                return Err(unreadable.conflict.clone());
-            }
+        self.harness.finish_backfill().map_err(|failure| failure.message)?;
+        self.plan_deploy(classes).map(|plan| self.install_plan(plan))
+    }
+
+    #[track_caller]
+    pub fn deploy_hotfix(&mut self, classes: &str) {
+        self.install_plan(self.plan_in_mode(classes, DeployMode::Hotfix).unwrap());
+    }
+
+    #[track_caller]
+    pub fn deploy_revert(&mut self, classes: &str) {
+        self.install_plan(self.plan_in_mode(classes, DeployMode::Revert).unwrap());
+    }
+
+    /// Asserts that a call, a query and the backfill each fail to upgrade `item`, and change nothing.
+    #[track_caller]
+    pub fn expect_invalid_upgrade(&mut self, item: Reference, message_part: &str) {
+        let rows = self.harness.store.rows.clone();
+        for kind in [InvocationKind::Call, InvocationKind::Query] {
+            let result = decode_execution(self.harness.execute(kind, item, "read", &[]));
+            expect_failure(result, ErrorCode::InvalidValue, message_part);
         }
-        match plan.unreadable_generations.iter().find(|generation| has_objects(&generation.count_column)) {
-            Some(generation) => return Err(generation.conflicts.join("\n")),
-            None => self.install_plan(plan),
-        }
-        Ok(())
+        let result = self.harness.upgrade_object(item).map(|()| Value::Undefined);
+        expect_failure(result, ErrorCode::InvalidValue, message_part);
+        assert_eq!(self.harness.store.rows, rows);
     }
 
     #[track_caller]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_bundle::Bundle;
 use vatline_model::{
     DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, KeySpace, Lane, ObjectId,
-    Reference, TimelineId,
+    Reference, TimelineId, admin::directory::Application,
 };
 use vatline_script::{
     Limits, ScriptEngine,
@@ -21,6 +21,8 @@ pub const WALL_TIME_MS: u64 = 1_700_000_000_000;
 
 pub struct Harness {
     pub engine: ScriptEngine,
+    /// As the directory would store it.
+    pub application: Option<Application>,
     pub store: MemoryStore,
     pub root: Reference,
     /// Of the last transaction.
@@ -36,17 +38,24 @@ impl Harness {
     }
 
     pub fn with_engine(mut engine: ScriptEngine, source: &str) -> Self {
-        let class = install_source(&mut engine, source);
-        let root = Reference { timeline: TimelineId(1), object: ObjectId([0; 12]), class, facet: None };
-        let mut harness =
-            Self { engine, store: MemoryStore::default(), root, trace: Trace::default(), transaction_count: 0 };
+        let application = install_source(&mut engine, source);
+        let root = Reference {
+            timeline: TimelineId(1),
+            object: ObjectId([0; 12]),
+            class: vatline_bundle::compute_class_id(&application.root_class),
+            facet: None,
+        };
+        let mut harness = Self {
+            engine,
+            application: Some(application),
+            store: MemoryStore::default(),
+            root,
+            trace: Trace::default(),
+            transaction_count: 0,
+        };
         let execution = harness.execute(InvocationKind::CreateRoot, root, "", &[]);
         assert_eq!(decode_execution(execution), Ok(Value::Undefined));
         harness
-    }
-
-    pub fn deploy(&mut self, source: &str) {
-        install_source(&mut self.engine, source);
     }
 
     pub fn execute(&mut self, kind: InvocationKind, target: Reference, method: &str, arguments: &[Value]) -> Execution {
@@ -129,10 +138,10 @@ pub fn compile_source(source: &str) -> Bundle {
     vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap_or_else(|error| panic!("{error}"))
 }
 
-pub fn install_source(engine: &mut ScriptEngine, source: &str) -> vatline_model::ClassId {
-    let bundle = compile_source(source);
-    engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &bundle.encode()).unwrap();
-    bundle.root_class
+pub fn install_source(engine: &mut ScriptEngine, source: &str) -> Application {
+    let application = compile_source(source).to_application();
+    engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &application.bundle).unwrap();
+    Application { classes: engine.list_classes(), ..application }
 }
 
 #[track_caller]

@@ -1,21 +1,24 @@
 //! Tests of the application API, from TypeScript source to rows.
 
+mod backfills;
 mod blocking;
 mod calls;
 mod cluster;
 mod collections;
 mod conformance;
 mod conversions;
+mod deploy_histories;
 mod deploys;
 mod differential;
+mod dry_runs;
 mod facets;
 mod fetches;
 mod fields;
 mod harness;
 mod identity;
-mod idle_objects;
 mod indirect_changes;
 mod initializers;
+mod legacy;
 mod libraries;
 mod library_state;
 mod limits;

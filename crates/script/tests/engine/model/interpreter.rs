@@ -137,7 +137,7 @@ impl<'a> Model<'a> {
     pub fn start_upgrade(&mut self, index: usize) -> Option<i64> {
         let object = &mut self.objects[index];
         let stored_version = std::mem::replace(&mut object.version, self.version);
-        object.added_fields.resize(self.version - 1, object.total);
+        object.added_fields.resize(self.version - 1, self.version as i64);
         (stored_version < self.version).then_some(stored_version as i64)
     }
 

@@ -14,12 +14,13 @@ use proptest::{
     test_runner::{Config, RngSeed, TestRunner},
 };
 use serde_json::json;
+use vatline_bundle::DeployMode;
 use vatline_model::{InvocationKind, Reference};
 use vatline_script::memory::FetchMode;
 use vatline_value::Value;
 
 use self::{interpreter::*, program::*};
-use crate::harness::*;
+use crate::{backfills::build_application, harness::*};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -74,8 +75,18 @@ fn compare_steps(program: &Program, steps: &[Step], fetch_mode: FetchMode) -> Ve
                 )
             }
             Step::Deploy(ref program) => {
-                (model.program, model.version) = (program, model.version + 1);
-                harness.deploy(&program.format_source(model.version));
+                for (index, &peer) in peers.iter().enumerate() {
+                    if harness.list_source_objects().contains(&peer) {
+                        let expected = model.run_transaction(|model| model.upgrade_object(index));
+                        assert_eq!(harness.upgrade_object(peer).map_err(|failure| failure.code), expected);
+                    }
+                }
+                // Without an unfinished backfill, a hotfix is an ordinary deploy.
+                model.version += usize::from(harness.list_source_objects().is_empty());
+                model.program = program;
+                let candidate = build_application(&program.format_source(model.version));
+                harness
+                    .install_application(harness.plan_deploy(&candidate, DeployMode::Hotfix, &[]).unwrap().application);
                 continue;
             }
         };

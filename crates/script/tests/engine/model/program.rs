@@ -220,7 +220,7 @@ impl Program {
         }
         let mut added_fields = String::new();
         for added_version in 2..=version {
-            writeln!(members, "added{added_version}: number = this.total;").unwrap();
+            writeln!(members, "added{added_version} = {added_version};").unwrap();
             write!(added_fields, "this.added{added_version}, ").unwrap();
         }
         format!(

@@ -7,36 +7,42 @@ use std::{
     rc::Rc,
 };
 
-use vatline_bundle::{Bound, Content, FieldOrigin, FieldShape, Guard, format_field_name};
+use vatline_bundle::{Content, FieldOrigin, FieldShape, Guard, ValueType, format_field_name};
 use vatline_model::{CellValue, ErrorCode, Execution, Key, KeyRange, Scan};
 use vatline_value::MAX_VALUE_BYTES;
 
 use super::{
-    Runner, Step,
-    counters::Attachment,
-    objects::Instance,
+    LegacyRunner, LegacyState,
+    generations::Upgrade,
     stored_values::{get_value_type, is_container},
-    upgrades::UpgradeState,
 };
 use crate::{
+    execution::{
+        Runner, Step, counters::Attachment, guards::CheckOptions, objects::Instance,
+        upgrades::stored_types::matches_descriptor,
+    },
     layout::Descriptor,
-    migrations::Upgrade,
     quickjs::{JsResult, Kind, Value},
 };
 
 const PAGE_ROW_COUNT: u32 = 1024;
 
-impl Runner<'_> {
+impl LegacyRunner<'_, '_> {
     /// Runs `action` if a migration of `instance` is in progress.
     #[inline]
-    pub(super) fn with_migration<T>(&self, instance: &Instance, action: impl FnOnce(&UpgradeState) -> T) -> Option<T> {
-        let frame = self.current_frame.borrow();
-        frame.as_ref()?.find_upgrade(instance).filter(|state| state.is_migrating.get()).map(action)
+    pub(super) fn with_migration<T>(&self, instance: &Instance, action: impl FnOnce(&LegacyState) -> T) -> Option<T> {
+        self.with_upgrade(instance, |state| state.is_migrating.get().then(|| action(state))).flatten()
+    }
+
+    /// Must accompany each assignment and deletion.
+    #[inline]
+    pub fn report_field_write(&self, instance: &Instance, column: &Key) {
+        self.with_migration(instance, |state| self.insert_written_key(&state.assigned_columns, column));
     }
 
     /// Must accompany each `set`, `delete` and `append`.
     #[inline]
-    pub(super) fn report_entry_write(&self, collection: &Attachment, key: &Key) {
+    pub fn report_entry_write(&self, collection: &Attachment, key: &Key) {
         self.with_migration(&collection.owner, |state| {
             if !state.stored_values.borrow().is_empty() {
                 self.insert_written_key(&state.written_entries, key);
@@ -46,7 +52,7 @@ impl Runner<'_> {
 
     /// Must accompany each `add` and `set`.
     #[inline]
-    pub(super) fn report_counter_write(&self, counter: &Attachment) {
+    pub fn report_counter_write(&self, counter: &Attachment) {
         self.with_migration(&counter.owner, |state| {
             if let Some(name) = &*counter.field.borrow() {
                 self.insert_written_key(&state.assigned_columns, &name.column);
@@ -67,7 +73,7 @@ impl Runner<'_> {
         }
     }
 
-    /// Returns [`UpgradeState::renumbered_cells`].
+    /// Returns [`LegacyState::renumbered_cells`].
     pub(super) fn read_renumbered_cells(&self, instance: &Instance, upgrade: &Upgrade) -> BTreeMap<String, CellValue> {
         let fields = self.application.bundle.schema.declarations[instance.class_index].fields.iter();
         fields
@@ -80,7 +86,7 @@ impl Runner<'_> {
         &self,
         instance: &Rc<Instance>,
         upgrade: &Upgrade,
-        state: &UpgradeState,
+        state: &LegacyState,
         stored_version: u32,
     ) -> Step<()> {
         let fields = &self.application.bundle.schema.declarations[instance.class_index].fields;
@@ -88,7 +94,7 @@ impl Runner<'_> {
         converted_fields.clone().try_for_each(|field| self.verify_conversion(instance, field, stored_version))?;
         // The method that follows gets these values without reading them again.
         let is_decoded = |field: &&FieldShape| instance.has_decoded_field(field.name.as_bytes());
-        for field in self.get_class(instance).generations.unverified_fields.iter().filter(is_decoded) {
+        for field in self.get_legacy_class(instance).generations.unverified_fields.iter().filter(is_decoded) {
             let value = self.get_field(instance, self.get_field_key(instance, field.name.as_bytes())?.as_atom())?;
             let value = match value {
                 Some(value) if self.tables.get_attachment(&value).is_none() => {
@@ -115,7 +121,7 @@ impl Runner<'_> {
     fn get_unassigned_field(
         &self,
         instance: &Rc<Instance>,
-        state: &UpgradeState,
+        state: &LegacyState,
         name: &str,
     ) -> JsResult<Option<Value>> {
         if state.assigned_columns.borrow().contains(&Key::from(name.as_bytes())) {
@@ -125,7 +131,7 @@ impl Runner<'_> {
     }
 
     /// Fails if the migration has neither assigned the field `field_name` nor written each stale part of it.
-    fn verify_recomputation(&self, instance: &Rc<Instance>, state: &UpgradeState, field_name: &str) -> Step<()> {
+    fn verify_recomputation(&self, instance: &Rc<Instance>, state: &LegacyState, field_name: &str) -> Step<()> {
         let stored_values = state.stored_values.borrow();
         let Some(stored) = stored_values.get(field_name) else { return Ok(()) };
         let Some(value) = self.get_unassigned_field(instance, state, field_name)? else { return Ok(()) };
@@ -163,7 +169,7 @@ impl Runner<'_> {
         &self,
         instance: &Rc<Instance>,
         upgrade: &Upgrade,
-        state: &UpgradeState,
+        state: &LegacyState,
         field: &FieldShape,
     ) -> Step<()> {
         let stored_values = state.stored_values.borrow();
@@ -196,7 +202,7 @@ impl Runner<'_> {
     fn find_unwritten_entry<T>(
         &self,
         collection: &Attachment,
-        state: &UpgradeState,
+        state: &LegacyState,
         inspect: impl Fn(&[u8], &[u8]) -> JsResult<Option<T>>,
     ) -> Step<Option<(String, T)>> {
         let prefix = collection.get_entry_prefix();
@@ -230,7 +236,7 @@ impl Runner<'_> {
         &self,
         instance: &Rc<Instance>,
         upgrade: &Upgrade,
-        state: &UpgradeState,
+        state: &LegacyState,
         stored_version: u32,
     ) -> Step<()> {
         let is_unused = |field: &&FieldShape| !state.used_columns.borrow().contains(&Key::from(field.name.as_bytes()));
@@ -282,11 +288,8 @@ impl Runner<'_> {
                 (Content::Value(expected), None) => {
                     self.has_type(&self.copy_value(&value, &|| name.clone())?, expected, false)?
                 }
-                (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
-                    matches_bound(min, stored_min) && matches_bound(max, stored_max)
-                }
                 (Content::Map { .. }, Some(Descriptor::Map(_))) => return self.verify_key_types(&value),
-                (Content::List(_), Some(Descriptor::List(_))) => true,
+                (content, Some(descriptor)) => matches_descriptor(content, descriptor),
                 _ => value.is_undefined() && field.origin == FieldOrigin::None,
             };
         if is_converted {
@@ -302,13 +305,9 @@ impl Runner<'_> {
     /// Fails if the field in `column` has had an unchecked type, and its stored `value` lacks the declared one. A migration
     /// can read any value.
     #[inline]
-    pub(super) fn verify_stored_value(
-        &self,
-        instance: &Instance,
-        column: &[u8],
-        value: Option<&Value>,
-    ) -> JsResult<()> {
-        let mut fields = self.get_class(instance).generations.unverified_fields.iter();
+    pub fn verify_stored_value(&self, instance: &Instance, column: &[u8], value: Option<&Value>) -> JsResult<()> {
+        let Some(legacy) = &self.get_class(instance).upgrades.legacy else { return Ok(()) };
+        let mut fields = legacy.generations.unverified_fields.iter();
         fields
             .find(|field| field.name.as_bytes() == column)
             .map_or(Ok(()), |field| self.verify_field(instance, field, value))
@@ -316,27 +315,27 @@ impl Runner<'_> {
 
     fn verify_field(&self, instance: &Instance, field: &FieldShape, value: Option<&Value>) -> JsResult<()> {
         let class = self.get_class(instance);
-        let is_migrating = self.current_frame.borrow().as_ref().and_then(|frame| {
-            let mut upgrades = frame.iter_upgrades();
-            upgrades.find(|(other, _)| other.reference == instance.reference).map(|(_, state)| state.is_migrating.get())
-        });
+        let is_migrating = self.with_upgrade(instance, |state| state.is_migrating.get());
+        // An object is checked once when it joins a generation of a later format.
+        if is_migrating.is_none() && !class.upgrades.has_legacy_format() {
+            return Ok(());
+        }
         // A constructor and the initializers of an upgrade see the fields that they have yet to set.
         let may_be_unset = field.origin != FieldOrigin::Constructor || is_migrating.is_some() || instance.is_new;
         if is_migrating == Some(true) || (value.is_none() && may_be_unset) {
             return Ok(());
         }
-        let (undefined, is_asserted) =
-            (self.context.new_undefined(), class.generations.asserted_fields.contains(&field.name));
+        let (undefined, is_asserted) = (
+            self.context.new_undefined(),
+            self.get_legacy_class(instance).generations.asserted_fields.contains(&field.name),
+        );
         let value = value.unwrap_or(&undefined);
         let has_type = match (&field.content, self.tables.get_attachment(value).map(|attachment| attachment.descriptor))
         {
             _ if value.is_undefined() && field.origin == FieldOrigin::None => true,
             (Content::Value(expected), None) => self.has_type(value, expected, is_asserted)?,
             (Content::Value(expected), Some(_)) => matches!(expected.guards[0], Guard::Opaque(_)),
-            (Content::Counter { min, max }, Some(Descriptor::Counter { min: stored_min, max: stored_max })) => {
-                matches_bound(min, stored_min) && matches_bound(max, stored_max)
-            }
-            (Content::Map { .. }, Some(Descriptor::Map(_))) | (Content::List(_), Some(Descriptor::List(_))) => true,
+            (content, Some(descriptor)) => matches_descriptor(content, descriptor),
             // The description of a collection omits `undefined` and `null`.
             _ => matches!(value.get_kind(), Kind::Undefined | Kind::Null),
         };
@@ -362,40 +361,9 @@ impl Runner<'_> {
         })
     }
 
-    /// Fails if `collection` has had another type, and the entry at `key` still has it. A migration can read any entry.
-    #[inline]
-    pub(super) fn verify_entry(&self, collection: &Attachment, key: &Key, value: &Value) -> JsResult<()> {
-        let mut fields = self.get_class(&collection.owner).generations.retyped_collections.iter();
-        let holds_collection = |field: &&FieldShape| {
-            collection.field.borrow().as_ref().is_some_and(|name| *name.column == *field.name.as_bytes())
-        };
-        let Some(FieldShape { content, .. }) = fields.find(holds_collection) else { return Ok(()) };
-        if self.current_frame.borrow().as_ref().is_some_and(|frame| frame.find_upgrade(&collection.owner).is_some()) {
-            return Ok(());
-        }
-        let has_type = match content {
-            Content::Map { key: key_type, value: value_type } => {
-                let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
-                self.has_type(&key, key_type, false)? && self.has_type(value, value_type, false)?
-            }
-            Content::List(element_type) => self.has_type(value, element_type, false)?,
-            Content::Value(_) | Content::Counter { .. } => true,
-        };
-        if has_type {
-            return Ok(());
-        }
-        let message = format!(
-            "{} is no entry of a {content}; convert every entry in `migrate`, or declare a union of the old and the new type",
-            self.describe_entry(collection, key)?
-        );
-        Err(self.fail(ErrorCode::InvalidValue, message))
-    }
-}
-
-fn matches_bound(declared: &Bound, stored: Option<i64>) -> bool {
-    match *declared {
-        Bound::Absent => stored.is_none(),
-        Bound::Constant(bound) => stored == Some(bound as i64),
-        Bound::Computed | Bound::Unknown | Bound::Source(_) => true,
+    fn has_type(&self, value: &Value, expected: &ValueType, allows_missing_values: bool) -> JsResult<bool> {
+        Ok(self
+            .find_type_mismatch(value, expected, CheckOptions { allows_missing_values, forbids_undeclared: false })?
+            .is_none())
     }
 }

@@ -8,12 +8,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_bundle::{FieldShape, GuardId, ValueType};
 use vatline_model::CellValue;
 
-use super::{Runner, objects::Instance, upgrades::UpgradeState};
-use crate::{
-    migrations::Upgrade,
-    quickjs::{Atom, JsResult, Kind, Value},
+use super::{
+    LegacyRunner, LegacyState,
+    generations::Upgrade,
     renumbering::{Renumbering, decode_cell, iter_path},
     stale_properties::{StaleProperties, is_required_path},
+};
+use crate::{
+    execution::objects::Instance,
+    quickjs::{Atom, JsResult, Kind, Value},
 };
 
 /// Is set in the mark of a leaf that may be stale. The other bits identify its field.
@@ -63,13 +66,13 @@ pub(super) fn get_value_type(field: &FieldShape) -> Option<&ValueType> {
     field.content.list_types().pop()
 }
 
-impl Runner<'_> {
-    /// Sets [`UpgradeState::stored_values`]. No application code may have used `instance`.
+impl LegacyRunner<'_, '_> {
+    /// Sets [`LegacyState::stored_values`]. No application code may have used `instance`.
     pub(super) fn mark_stored_values(
         &self,
         instance: &Rc<Instance>,
         upgrade: &Upgrade,
-        state: &UpgradeState,
+        state: &LegacyState,
     ) -> JsResult<()> {
         let is_renumbered = |field: &FieldShape| state.renumbered_cells.contains_key(&field.name);
         let is_stale = |field: &FieldShape| {
@@ -89,8 +92,8 @@ impl Runner<'_> {
     }
 
     pub(super) fn allocate_mark(&self) -> u32 {
-        self.last_mark.update(|mark| mark + 1);
-        self.last_mark.get()
+        self.upgrades.legacy_marks.last_mark.update(|mark| mark + 1);
+        self.upgrades.legacy_marks.last_mark.get()
     }
 
     /// Adds `value`, which is a field or an entry of its collection, to `stored`. Returns it with its mark.

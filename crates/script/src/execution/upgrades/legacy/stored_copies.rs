@@ -5,12 +5,13 @@ use vatline_bundle::ValueType;
 use vatline_model::Key;
 
 use super::{
-    Runner,
-    counters::Attachment,
+    LegacyRunner, LegacyState,
     stored_values::{StoredValues, get_value_type, is_container},
-    upgrades::UpgradeState,
 };
-use crate::quickjs::{JsResult, Kind, Value};
+use crate::{
+    execution::{Runner, counters::Attachment},
+    quickjs::{JsResult, Kind, Value},
+};
 
 /// An entry that a migration has written with a stale part.
 pub struct PartlyWrittenEntry {
@@ -19,16 +20,17 @@ pub struct PartlyWrittenEntry {
     stale_path: String,
 }
 
-impl Runner<'_> {
+impl LegacyRunner<'_, '_> {
     fn has_marked_migration(&self) -> bool {
-        let has_marks = |state: &UpgradeState| !state.stored_values.borrow().is_empty();
-        self.last_mark.get() != 0
-            && (self.current_frame.borrow().as_ref())
-                .is_some_and(|frame| frame.iter_upgrades().any(|(_, state)| has_marks(state)))
+        let has_marks = |state: &LegacyState| !state.stored_values.borrow().is_empty();
+        self.upgrades.legacy_marks.last_mark.get() != 0
+            && (self.current_frame.borrow().as_ref()).is_some_and(|frame| {
+                frame.iter_upgrades().any(|(_, state)| state.get_legacy_state().is_some_and(has_marks))
+            })
     }
 
     /// Returns `copy` with the marks of the encodable `source`.
-    pub(super) fn copy_marks(&self, source: &Value, copy: Value) -> JsResult<Value> {
+    pub fn copy_marks(&self, source: &Value, copy: Value) -> JsResult<Value> {
         if !self.has_marked_migration() {
             return Ok(copy);
         }
@@ -37,7 +39,7 @@ impl Runner<'_> {
 
     /// Returns `copy` with the labels of `source`, which are marks too; see `races/flows.rs`.
     #[inline]
-    pub(super) fn copy_labels(&self, source: &Value, copy: Value) -> JsResult<Value> {
+    pub fn copy_labels(&self, source: &Value, copy: Value) -> JsResult<Value> {
         if !self.has_labels() {
             return Ok(copy);
         }
@@ -66,17 +68,17 @@ impl Runner<'_> {
     }
 
     /// Returns `text`, the JSON of `source`, with a mark by which [`Self::mark_parsed_json`] finds a copy of `source`.
-    pub(super) fn mark_json_text(&self, text: &Value, source: &Value) -> JsResult<Value> {
+    pub fn mark_json_text(&self, text: &Value, source: &Value) -> JsResult<Value> {
         let cell = self.has_marked_migration().then(|| self.run_unrecorded(|| self.encode_if_valid(source)));
         let Some(cell) = cell.flatten() else { return Ok(text.clone()) };
         let (mark, copy) = (self.allocate_mark(), self.copy_marks(source, self.decode_value(&cell)?)?);
-        self.json_sources.borrow_mut().insert(mark, copy);
+        self.upgrades.legacy_marks.json_sources.borrow_mut().insert(mark, copy);
         Ok(text.clone().with_mark(mark))
     }
 
     /// Returns `value`, which was parsed from `text`, with the marks of the source of `text`.
-    pub(super) fn mark_parsed_json(&self, value: &Value, text: &Value) -> JsResult<Value> {
-        let source = self.json_sources.borrow().get(&text.get_mark()).cloned();
+    pub fn mark_parsed_json(&self, value: &Value, text: &Value) -> JsResult<Value> {
+        let source = self.upgrades.legacy_marks.json_sources.borrow().get(&text.get_mark()).cloned();
         source.map_or_else(|| Ok(value.clone()), |source| self.copy_marks(&source, value.clone()))
     }
 
@@ -85,7 +87,7 @@ impl Runner<'_> {
     fn with_stale_collection<T>(
         &self,
         collection: &Attachment,
-        action: impl FnOnce(&UpgradeState, &mut StoredValues, Option<&ValueType>) -> T,
+        action: impl FnOnce(&LegacyState, &mut StoredValues, Option<&ValueType>) -> T,
     ) -> Option<T> {
         let result = self.with_migration(&collection.owner, |state| {
             let field = self.find_field_shape(&collection.owner, &collection.field.borrow().as_ref()?.column)?;
@@ -101,7 +103,7 @@ impl Runner<'_> {
 
     /// Returns `value`, which was read from the entry `key`, with the marks of its stale parts.
     #[inline]
-    pub(super) fn mark_entry(&self, collection: &Attachment, key: &Key, value: Value) -> JsResult<Value> {
+    pub fn mark_entry(&self, collection: &Attachment, key: &Key, value: Value) -> JsResult<Value> {
         let marked = self.with_stale_collection(collection, |state, stored, value_type| {
             match state.partly_written_entries.borrow().get(key) {
                 Some(entry) => self.copy_marks(&entry.value, value.clone()),
@@ -114,12 +116,7 @@ impl Runner<'_> {
 
     /// Must accompany each `set` and `delete`. `entry` is the new value with its encoding.
     #[inline]
-    pub(super) fn record_stale_part(
-        &self,
-        map: &Attachment,
-        key: &Key,
-        entry: Option<(&Value, &[u8])>,
-    ) -> JsResult<()> {
+    pub fn record_stale_part(&self, map: &Attachment, key: &Key, entry: Option<(&Value, &[u8])>) -> JsResult<()> {
         let result = self.with_stale_collection(map, |state, stored, value_type| {
             let mut partly_written = None;
             if let Some((value, cell)) = entry
@@ -149,7 +146,7 @@ impl Runner<'_> {
     pub(super) fn find_partly_written_entry(
         &self,
         collection: &Attachment,
-        state: &UpgradeState,
+        state: &LegacyState,
     ) -> JsResult<Option<(String, String)>> {
         let (prefix, entries) = (collection.get_entry_prefix(), state.partly_written_entries.borrow());
         let entry = entries.iter().find(|(key, _)| key.starts_with(&prefix.key));

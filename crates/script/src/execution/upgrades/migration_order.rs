@@ -6,11 +6,13 @@
 
 use std::rc::Rc;
 
-use vatline_model::{CellValue, ErrorCode, Reference};
+use vatline_model::{CellValue, ErrorCode, Reference, Row};
 
-use super::{Runner, Step, objects::Instance, scheduler::Frame, upgrades::UpgradeState};
+use super::{Progress, UpgradeState};
 use crate::{
     application::FieldName,
+    execution::{Runner, Step, objects::Instance, scheduler::Frame},
+    layout,
     quickjs::{JsResult, Thrown},
 };
 
@@ -41,7 +43,7 @@ impl Runner<'_> {
         while let Some(next) = waiting_instances.last() {
             let take_observer = || {
                 let is_new = |observer: &Reference| waiting_instances.iter().all(|other| other.reference != *observer);
-                let observer = self.early_observer.take().filter(is_new).ok_or(Thrown)?;
+                let observer = self.upgrades.early_observer.take().filter(is_new).ok_or(Thrown)?;
                 self.take_failure(|code| code == ErrorCode::InvalidValue).map(|_| observer)
             };
             match self.run_undoable(|| self.run_upgrade(next), take_observer)? {
@@ -54,13 +56,14 @@ impl Runner<'_> {
 
     /// Must precede each access to the field `name` during [`Self::upgrade_in_order`].
     #[cold]
-    pub(super) fn observe_field(&self, instance: &Instance, name: &Rc<FieldName>) -> JsResult<()> {
+    pub(in crate::execution) fn observe_field(&self, instance: &Instance, name: &Rc<FieldName>) -> JsResult<()> {
         let frame = self.get_current_frame()?;
         let Some(((observer, _), state)) = frame.iter_upgrades().next().zip(frame.find_upgrade(instance)) else {
             return Ok(());
         };
-        if state.is_migrating.get() {
-            state.used_columns.borrow_mut().insert(name.column.clone());
+        match &state.progress {
+            Progress::Conversion(state) => state.record_use(&name.column),
+            Progress::Legacy(state) => state.record_use(&name.column),
         }
         if observer.reference == instance.reference {
             return Ok(());
@@ -68,6 +71,18 @@ impl Runner<'_> {
         let field = ObservedField { name: name.clone(), observer: observer.reference, cell: None };
         let previous = state.observed_fields.borrow_mut().insert(name.column.clone(), field);
         previous.map_or(Ok(()), |previous| self.verify_observed_field(instance, &previous))
+    }
+
+    /// Must accompany each enumeration of the fields of `instance`, whose stored cells are `row`.
+    pub(in crate::execution) fn observe_enumeration(&self, instance: &Instance, row: &Row) {
+        let frame = self.current_frame.borrow();
+        if let Some(UpgradeState { progress: Progress::Conversion(state), .. }) =
+            frame.as_ref().and_then(|frame| frame.find_upgrade(instance))
+        {
+            row.columns()
+                .filter(|(column, _)| layout::is_field_column(column))
+                .for_each(|(column, _)| state.record_use(column));
+        }
     }
 
     /// Verifies the observed fields of `instance`, whose migration has ended, and saves those that it has observed.
@@ -86,7 +101,11 @@ impl Runner<'_> {
 
     /// Must precede a change of the `Counter` or the collection in the field `name`, whose cell does not show it.
     #[cold]
-    pub(super) fn check_observed_attachment(&self, instance: &Instance, name: &FieldName) -> JsResult<()> {
+    pub(in crate::execution) fn check_observed_attachment(
+        &self,
+        instance: &Instance,
+        name: &FieldName,
+    ) -> JsResult<()> {
         let frame = self.get_current_frame()?;
         let own_upgrade = frame.iter_upgrades().next().filter(|(other, _)| other.reference == instance.reference);
         let field = own_upgrade.and_then(|(_, state)| state.observed_fields.borrow_mut().remove(&name.column));
@@ -103,7 +122,7 @@ impl Runner<'_> {
     }
 
     fn fail_on_early_use(&self, instance: &Instance, field: &ObservedField) -> Thrown {
-        self.early_observer.set(Some(field.observer));
+        self.upgrades.early_observer.set(Some(field.observer));
         let message = format!(
             "the migration of {} uses {} before its migration has changed it, and the reverse order fails too; in one \
              `migrate`, change the fields before the call, or make the call with `send`",

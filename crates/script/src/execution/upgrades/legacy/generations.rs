@@ -9,11 +9,12 @@ use vatline_bundle::{
 };
 use vatline_model::ClassId;
 
-use crate::{layout::Header, renumbering::Renumbering};
+use super::renumbering::Renumbering;
+use crate::layout::Header;
 
 /// The generations of one class.
 pub struct Generations {
-    history: ClassHistory,
+    pub history: ClassHistory,
     keeps_base_calls: bool,
     /// By [`Header::initializer_hash`]: the fields that such an object lacks only if its own code has left them so,
     /// each with the id of the first generation in which that holds.

@@ -3,7 +3,7 @@
 use vatline_bundle::{Guard, GuardId, ValueType};
 use vatline_value::Value;
 
-use crate::renumbering::{Selector, has_other_discriminant, iter_path, list_alternatives, select_guards};
+use super::renumbering::{Selector, has_other_discriminant, iter_path, list_alternatives, select_guards};
 
 #[derive(Clone, Copy)]
 pub struct StaleProperties<'a> {

@@ -1,0 +1,194 @@
+//! Converts one object from the source generation of its class to the target:
+//!
+//! 1. The initializers of the new fields run in constructor order, including overridden ones.
+//! 2. `migrate` runs for each class whose version has risen, the base class first.
+//! 3. No stored field that an initializer has read may have changed since.
+//! 4. No removed field may have a value.
+//! 5. Each new or changed field must match its declaration.
+//!
+//! The checks read declarations and values, and never the code of `migrate`.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
+
+use vatline_bundle::{Conversion, FieldOrigin, FieldShape, compute_class_id, format_field_name};
+use vatline_model::{CellValue, ErrorCode, Execution, Failure, Key};
+
+use super::{Progress, stored_types::TypeChecker};
+use crate::{
+    application::Class,
+    execution::{Runner, Step, objects::Instance},
+    layout,
+    quickjs::{JsResult, Thrown, Value},
+};
+
+const INITIALIZER_REMEDY: &str = "remove the initializer, and assign the field in the constructor and in `migrate`";
+
+#[derive(Default)]
+pub struct ConversionState {
+    /// The index in [`Class::fields`] of the field whose initializer is running.
+    initialized_index: Cell<Option<usize>>,
+    /// The fields that the initializers have used, by column.
+    inputs: RefCell<BTreeMap<Key, InitializerInput>>,
+}
+
+struct InitializerInput {
+    /// The first [`ConversionState::initialized_index`] that used it.
+    reader_index: usize,
+    /// Its encoding after the last initializer.
+    cell: Option<CellValue>,
+}
+
+impl ConversionState {
+    pub fn is_initializing(&self) -> bool {
+        self.initialized_index.get().is_some()
+    }
+
+    /// Must accompany each access to the field in `column`, and each enumeration that includes it.
+    pub fn record_use(&self, column: &[u8]) {
+        if let Some(reader_index) = self.initialized_index.get() {
+            self.inputs.borrow_mut().entry(column.into()).or_insert(InitializerInput { reader_index, cell: None });
+        }
+    }
+}
+
+pub struct Converter<'r, 'a> {
+    runner: &'r Runner<'a>,
+    instance: &'r Rc<Instance>,
+    class: &'a Class,
+    conversion: &'a Conversion,
+    state: Rc<ConversionState>,
+}
+
+impl<'r, 'a> Converter<'r, 'a> {
+    pub fn new(runner: &'r Runner<'a>, instance: &'r Rc<Instance>, conversion: &'a Conversion) -> Self {
+        Self { runner, instance, class: runner.get_class(instance), conversion, state: Rc::default() }
+    }
+
+    pub(super) fn convert_object(&self) -> Step<()> {
+        let Self { runner, instance, .. } = *self;
+        runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
+            self.run_initializers()?;
+            runner.start_migrations(instance, self.list_migrations())
+        })?;
+        if instance.is_destroyed.get() {
+            return Ok(());
+        }
+        // In a frame of their own, the checks follow the migration's queued writes and are no accesses of the caller.
+        runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
+            self.verify_initializer_inputs()?;
+            self.conversion.removed_fields.iter().try_for_each(|name| self.verify_removal(name))?;
+            let checker = TypeChecker::new(runner, instance);
+            checker.get_declared_fields().iter().try_for_each(|field| self.verify_assignment(field))?;
+            checker.verify_fields().map(|()| runner.context.new_undefined())
+        })
+    }
+
+    fn run_initializers(&self) -> JsResult<()> {
+        let mut new_columns = Vec::new();
+        for name in &self.conversion.initialized_fields {
+            new_columns.extend(self.get_defined_field(name.as_bytes())?.is_none().then_some(name.as_bytes()));
+        }
+        for (index, initializer) in &self.class.initializers {
+            let field = &self.class.fields[*index];
+            if new_columns.contains(&&*field.column) {
+                self.state.initialized_index.set(Some(*index));
+                let value =
+                    initializer.call(&self.instance.value, &[]).map_err(|_| self.fail_in_initializer(*index))?;
+                self.state.initialized_index.set(None);
+                self.runner.define_field(self.instance, field.atom.as_atom(), Some(value))?;
+            }
+        }
+        let mut inputs = self.state.inputs.take();
+        inputs.retain(|column, _| !new_columns.contains(&&**column));
+        for (column, input) in &mut inputs {
+            input.cell = self.encode_field(column)?;
+        }
+        self.state.inputs.replace(inputs);
+        Ok(())
+    }
+
+    /// Adds the field at `index` and a remedy to the exception that its initializer has thrown.
+    fn fail_in_initializer(&self, index: usize) -> Thrown {
+        let Ok(failure) = self.runner.take_failure(|code| code == ErrorCode::ApplicationError) else { return Thrown };
+        let field = self.runner.describe_field(self.instance, &self.class.fields[index]);
+        let message =
+            format!("an initializer of {field} failed on a stored object: {}; {INITIALIZER_REMEDY}", failure.message);
+        self.runner.end_early(Execution::Failed(Failure { message, ..failure }))
+    }
+
+    fn list_migrations(&self) -> Vec<(Value, u32)> {
+        let find_migration = |(class_name, from_version): &(String, u32)| {
+            Some((self.runner.application.get_class(compute_class_id(class_name))?.migrate.clone()?, *from_version))
+        };
+        self.conversion.steps.iter().filter_map(find_migration).collect()
+    }
+
+    fn verify_initializer_inputs(&self) -> JsResult<()> {
+        for (column, input) in self.state.inputs.take() {
+            if self.encode_field(&column)? != input.cell {
+                return Err(self.fail(format!(
+                    "the initializer of {} read {} before `migrate` changed it; {INITIALIZER_REMEDY}",
+                    self.runner.describe_field(self.instance, &self.class.fields[input.reader_index]),
+                    self.describe_field(&String::from_utf8_lossy(&column))
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the removed field `name` has a value, and deletes it if it is `undefined`.
+    fn verify_removal(&self, name: &str) -> JsResult<()> {
+        if self.get_defined_field(name.as_bytes())?.is_some() {
+            let member =
+                if layout::is_private_column(name.as_bytes()) { format!("[{name:?}]") } else { format!(".{name}") };
+            return Err(self.fail(format!(
+                "the deploy removes {}, which still has a value after the migration; add `delete (this as any){member}` to \
+                 `migrate`, after copying the value if the field was renamed",
+                self.describe_field(name)
+            )));
+        }
+        let key = self.runner.get_field_key(self.instance, name.as_bytes())?;
+        self.runner.define_field(self.instance, key.as_atom(), None)
+    }
+
+    /// Fails if only a constructor sets the new `field`, and `migrate` has not. Its guard may accept every value.
+    fn verify_assignment(&self, field: &FieldShape) -> JsResult<()> {
+        let is_stored =
+            self.conversion.is_approximate || self.conversion.fields.iter().any(|stored| stored.name == field.name);
+        if field.origin != FieldOrigin::Constructor
+            || is_stored
+            || self.instance.may_have_changed_field(field.name.as_bytes())
+            || self.get_defined_field(field.name.as_bytes())?.is_some()
+        {
+            return Ok(());
+        }
+        let field = self.describe_field(&field.name);
+        Err(self.fail(format!("{field} is new, and no constructor runs for a stored object; assign it in `migrate`")))
+    }
+
+    /// Returns `None` if the field in `column` is absent or `undefined`.
+    fn get_defined_field(&self, column: &[u8]) -> JsResult<Option<Value>> {
+        let key = self.runner.get_field_key(self.instance, column)?;
+        Ok(self.runner.get_field(self.instance, key.as_atom())?.filter(|value| !value.is_undefined()))
+    }
+
+    /// An initializer cannot await the contents of a `Counter` or a collection, so their descriptor stands for them.
+    fn encode_field(&self, column: &[u8]) -> JsResult<Option<CellValue>> {
+        Ok(self.get_defined_field(column)?.and_then(|value| match self.runner.tables.get_attachment(&value) {
+            Some(attachment) => Some(attachment.descriptor.encode()),
+            None => self.runner.encode_if_valid(&value),
+        }))
+    }
+
+    fn describe_field(&self, name: &str) -> String {
+        format!("{}.{}", self.class.name, format_field_name(name))
+    }
+
+    fn fail(&self, message: String) -> Thrown {
+        self.runner.fail(ErrorCode::InvalidValue, message)
+    }
+}

@@ -1,0 +1,160 @@
+//! Upgrades an object of a source generation, within the transaction that uses it or that a backfill starts for it.
+//!
+//! A query upgrades objects in memory only to find all that it needs. Its result is discarded, because an upgrade can
+//! depend on the time, on random numbers and on other objects. It runs again when the upgrades have committed.
+
+mod conversion;
+mod dry_run;
+mod hidden_fields;
+mod legacy;
+mod migration_order;
+mod plan;
+mod stored_types;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    rc::Rc,
+};
+
+use bytes::Bytes;
+use vatline_model::{ErrorCode, Execution, InvocationKind, Key, Reference};
+
+pub use self::plan::ClassUpgrades;
+use self::{
+    conversion::{ConversionState, Converter},
+    dry_run::DryRun,
+    legacy::LegacyState,
+    migration_order::ObservedField,
+    plan::{Procedure, UpgradePlan},
+};
+use super::{Runner, Step, objects::Instance, scheduler::Purpose};
+use crate::{
+    layout::{self, HEADER_COLUMN},
+    quickjs::{JsResult, Value},
+};
+
+/// What the upgrades of one execution share.
+#[derive(Default)]
+pub struct Upgrades {
+    /// The objects that a query has upgraded for its own calls, including calls that were undone.
+    queried_objects: RefCell<Vec<Reference>>,
+    /// The object whose migration has used a field too early; see `migration_order.rs`.
+    early_observer: Cell<Option<Reference>>,
+    legacy_marks: legacy::Marks,
+}
+
+/// The upgrade of one object, while it is in progress.
+pub struct UpgradeState {
+    /// By column.
+    observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
+    progress: Progress,
+}
+
+enum Progress {
+    Conversion(Rc<ConversionState>),
+    Legacy(Rc<LegacyState>),
+}
+
+impl<'a> Runner<'a> {
+    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
+    /// Returns whether the upgrade ran.
+    #[inline]
+    pub(super) fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+        let is_current = self.get_class(instance).upgrades.is_current(&instance.header.get());
+        if is_current { Ok(false) } else { self.upgrade_outdated_object(instance) }
+    }
+
+    #[cold]
+    fn upgrade_outdated_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+        match self.plan_upgrade(instance)? {
+            Some(plan) if plan.has_migration() && !self.is_within_upgrade() => self.upgrade_in_order(instance)?,
+            Some(_) => self.run_upgrade(instance)?,
+            None => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn plan_upgrade(&self, instance: &Instance) -> JsResult<Option<UpgradePlan<'a>>> {
+        let class = self.get_class(instance);
+        let plan = class.upgrades.plan_upgrade(&class.name, &instance.header.get());
+        plan.map_err(|message| self.fail_unless_outdated(ErrorCode::MethodNotAllowed, message))
+    }
+
+    /// Upgrades `instance`, unless another object's migration has done that.
+    fn run_upgrade(&self, instance: &Rc<Instance>) -> Step<()> {
+        let Some(UpgradePlan { header, procedure }) = self.plan_upgrade(instance)? else { return Ok(()) };
+        let stored = instance.header.get();
+        let is_moving = stored.generation != header.generation;
+        if is_moving {
+            self.add_to_class_count(instance, -1);
+        }
+        self.save_life_cycle(instance);
+        instance.header.set(header);
+        if is_moving {
+            self.add_to_class_count(instance, 1);
+        }
+        self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
+        match procedure {
+            Procedure::Conversion(conversion) => Converter::new(self, instance, conversion).convert_object()?,
+            Procedure::Legacy(upgrade) => self.as_legacy().run_upgrade(instance, &stored, &upgrade)?,
+        }
+        if self.is_query() && !self.is_within_upgrade() {
+            self.upgrades.queried_objects.borrow_mut().push(instance.reference);
+        }
+        Ok(())
+    }
+
+    /// Runs `start`, and the promise that it may return, as a part of the upgrade of `instance`.
+    fn run_upgrade_frame(
+        &self,
+        instance: &Rc<Instance>,
+        progress: Progress,
+        start: impl FnOnce() -> JsResult<Value>,
+    ) -> Step<()> {
+        let state = Rc::new(UpgradeState { observed_fields: RefCell::default(), progress });
+        self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), |_| start())?;
+        Ok(self.finish_observations(instance, &state)?)
+    }
+
+    /// Returns the promise of `steps`, each of which is a `migrate` with its `fromVersion`.
+    fn start_migrations(&self, instance: &Instance, steps: Vec<(Value, u32)>) -> JsResult<Value> {
+        let steps = steps
+            .into_iter()
+            .map(|(migrate, from_version)| self.context.new_array([migrate, self.new_integer(from_version.into())]));
+        let steps = self.context.new_array(steps.collect::<JsResult<Vec<_>>>()?)?;
+        let run_migrations = &self.application.helpers.run_migrations;
+        self.races.starting_method.set(run_migrations.get_identity());
+        run_migrations.apply(&[instance.value.clone(), steps])
+    }
+
+    /// Implements [`InvocationKind::Upgrade`] and [`InvocationKind::DryRun`].
+    pub(super) fn upgrade_if_stored(&self, target: &Reference) -> Step<Value> {
+        let header = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)?;
+        let instance = header.map(|_| self.load_object(target)).transpose()?;
+        if self.invocation.kind == InvocationKind::DryRun {
+            let result = instance.map(|instance| DryRun::new(self, &instance).check_object()).transpose()?;
+            self.result.set(Some(result.unwrap_or_default().encode()));
+        } else if let Some(instance) = instance {
+            self.upgrade_object(&instance)?;
+        }
+        Ok(self.context.new_undefined())
+    }
+
+    /// Replaces the result of a query that has upgraded objects.
+    pub(super) fn require_committed_upgrades(&self, execution: Execution) -> Execution {
+        if !self.is_query()
+            || !matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_))
+        {
+            return execution;
+        }
+        let encode_reference = |reference: Reference| {
+            vatline_value::Value::encode_array(&[reference.into()]).expect("a reference is a valid value")
+        };
+        let mut arguments: Vec<Bytes> =
+            self.upgrades.queried_objects.take().into_iter().map(encode_reference).collect();
+        arguments.sort_unstable();
+        arguments.dedup();
+        if arguments.is_empty() { execution } else { Execution::UpgradesRequired(arguments) }
+    }
+}

@@ -1,0 +1,181 @@
+//! Checks the fields of an upgraded object, and the entries of its collections, against their declarations.
+
+use std::rc::Rc;
+
+use vatline_bundle::{Bound, Content, FieldCheck, FieldOrigin, FieldShape, Guard, format_field_name};
+use vatline_model::{ErrorCode, Execution, Key, KeyRange, Row, Scan};
+
+use crate::{
+    execution::{Runner, counters::Attachment, guards::CheckOptions, objects::Instance},
+    layout::Descriptor,
+    quickjs::{JsResult, Kind, Value},
+};
+
+pub struct TypeChecker<'r, 'a> {
+    runner: &'r Runner<'a>,
+    instance: &'r Rc<Instance>,
+}
+
+impl<'r, 'a> TypeChecker<'r, 'a> {
+    pub fn new(runner: &'r Runner<'a>, instance: &'r Rc<Instance>) -> Self {
+        Self { runner, instance }
+    }
+
+    pub fn get_declared_fields(&self) -> &'a [FieldShape] {
+        &self.runner.application.bundle.schema.declarations[self.instance.class_index].fields
+    }
+
+    pub fn get_value(&self, field: &FieldShape) -> JsResult<Option<Value>> {
+        let key = self.runner.get_field_key(self.instance, field.name.as_bytes())?;
+        self.runner.get_field(self.instance, key.as_atom())
+    }
+
+    /// Fails unless the fields that are new or changed in the target generation match their declarations.
+    pub fn verify_fields(&self) -> JsResult<()> {
+        let class = self.runner.get_class(self.instance);
+        for field in self.get_declared_fields() {
+            let Some(check) = class.upgrades.get_field_check(field) else { continue };
+            let name = format!("{}.{}", class.name, format_field_name(&field.name));
+            if let Some(mismatch) = self.find_field_mismatch(field, &name, check)? {
+                let message = format!(
+                    "{name} does not have the type {} after the upgrade ({name}{mismatch}); convert it in the `migrate` of a \
+                     higher version, or declare a type that includes the value",
+                    field.content
+                );
+                return Err(self.runner.fail(ErrorCode::InvalidValue, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a description that continues `name`.
+    fn find_field_mismatch(&self, field: &FieldShape, name: &str, check: FieldCheck) -> JsResult<Option<String>> {
+        let (runner, has_changed_type) = (self.runner, check == FieldCheck::Exact);
+        let value = match (self.get_value(field)?, field.origin) {
+            // The code has deleted the field.
+            (None, FieldOrigin::Initializer) if !has_changed_type => return Ok(None),
+            (value, _) => value.unwrap_or_else(|| runner.context.new_undefined()),
+        };
+        let options = CheckOptions { allows_missing_values: field.is_asserted, forbids_undeclared: has_changed_type };
+        let Some(attachment) = runner.tables.get_attachment(&value) else {
+            return match (&field.content, value.get_kind()) {
+                (_, Kind::Undefined) if field.origin == FieldOrigin::None => Ok(None),
+                (Content::Value(expected), _) => {
+                    runner.find_type_mismatch(&runner.copy_value(&value, &|| name.into())?, expected, options)
+                }
+                // The declaration of a `Counter` or a collection omits `undefined` and `null`.
+                (_, Kind::Undefined | Kind::Null) if !has_changed_type => Ok(None),
+                _ => Ok(Some(": got a plain value".into())),
+            };
+        };
+        match (&field.content, attachment.descriptor) {
+            (Content::Value(expected), _) if matches!(expected.guards[0], Guard::Any | Guard::Opaque(_)) => Ok(None),
+            (content, descriptor) if matches_descriptor(content, descriptor) => {
+                self.verify_outer_entries(&attachment, content, options).map(|()| None)
+            }
+            (Content::Counter { .. }, Descriptor::Counter { .. }) => Ok(Some(": got other bounds".into())),
+            (_, descriptor) => Ok(Some(format!(": got a {}", descriptor.get_type_name()))),
+        }
+    }
+
+    /// Checks the first and the last entry. Keys are sorted by type, and a lookup would miss one of another type.
+    fn verify_outer_entries(&self, attachment: &Attachment, content: &Content, options: CheckOptions) -> JsResult<()> {
+        if !content.is_collection() || self.runner.is_speculative() || self.runner.get_count(attachment) == 0 {
+            return Ok(());
+        }
+        for is_reverse in [false, true] {
+            let range = KeyRange::from_prefix(&attachment.get_entry_prefix().key);
+            self.verify_entries(attachment, content, &Scan { range, limit: 1, is_reverse }, options)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the entries of `collection` in `scan`, and returns them.
+    pub fn verify_entries(
+        &self,
+        collection: &Attachment,
+        content: &Content,
+        scan: &Scan,
+        options: CheckOptions,
+    ) -> JsResult<Vec<(Key, Row)>> {
+        let runner = self.runner;
+        let rows = loop {
+            let mut turn = runner.turn();
+            match turn.scan_rows(self.instance.row.timeline, scan) {
+                Ok(rows) => break rows,
+                Err(_) if turn.wait_for_fetches() => {}
+                Err(_) => return Err(runner.end_early(Execution::Incomplete)),
+            }
+        };
+        for (key, row) in &rows {
+            let value = runner.decode_value(row.get_value().unwrap_or_default())?;
+            self.verify_entry(collection, content, (key, &value), options)?;
+        }
+        runner.context.budget().check_clock();
+        runner.context.check_interrupt().map(|()| rows)
+    }
+
+    fn verify_entry(
+        &self,
+        collection: &Attachment,
+        content: &Content,
+        (key, value): (&Key, &Value),
+        options: CheckOptions,
+    ) -> JsResult<()> {
+        let runner = self.runner;
+        let has_type = |value, expected| JsResult::Ok(runner.find_type_mismatch(value, expected, options)?.is_none());
+        let is_valid = match content {
+            Content::Map { key: key_type, value: value_type } => {
+                let key = runner.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
+                runner.find_type_mismatch(&key, key_type, options)?.is_none() && has_type(value, value_type)?
+            }
+            Content::List(element_type) => has_type(value, element_type)?,
+            Content::Value(_) | Content::Counter { .. } => true,
+        };
+        if is_valid {
+            return Ok(());
+        }
+        let message = format!(
+            "{} is no entry of a {content}; convert every entry in `migrate`, or declare a union of the old and the new type",
+            runner.describe_entry(collection, key)?
+        );
+        Err(runner.fail(ErrorCode::InvalidValue, message))
+    }
+}
+
+impl Runner<'_> {
+    /// Fails if `collection` has had another type, and the entry at `key` still has it. A migration can read any entry.
+    #[inline]
+    pub(in crate::execution) fn verify_entry(&self, collection: &Attachment, key: &Key, value: &Value) -> JsResult<()> {
+        let mut fields = self.get_class(&collection.owner).upgrades.retyped_collections.iter();
+        let holds_collection = |field: &&FieldShape| {
+            collection.field.borrow().as_ref().is_some_and(|name| *name.column == *field.name.as_bytes())
+        };
+        let Some(FieldShape { content, .. }) = fields.find(holds_collection) else { return Ok(()) };
+        if self.current_frame.borrow().as_ref().is_some_and(|frame| frame.find_upgrade(&collection.owner).is_some()) {
+            return Ok(());
+        }
+        TypeChecker::new(self, &collection.owner).verify_entry(
+            collection,
+            content,
+            (key, value),
+            CheckOptions::default(),
+        )
+    }
+}
+
+/// Returns whether `descriptor` has the kind and the bounds that `content` declares.
+pub fn matches_descriptor(content: &Content, descriptor: Descriptor) -> bool {
+    let matches_bound = |declared: &Bound, stored: Option<i64>| match *declared {
+        Bound::Absent => stored.is_none(),
+        Bound::Constant(bound) => stored == Some(bound as i64),
+        Bound::Computed | Bound::Unknown | Bound::Source(_) => true,
+    };
+    match (content, descriptor) {
+        (Content::Counter { min, max }, Descriptor::Counter { min: stored_min, max: stored_max }) => {
+            matches_bound(min, stored_min) && matches_bound(max, stored_max)
+        }
+        (Content::Map { .. }, Descriptor::Map(_)) | (Content::List(_), Descriptor::List(_)) => true,
+        _ => false,
+    }
+}

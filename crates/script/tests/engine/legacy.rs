@@ -1,0 +1,126 @@
+//! Replays the upgrades in the engine tests of release 0.3.0, which `scripts/generate-recording-fixture.sh` has recorded.
+
+use std::{collections::BTreeMap, process::Command, thread};
+
+use bytes::Bytes;
+use serde::Deserialize;
+use vatline_bundle::{Bundle, DeployMode};
+use vatline_model::{
+    ClassId, DeployNumber, Engine, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row, RowAddress,
+    TimelineId, admin::directory::Application,
+};
+use vatline_script::{layout::HEADER_COLUMN, memory::MemoryStore};
+
+use crate::harness::*;
+
+const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/legacy/release-0.3.0.xz");
+const THREAD_COUNT: usize = 4;
+
+/// Each has its timeline and its key.
+type Rows = Vec<(u32, Vec<u8>, Vec<u8>)>;
+/// An encoded value, or the code and the message of a failure.
+type Outcome = Result<Bytes, (String, String)>;
+
+#[derive(Deserialize)]
+struct Recording {
+    test_name: String,
+    deploy: u32,
+    bundle: Bytes,
+    target: (u32, [u8; 12], u32),
+    method: String,
+    arguments: Bytes,
+    seed: [u8; 16],
+    rows_before: Rows,
+    outcome: Outcome,
+    rows_after: Rows,
+    message_count: usize,
+}
+
+impl Recording {
+    fn replay_call(&self, harness: &mut Harness) -> Outcome {
+        let (timeline, object, class) = self.target;
+        let invocation = Invocation {
+            kind: InvocationKind::Call,
+            target: Reference {
+                timeline: TimelineId(timeline),
+                object: ObjectId(object),
+                class: ClassId(class),
+                facet: None,
+            },
+            method: self.method.clone(),
+            arguments: self.arguments.clone(),
+            wall_time_ms: WALL_TIME_MS,
+            seed: self.seed,
+        };
+        let result = decode_execution(harness.store.run_transaction(&mut harness.engine, &invocation).0);
+        result.map(|value| value.encode().unwrap()).map_err(|failure| (failure.code.to_string(), failure.message))
+    }
+}
+
+fn decode_rows(rows: &Rows) -> BTreeMap<RowAddress, Row> {
+    let decode_row = |(timeline, key, row): &(u32, Vec<u8>, Vec<u8>)| {
+        (RowAddress { timeline: TimelineId(*timeline), key: key[..].into() }, Row::decode(row).unwrap())
+    };
+    rows.iter().map(decode_row).collect()
+}
+
+fn remove_generations(mut rows: BTreeMap<RowAddress, Row>) -> BTreeMap<RowAddress, Row> {
+    rows.retain(|address, _| !address.key.is_in(KeySpace::ClassCount));
+    for (_, row) in rows.iter_mut().filter(|(address, _)| address.key.is_in(KeySpace::Object)) {
+        *row = row.with_changes([(HEADER_COLUMN, None)]);
+    }
+    rows
+}
+
+/// Calls `check` for each recording, with its bundle installed and its earlier rows stored.
+fn check_recordings(check: fn(&Recording, &mut Harness)) {
+    let output = Command::new("xz").args(["--decompress", "--stdout", FIXTURE_PATH]).output().unwrap();
+    let recordings: Vec<Recording> = vatline_model::decode_sequence(&output.stdout).collect();
+    let abort_count = recordings.iter().filter(|recording| recording.outcome.is_err()).count();
+    println!("recording_count={}, abort_count={abort_count}", recordings.len());
+    assert!(output.status.success() && abort_count > 0 && abort_count < recordings.len());
+    thread::scope(|scope| {
+        for chunk in recordings.chunks(recordings.len().div_ceil(THREAD_COUNT)) {
+            scope.spawn(move || check_chunk(chunk, check));
+        }
+    });
+}
+
+fn check_chunk(recordings: &[Recording], check: fn(&Recording, &mut Harness)) {
+    let mut harness = Harness::new("export default class Root extends Persistent {}");
+    for recording in recordings {
+        let bundle = recording.bundle.clone();
+        harness.engine.install_deploy(DeployNumber(recording.deploy), &bundle).unwrap();
+        let application = Bundle::decode(&bundle).unwrap().to_application();
+        harness.application = Some(Application { bundle, classes: harness.engine.list_classes(), ..application });
+        harness.store = MemoryStore { rows: decode_rows(&recording.rows_before), ..MemoryStore::default() };
+        check(recording, &mut harness);
+    }
+}
+
+#[test]
+fn an_access_has_the_outcome_and_stores_the_bytes_of_the_release() {
+    check_recordings(|recording, harness| {
+        let test_name = &recording.test_name;
+        let outcome =
+            recording.replay_call(harness).map_err(|(code, text)| (code, text.replace(" and `--hotfix`", "")));
+        assert_eq!(outcome, recording.outcome, "{test_name}");
+        assert_eq!(harness.store.rows, decode_rows(&recording.rows_after), "{test_name}");
+        assert_eq!(harness.store.messages.len(), recording.message_count, "{test_name}");
+    });
+}
+
+#[test]
+fn a_confirmed_backfill_has_the_outcome_and_stores_the_values_of_the_release() {
+    check_recordings(|recording, harness| {
+        let test_name = &recording.test_name;
+        let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &[]);
+        harness.install_application(plan.unwrap_or_else(|refusal| panic!("{test_name}: {refusal}")).application);
+        let outcome = recording.replay_call(harness);
+        let [actual, expected] =
+            [&outcome, &recording.outcome].map(|outcome| outcome.as_ref().map_err(|(code, _)| code));
+        assert_eq!(actual, expected, "{test_name}: {outcome:?}");
+        let expected_rows = remove_generations(decode_rows(&recording.rows_after));
+        assert_eq!(remove_generations(harness.store.rows.clone()), expected_rows, "{test_name}");
+    });
+}
