@@ -112,7 +112,6 @@ fn describe_node(
 ) -> StatusAnswer {
     let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
     let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
-    let voting = voting.filter(|&timeline| !replicator.is_vote_withheld(timeline));
     let mut working_timelines: Vec<_> = voting.filter(has_quorum).collect();
     working_timelines.sort_unstable();
     StatusAnswer {
@@ -124,6 +123,8 @@ fn describe_node(
         has_map: context.map.version() > Version(0),
         degradation: replicator.get_degradation(),
         missing_timelines: hosting.list_missing_timelines(context, replicator),
+        disk: replicator.get_disk_state(),
+        withheld_timelines: replicator.list_withheld_timelines(),
         deploy: context.map.deploy_number(),
         transactions,
         record,

@@ -157,6 +157,10 @@ impl Directory {
     }
 
     pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
+        if replicator.is_peer_revoked(sender) {
+            return;
+        }
+        self.discard_revoked_map(replicator);
         let context = &mut self.context;
         context.now = now.monotonic;
         self.silent_nodes.record_arrival(sender, &message.0);
@@ -331,6 +335,7 @@ impl Directory {
         decode_message: crate::MessageDecoder,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
+        self.discard_revoked_map(replicator);
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
             return;
@@ -446,10 +451,8 @@ impl Directory {
         } else {
             self.context.led_timelines.remove(&timeline);
         }
-        if timeline == TimelineId::DIRECTORY
-            && let Some(mut leader) = self.leader.take()
-        {
-            leader.loss_check.cancel_survey(&mut self.exchanges);
+        if timeline == TimelineId::DIRECTORY {
+            self.leader = None;
         }
         if timeline == TimelineId::DIRECTORY || self.context.map.moving_timelines().contains(&timeline) {
             self.context.wake_now();
@@ -467,6 +470,22 @@ impl Directory {
         Ok(())
     }
 
+    /// Fetches the map anew if the node has missed an accepted rollback, after which its versions may have been reused.
+    fn discard_revoked_map(&mut self, replicator: &mut Replicator) {
+        if !replicator.take_revocation() {
+            return;
+        }
+        self.seed_members = self.get_members().cloned().collect();
+        let map = std::mem::take(&mut self.context.map);
+        map.get_records_after(Version(0)).for_each(|(key, _)| replicator.put_node_value(key.encode(), None));
+        self.context.messages.clear();
+        self.gossip = Gossip::new(self.context.now, self.seed_members.iter().map(|member| member.id).collect());
+        self.pools = [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new);
+        self.leader = None;
+        self.hosting.handle_map_discarded();
+        self.context.wake_now();
+    }
+
     fn handle_changes(&mut self, replicator: &mut Replicator, changes: &Changes) {
         let context = &mut self.context;
         if changes.contains(|key| matches!(key, RecordKey::Members(_) | RecordKey::Copysets | RecordKey::Archives)) {
@@ -480,7 +499,6 @@ impl Directory {
             let bundle = deploy.application.bundle.clone();
             context.events.push_back(Event::InstallDeploy { deploy: deploy.number, bundle });
         }
-        replicator.set_member_disks(context.map.iter_current_disks());
         self.hosting.registration.update_coverage(context, replicator);
         for &timeline in &changes.timelines {
             self.hosting.handle_assignment(context, replicator, timeline);
@@ -501,7 +519,7 @@ impl Directory {
             self.hosting.handle_map_verified(&self.context, replicator);
         }
         if let Some(leader) = &mut self.leader {
-            leader.tick(&mut self.context, &mut self.exchanges, replicator);
+            leader.tick(&mut self.context, replicator);
         }
     }
 

@@ -260,9 +260,11 @@ pub struct StatusAnswer {
     /// See [`vatline_replication::Replicator::list_lagging_timelines`].
     pub lagging_timelines: Vec<TimelineId>,
     pub led_timelines: Vec<TimelineId>,
-    /// The timelines that the sender should host, and of which only another node can give it a replica, or verify its
-    /// copied one. Ascending.
+    /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
     pub missing_timelines: Vec<TimelineId>,
+    pub disk: vatline_model::admin::replication::DiskState,
+    /// See [`vatline_replication::Replicator::list_withheld_timelines`].
+    pub withheld_timelines: Vec<TimelineId>,
     pub suspected_nodes: Vec<NodeId>,
     pub has_map: bool,
     pub version: String,

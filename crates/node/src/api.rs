@@ -29,7 +29,7 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The node sets its `node`, `seed` and `is_disk_copied`.
+    /// The node sets its `node`, `seed`, `disk_condition` and `is_only_member`.
     pub replication: vatline_replication::Config,
     pub directory: vatline_directory::Settings,
     pub transaction: vatline_transaction::Settings,
@@ -86,7 +86,7 @@ pub enum Effect<'a> {
     InstallDeploy { deploy: DeployNumber, bundle: Bytes },
     /// Replaces the address book. `peers` share timelines with this node. It precedes the frames that need it.
     UpdateMembers { members: Vec<Member>, peers: Vec<NodeId> },
-    /// Call [`vatline_storage::DataDirectory::clear_copy_flag`]: the peers have checked the copied disk.
+    /// Call [`vatline_storage::DataDirectory::clear_copy_flag`]: the disk state is durable.
     ClearCopyFlag,
 }
 

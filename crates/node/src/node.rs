@@ -63,11 +63,13 @@ impl Node {
     /// Recovers from `storage`. `engine` runs in [`vatline_model::Lane::Inline`].
     pub fn recover(now: Now, config: Config, storage: Storage, engine: Box<dyn Engine>) -> Result<Self, StartError> {
         let Config { node_id, initial_members, last_known_members, cluster_key, seed, settings } = config;
-        let has_copy_flag = storage.condition == DiskCondition::Copied;
+        let has_copy_flag =
+            !matches!(storage.condition, DiskCondition::Fresh | DiskCondition::Intact | DiskCondition::Damaged);
         let replication_config = vatline_replication::Config {
             node: node_id,
             seed: u64::from_le_bytes(derive_seed(&seed, "replication")),
-            is_disk_copied: has_copy_flag,
+            disk_condition: storage.condition,
+            is_only_member: initial_members.iter().chain(&last_known_members).all(|member| member.id == node_id),
             ..settings.replication
         };
         let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;
@@ -187,6 +189,10 @@ impl Node {
             Ok(AuthorizedRequest::Replication(request)) => {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
+            }
+            Ok(AuthorizedRequest::AcceptRollback { absent_nodes }) => {
+                let result = self.replicator.accept_rollback(&absent_nodes);
+                result.map_or_else(ResponseBody::Refused, |()| ResponseBody::Admin("null".into()))
             }
             Ok(AuthorizedRequest::Backup(request)) => match self.handle_backup_request(now, request) {
                 Ok(BackupReply::Export(job)) => return self.export_jobs.push((connection, request_id, job)),

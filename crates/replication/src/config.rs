@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use vatline_model::{MemoryBudget, NodeId};
+use vatline_storage::DiskCondition;
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub node: NodeId,
     /// Must differ at every start of every node: boot ids and disk incarnations are drawn from it.
     pub seed: u64,
-    /// Whether the data directory is a copy of the one that the previous process used. Each replica then waits until
-    /// all of its timeline's other nodes have confirmed that the copy is not old.
-    pub is_disk_copied: bool,
+    /// What the local checks of the data directory have found.
+    pub disk_condition: DiskCondition,
+    /// Whether the files outside the data directory name no other member of the cluster.
+    pub is_only_member: bool,
     pub memory: MemoryBudget,
     /// The period of heartbeats and retransmissions. Default 250 ms.
     pub tick_interval: Duration,
@@ -74,7 +76,8 @@ impl Config {
         Self {
             node,
             seed,
-            is_disk_copied: false,
+            disk_condition: DiskCondition::Intact,
+            is_only_member: false,
             memory: MemoryBudget::default(),
             tick_interval: Duration::from_millis(250),
             suspicion_tick_count: 4,

@@ -20,7 +20,6 @@ use crate::{
     entry::WriteBatch,
     fence_ceiling::FenceCeiling,
     followers::Followers,
-    membership::DiskId,
     message::{Delivery, LogPosition},
     outbox::Outbox,
     peers::Peers,
@@ -63,10 +62,6 @@ pub(crate) struct Context {
     pub queues: Queues,
     /// Every reachable peer has had the chance to object to this node's disk.
     pub is_ready: bool,
-    /// The disk was a copy at this start or an earlier one, and some replica has not finished its survey since.
-    pub is_disk_copied: bool,
-    /// See [`crate::Replicator::set_member_disks`].
-    pub member_disks: Vec<DiskId>,
     pub sync_progress: SyncProgress,
     pub is_disk_stalled: bool,
     /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
@@ -113,8 +108,6 @@ pub(crate) struct Queues {
     pub snapshot_requests: IndexSet<(TimelineId, ReplicaId), FxBuildHasher>,
     /// Replicas that have changed since the last checkpoint.
     pub dirty_replicas: Vec<TimelineId>,
-    /// Replicas that await the proof in `replica/copy_verification.rs`.
-    pub unverified_copies: VecDeque<TimelineId>,
     /// The led timelines, in the order in which cache eviction visits them.
     pub eviction_order: IndexSet<TimelineId, FxBuildHasher>,
 }
@@ -148,8 +141,6 @@ impl Context {
             replayed_write_count: 0,
             queues: Queues::default(),
             is_ready: false,
-            is_disk_copied: config.is_disk_copied,
-            member_disks: Vec::new(),
             sync_progress: SyncProgress::default(),
             is_disk_stalled: false,
             logged_fence: Timestamp::default(),

@@ -38,10 +38,6 @@ fn build_membership() -> Arc<Membership> {
     })
 }
 
-fn list_voters() -> LoggedVoters {
-    smallvec![(NodeId(2), Incarnation(4)), (NodeId(1), Incarnation(5))]
-}
-
 fn get_key(name: &str) -> Key {
     name.as_bytes().into()
 }
@@ -75,7 +71,7 @@ fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
         Append { term: 5, previous: first, commit_index: 6, entries: smallvec![WireEntry { term: 7, data: b"e" }] },
         AppendAccepted { term: 5, index: 7, commit_index: 6 },
         AppendRejected { term: 5, index: 7, commit_index: 6, hint: first },
-        VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second, voters: list_voters() },
+        VoteRequest { is_pre_vote: true, term: 5, last: first, commit: second },
         VoteReply { is_pre_vote: false, term: 5, is_granted: true, commit: second, fence: FENCE },
         TimeoutNow { term: 5 },
         Resigned { term: 5 },
@@ -83,7 +79,7 @@ fn build_replica_messages<'a>() -> Vec<ReplicaMessage<'a>> {
         Missing { is_hosted: true },
         Removed(build_membership()),
         Acknowledged { term: 5, entry: first },
-        SurveyRequest { boot_id: 9 },
+        SurveyRequest { boot_id: 9, rollback_position: Some(first) },
         SurveyReply { boot_id: 9, last: first, fence: FENCE },
         FenceRequest { term: 5, fence: FENCE },
         FenceAccepted { term: 5, fence: FENCE },
@@ -95,6 +91,7 @@ fn build_messages() -> Vec<NodeMessage> {
     let (first, probe) = (LogPosition { term: 1, index: 2 }, ProbeId { boot_id: 9, number: 1 });
     let heartbeat = Heartbeat {
         boot: BOOT,
+        accepted_incarnations: vec![Incarnation(3)],
         number: 1,
         challenge: 2,
         echo: 3,
@@ -107,12 +104,8 @@ fn build_messages() -> Vec<NodeMessage> {
         clock: Default::default(),
         health: Default::default(),
     };
-    let header = Some(SnapshotHeader {
-        leader_term: 5,
-        recipient: MEMBER,
-        state: AppliedState::new(build_membership()),
-        voters: list_voters(),
-    });
+    let header =
+        Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
     let mut writes = Vec::new();
     encode_write(&mut writes, WriteKind::Put, b"k", &Row::from_value(b"v").to_bytes());
     let chunk = SnapshotChunk {
@@ -191,6 +184,7 @@ fn formats_match_the_fixture() {
         Record::Peer { node: NodeId(1), stored: Cow::Borrowed(&peer) },
         Record::NodeValue { key: get_key("k"), row: Row::from_value(b"v") },
         Record::DiskCopied(true),
+        Record::Reinstated { timeline: TIMELINE },
     ] {
         add_line("record", &postcard::to_stdvec(&record).unwrap());
     }
@@ -216,7 +210,7 @@ fn raft_messages_survive_conversion() {
         {
             let converted = message.clone().into_raft(1).unwrap();
             assert_eq!(
-                postcard::to_stdvec(&ReplicaMessage::from_raft(&converted, FENCE, list_voters)),
+                postcard::to_stdvec(&ReplicaMessage::from_raft(&converted, FENCE)),
                 postcard::to_stdvec(&message)
             );
             converted_count += 1;

@@ -19,16 +19,8 @@ pub(crate) struct Boot {
     pub incarnation: Incarnation,
     /// Increases, and is at least the wall time in milliseconds after the first, so that it also orders the boots of copies.
     pub number: u64,
-    /// The low half is random, so that a boot from an old disk differs from the lost boot with the same number. The
-    /// high half is the lineage.
+    /// Random, so that a boot from an old disk differs from the lost boot with the same number.
     pub id: u64,
-}
-
-impl Boot {
-    /// Returns a random value that each boot inherits from the previous one, except at [`BootHistory::start_lineage`].
-    fn get_lineage(self) -> u64 {
-        self.id >> 32
-    }
 }
 
 /// States that `boot` had `record_count` durable records.
@@ -36,6 +28,17 @@ impl Boot {
 pub(crate) struct Witness {
     pub boot: Boot,
     pub record_count: u64,
+}
+
+impl Witness {
+    /// Makes the witness refute every disk with its incarnation, because an accepted rollback has superseded them.
+    pub fn revoke(&mut self) {
+        self.record_count = u64::MAX;
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.record_count == u64::MAX
+    }
 }
 
 /// The latest boots of this incarnation, each with the record count that it started from. Never empty.
@@ -50,25 +53,11 @@ impl BootHistory {
     }
 
     pub fn with_next_boot(mut self, rng: &mut SmallRng, record_count: u64, wall_time: Duration) -> Self {
-        let id = self.get_current_boot().get_lineage() << 32 | rng.random::<u64>() >> 32;
-        self.push_boot(id, record_count, wall_time);
-        self
-    }
-
-    /// Adds a boot that [`Self::is_outside_lineage`] can tell from all earlier ones, whatever the clocks say.
-    pub fn start_lineage(&mut self, rng: &mut SmallRng, record_count: u64) {
-        self.push_boot(rng.random(), record_count, Duration::ZERO);
-    }
-
-    fn push_boot(&mut self, id: u64, record_count: u64, wall_time: Duration) {
         let previous = self.get_current_boot();
         let number = (previous.number + 1).max(wall_time.as_millis() as u64);
-        self.0.push_back(Witness { boot: Boot { number, id, ..previous }, record_count });
-    }
-
-    /// A witness from before the remaining boots then refutes nothing, so a copied disk must keep them all.
-    pub fn remove_oldest_boots(&mut self) {
+        self.0.push_back(Witness { boot: Boot { number, id: rng.random(), ..previous }, record_count });
         self.0.drain(..self.0.len().saturating_sub(MAX_REMEMBERED_BOOT_COUNT));
+        self
     }
 
     pub fn get_current_boot(&self) -> Boot {
@@ -79,22 +68,14 @@ impl BootHistory {
         self.0.iter().any(|start| start.boot == boot)
     }
 
-    pub fn is_first_boot(&self) -> bool {
-        self.get_current_boot().number == 1
-    }
-
-    /// Returns true if `boot`, on this disk or on a copy of it, does not descend from the boot `first_number`, which
-    /// started a lineage.
-    pub fn is_outside_lineage(&self, boot: Boot, first_number: u64) -> bool {
-        let mut earlier = self.0.iter().map(|start| start.boot).take_while(|earlier| earlier.number < first_number);
-        boot.number < first_number || earlier.any(|earlier| earlier.get_lineage() == boot.get_lineage())
-    }
-
     /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.
     pub fn is_refuted_by(&self, witness: &Witness) -> bool {
         let oldest = self.0[0].boot;
-        if witness.boot.incarnation != oldest.incarnation || witness.boot.number < oldest.number {
+        if witness.boot.incarnation != oldest.incarnation {
             return false;
+        }
+        if witness.is_revoked() || witness.boot.number < oldest.number {
+            return witness.is_revoked();
         }
         let Some(position) = self.0.iter().rposition(|start| start.boot == witness.boot) else { return true };
         self.0.get(position + 1).is_some_and(|next_start| next_start.record_count < witness.record_count)

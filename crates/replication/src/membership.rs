@@ -9,12 +9,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::NodeId;
 
-/// Identifies the contents of a node's disk. An empty disk, or one that was found old, gets a new random value.
+/// Identifies the contents of a node's disk. An empty disk, or one that may have lost writes, gets a new random value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
-
-/// One disk of one node. A copy has the id of its original.
-pub(crate) type DiskId = (NodeId, Incarnation);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaId {
@@ -59,10 +56,6 @@ pub struct Membership {
 impl Membership {
     pub fn voters(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().filter(|member| member.is_voter).map(|member| member.id.node)
-    }
-
-    pub(crate) fn iter_voter_disks(&self) -> impl Iterator<Item = DiskId> {
-        self.members.iter().filter(|member| member.is_voter).map(|member| (member.id.node, member.incarnation))
     }
 
     pub fn learners(&self) -> impl Iterator<Item = NodeId> {

@@ -14,13 +14,9 @@ use crate::{
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
-    membership::DiskId,
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
-
-/// The disks that vote in the sender's membership, or in a later one in its log. A copied disk needs to have met them.
-pub(crate) type LoggedVoters = SmallVec<[DiskId; 3]>;
 
 /// An opaque message. It may be lost, duplicated, reordered or arbitrarily late.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,7 +186,6 @@ pub(crate) enum ReplicaMessage<'a> {
         term: u64,
         last: LogPosition,
         commit: LogPosition,
-        voters: LoggedVoters,
     },
     VoteReply {
         is_pre_vote: bool,
@@ -227,6 +222,8 @@ pub(crate) enum ReplicaMessage<'a> {
     /// A restarted replica asks where the recipient's log ends.
     SurveyRequest {
         boot_id: u64,
+        /// Where the sender's log ends, if it has just been reinstated.
+        rollback_position: Option<LogPosition>,
     },
     SurveyReply {
         boot_id: u64,
@@ -249,19 +246,11 @@ pub(crate) enum ReplicaMessage<'a> {
     FenceRejected {
         term: u64,
     },
-    /// From a copied replica that ignores its leader until all members have checked its disk.
-    MembershipRequest,
-    /// The latest membership that the sender has applied.
-    MembershipReply(Arc<Membership>),
 }
 
 impl<'a> ReplicaMessage<'a> {
-    /// `fence` and the voters are those of the sender.
-    pub fn from_raft(
-        message: &'a eraftpb::Message,
-        fence: Timestamp,
-        list_voters: impl FnOnce() -> LoggedVoters,
-    ) -> Self {
+    /// `fence` is that of the sender.
+    pub fn from_raft(message: &'a eraftpb::Message, fence: Timestamp) -> Self {
         let (term, index, commit_index) = (message.term, message.index, message.commit);
         let position = LogPosition { term: message.log_term, index };
         let commit = LogPosition { term: message.commit_term, index: commit_index };
@@ -280,7 +269,7 @@ impl<'a> ReplicaMessage<'a> {
             MessageType::MsgAppendResponse => Self::AppendAccepted { term, index, commit_index },
             kind @ (MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) => {
                 let is_pre_vote = kind == MessageType::MsgRequestPreVote;
-                Self::VoteRequest { is_pre_vote, term, last: position, commit, voters: list_voters() }
+                Self::VoteRequest { is_pre_vote, term, last: position, commit }
             }
             kind @ (MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse) => {
                 let is_pre_vote = kind == MessageType::MsgRequestPreVoteResponse;
@@ -341,6 +330,8 @@ impl<'a> ReplicaMessage<'a> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Heartbeat {
     pub boot: Boot,
+    /// The earlier incarnations whose replicas the sender hosts too, because the operator has accepted a rollback.
+    pub accepted_incarnations: Vec<Incarnation>,
     /// Orders the heartbeats of one boot.
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.
@@ -384,7 +375,6 @@ pub(crate) struct SnapshotHeader {
     /// `state.membership` can predate the recipient.
     pub recipient: GroupMember,
     pub state: AppliedState,
-    pub voters: LoggedVoters,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,21 +6,16 @@
 //!
 //! A node that is alive can still be degraded; see [`crate::degradation`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use vatline_model::{FailureDetector, NodeId, TimelineId};
+use vatline_model::{FailureDetector, NodeId};
 
 use crate::{
     GroupMember, Incarnation, Membership,
     degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
-    membership::DiskId,
     message::Heartbeat,
     record::StoredPeer,
 };
@@ -34,6 +29,8 @@ pub(crate) struct Peer {
     pub needs_record: bool,
     /// The boot that has answered this process's challenge.
     pub boot: Option<Boot>,
+    /// See [`Heartbeat::accepted_incarnations`].
+    pub accepted_incarnations: Vec<Incarnation>,
     pub challenge: u64,
     /// The peer's latest challenge.
     pub echo: u64,
@@ -67,6 +64,15 @@ impl Peer {
         } else if heartbeat.number <= self.heartbeat_number {
             return;
         }
+        if self.accepted_incarnations != heartbeat.accepted_incarnations {
+            self.accepted_incarnations.clone_from(&heartbeat.accepted_incarnations);
+            // The original of an accepted copy must not return as the same replicas.
+            let witnesses = self.stored.witnesses.iter_mut();
+            witnesses
+                .filter(|witness| heartbeat.accepted_incarnations.contains(&witness.boot.incarnation))
+                .for_each(Witness::revoke);
+            self.needs_record = true;
+        }
         self.heartbeat_number = heartbeat.number;
         self.echo = heartbeat.challenge;
         self.round_trip = heartbeat.clock.compute_round_trip(now);
@@ -77,6 +83,12 @@ impl Peer {
         self.is_disconnected = false;
         self.silent_tick_count = 0;
         self.witness_record_count(heartbeat.boot.id, heartbeat.record_count);
+    }
+
+    /// Ignores the peer until it has answered a heartbeat that makes its disk stale.
+    pub fn revoke_disk(&mut self, rng: &mut SmallRng) {
+        self.stored.witnesses.iter_mut().for_each(Witness::revoke);
+        (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
     }
 
     pub fn witness_record_count(&mut self, boot_id: u64, record_count: u64) {
@@ -90,39 +102,10 @@ impl Peer {
     }
 }
 
-/// What a disk has learned since it was found to be a copy.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CopyCheck {
-    /// The nodes that have had the chance to object.
-    pub met_nodes: BTreeSet<NodeId>,
-    /// The disks on which `met_nodes` had that chance. It is stored apart.
-    #[serde(skip)]
-    pub met_disks: Vec<DiskId>,
-    /// The timelines with the proof in `replica/copy_verification.rs`. It is stored apart.
-    #[serde(skip)]
-    pub verified_timelines: BTreeSet<TimelineId>,
-    /// See [`crate::Replicator::set_generations_at_copy`].
-    pub first_later_vat: Option<TimelineId>,
-    /// Indexed by timeline id, and empty without `first_later_vat`. It is stored apart, because `met_nodes` changes often.
-    #[serde(skip)]
-    pub generations: Vec<u64>,
-}
-
-impl CopyCheck {
-    /// Returns true if `generation` of `timeline` began after the copy was detected, when the original no longer ran.
-    fn is_later_generation(&self, timeline: TimelineId, generation: u64) -> bool {
-        self.first_later_vat.is_some_and(|first_vat| timeline >= first_vat)
-            || self.generations.get(timeline.0 as usize).is_some_and(|&at_copy| generation > at_copy)
-    }
-}
-
 pub(crate) struct Peers {
     own_node: NodeId,
     suspicion_tick_count: u32,
     peers: FxHashMap<NodeId, Peer>,
-    awaited_count: usize,
-    /// `None` unless this incarnation has ever been found to be a copy. See `replicator/copied_disk.rs`.
-    pub copy_check: Option<CopyCheck>,
     /// See [`crate::Replicator::set_registered_disk`].
     pub registered_disks: FxHashMap<NodeId, Incarnation>,
     pub detector: FailureDetector,
@@ -138,9 +121,7 @@ impl Peers {
         Self {
             own_node,
             suspicion_tick_count,
-            awaited_count: stored.values().filter(|stored| stored.is_awaited).count(),
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
-            copy_check: None,
             registered_disks: FxHashMap::default(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
@@ -245,70 +226,9 @@ impl Peers {
 
     /// Returns true if the node of `member` is known to run on another disk than the one that holds the replica.
     pub fn is_lost(&self, member: &GroupMember) -> bool {
-        self.get(member.id.node).and_then(|peer| peer.boot).is_some_and(|boot| boot.incarnation != member.incarnation)
-    }
-
-    /// Returns true if this node's disk is a copy, its original can have known `timeline`, and `node` has not had the
-    /// chance to object to it.
-    pub fn can_refute_copy(&self, node: NodeId, timeline: TimelineId) -> bool {
-        self.find_copy_check(node, timeline).is_some_and(|check| !check.met_nodes.contains(&node))
-    }
-
-    /// Like [`Self::can_refute_copy`], for the `disk` of a voter. Another disk of its node has not witnessed what the
-    /// original of this disk has sent to that voter.
-    pub fn can_disk_refute_copy(&self, disk: DiskId, timeline: TimelineId) -> bool {
-        if !self.is_copy_unverified(timeline) {
-            return self.can_refute_copy(disk.0, timeline);
-        }
-        self.find_copy_check(disk.0, timeline).is_some_and(|check| !check.met_disks.contains(&disk))
-    }
-
-    /// Returns true if this node's disk is a copy, and `timeline` is not in [`CopyCheck::verified_timelines`].
-    pub fn is_copy_unverified(&self, timeline: TimelineId) -> bool {
-        self.copy_check.as_ref().is_some_and(|check| !check.verified_timelines.contains(&timeline))
-    }
-
-    fn find_copy_check(&self, node: NodeId, timeline: TimelineId) -> Option<&CopyCheck> {
-        let check = self.copy_check.as_ref().filter(|_| node != self.own_node);
-        check.filter(|check| check.first_later_vat.is_none_or(|first_vat| timeline < first_vat))
-    }
-
-    /// Returns true if this node's disk is a copy, and its original can have run during `generation` of `timeline`.
-    pub fn can_original_know(&self, timeline: TimelineId, generation: u64) -> bool {
-        self.copy_check.as_ref().is_some_and(|check| !check.is_later_generation(timeline, generation))
-    }
-
-    /// Starts a handshake with each of `voters` that may know that the original of this disk has acted as `member`.
-    /// Returns true if there is one.
-    pub fn await_unmet_voters(&mut self, timeline: TimelineId, member: &GroupMember, voters: &[NodeId]) -> bool {
-        if !self.can_original_know(timeline, member.generation) {
-            return false;
-        }
-        let unmet_nodes: Vec<_> = voters.iter().copied().filter(|&node| self.can_refute_copy(node, timeline)).collect();
-        unmet_nodes.iter().for_each(|&node| self.start_handshake(node));
-        !unmet_nodes.is_empty()
-    }
-
-    /// Like [`Self::await_unmet_voters`], but each voter must have been met on its own disk. It guards votes and
-    /// acknowledgements.
-    pub fn await_unmet_disks(&mut self, timeline: TimelineId, voters: impl IntoIterator<Item = DiskId>) -> bool {
-        let unmet_disks: Vec<_> =
-            voters.into_iter().filter(|&disk| self.can_disk_refute_copy(disk, timeline)).collect();
-        unmet_disks.iter().for_each(|&(node, _)| self.start_handshake(node));
-        !unmet_disks.is_empty()
-    }
-
-    pub fn set_awaited(&mut self, node: NodeId, is_awaited: bool) {
-        if let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.stored.is_awaited != is_awaited) {
-            peer.stored.is_awaited = is_awaited;
-            peer.needs_record = true;
-            self.awaited_count = if is_awaited { self.awaited_count + 1 } else { self.awaited_count - 1 };
-        }
-    }
-
-    /// Returns true if this node's disk is a copy to which a member of `membership` could still object.
-    pub fn is_any_awaited(&self, membership: &Membership) -> bool {
-        let is_awaited = |member: &GroupMember| self.get(member.id.node).is_some_and(|peer| peer.stored.is_awaited);
-        self.awaited_count > 0 && membership.members.iter().any(is_awaited)
+        self.get(member.id.node).is_some_and(|peer| {
+            peer.boot.is_some_and(|boot| boot.incarnation != member.incarnation)
+                && !peer.accepted_incarnations.contains(&member.incarnation)
+        })
     }
 }

@@ -54,7 +54,7 @@ pub(crate) enum Record<'a> {
         key: Key,
         row: Row,
     },
-    /// Sets [`StoredNode::is_disk_copied`].
+    /// Sets [`StoredNode::is_disk_copied`]. Only releases up to 0.3.0 wrote it.
     DiskCopied(bool),
     /// Makes a hosted replica [`StoredReplica::Superseded`].
     Superseded {
@@ -65,6 +65,10 @@ pub(crate) enum Record<'a> {
     Receiving {
         timeline: TimelineId,
         image: Box<ReplicaImage>,
+    },
+    /// Hosts a [`StoredReplica::Refuted`] again, because the operator has accepted a rollback.
+    Reinstated {
+        timeline: TimelineId,
     },
 }
 
@@ -88,7 +92,7 @@ pub(crate) struct HardState {
 pub(crate) enum StoredReplica {
     Hosted(Box<ReplicaImage>),
     Removed(Tombstone),
-    /// A replica of an earlier incarnation, which only a salvage reads.
+    /// A replica of an earlier incarnation, which only a salvage reads, unless it is reinstated.
     Refuted(Box<ReplicaImage>),
     /// A removed replica of which no successor has confirmed a copy. Only a salvage reads it.
     Superseded(Tombstone, Box<ReplicaImage>),
@@ -166,7 +170,7 @@ impl ReplicaImage {
 pub(crate) struct StoredPeer {
     /// The latest witness of each recent incarnation of the peer, with the current one first.
     pub witnesses: SmallVec<[Witness; 1]>,
-    /// This node's disk is a copy, and the peer has not yet had the chance to object.
+    /// Unused. Releases up to 0.3.0 set it only together with [`StoredNode::is_disk_copied`].
     pub is_awaited: bool,
 }
 
@@ -175,6 +179,7 @@ pub(crate) struct StoredNode {
     pub history: BootHistory,
     pub record_count: u64,
     pub peers: BTreeMap<NodeId, StoredPeer>,
+    /// A release up to 0.3.0 has found the disk to be a copy, and some replica has not caught up since.
     pub is_disk_copied: bool,
 }
 

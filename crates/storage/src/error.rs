@@ -17,12 +17,6 @@ pub enum StorageError {
     /// Data that had been synced is missing or fails its checksum. The node must rejoin with an empty disk.
     #[error("damaged data in path={path:?}: {reason}")]
     Damaged { path: PathBuf, reason: String },
-    /// The log lacks synced records, which no other node has. Only the operator can accept their loss.
-    #[error(
-        "data_directory={path:?} lacks writes that no other node has: {reason}; start on the current data directory, or \
-         delete {witness_path:?} to accept the loss of its later commits"
-    )]
-    RolledBack { path: PathBuf, witness_path: PathBuf, reason: String },
     /// The requested records are no longer in the log. Read again from `first_retained`.
     #[error("log record sequence={sequence} was truncated: first_retained={first_retained}")]
     Truncated { sequence: LogSequence, first_retained: LogSequence },

@@ -157,10 +157,10 @@ fn other_node_or_cluster_is_refused_without_changes() {
 #[test]
 fn newer_format_is_refused_and_not_moved_aside() {
     let directory = create_sample();
-    let json = r#"{"format_version":3}"#;
+    let json = r#"{"format_version":4}"#;
     let contents = format!("{json}\n{:08x}\n", crc32fast::hash(json.as_bytes()));
     fs::write(directory.path().join("active/identity"), contents).unwrap();
-    assert!(matches!(open_directory(directory.path()), Err(StorageError::UnsupportedFormat { found: 3, .. })));
+    assert!(matches!(open_directory(directory.path()), Err(StorageError::UnsupportedFormat { found: 4, .. })));
     assert!(!directory.path().join("damaged-1").exists());
 }
 
@@ -182,7 +182,8 @@ fn backup_restored_over_the_original_is_a_copy() {
     let backup = copy_directory(directory.path());
     assert_eq!(get_condition(directory.path()), DiskCondition::Intact);
     copy_files(backup.path(), directory.path());
-    assert_eq!(get_condition(directory.path()), DiskCondition::Copied);
+    // The restored marker can get its former inode.
+    assert!(matches!(get_condition(directory.path()), DiskCondition::Copied | DiskCondition::AttributesChanged));
 }
 
 /// A power loss leaves each sector old or new. Any other change may have hit a write that was acknowledged.
@@ -208,7 +209,7 @@ fn corrupt_last_write_makes_the_directory_possibly_old_and_a_torn_one_does_not()
             for _ in 0..2 {
                 let DataDirectory { condition, log, .. } = open_directory(directory.path()).unwrap();
                 assert_eq!(log.get_handle().get_durable_sequence(), LogSequence(4));
-                assert_eq!(condition, if is_torn { DiskCondition::Intact } else { DiskCondition::Copied });
+                assert_eq!(condition, if is_torn { DiskCondition::Intact } else { DiskCondition::CorruptTail });
             }
         }
     }
@@ -327,18 +328,18 @@ fn directory_of_format_version_1_opens() {
     check_sample(&open_directory(copy.path()).unwrap()).unwrap();
 }
 
-/// Releases up to 0.2.0 refuse any version but 1.
+/// Releases up to 0.2.0 refuse any version but 1, and 0.3.0 any above 2.
 #[test]
 fn first_start_raises_the_format_version() {
     let copy = copy_directory(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"));
     drop(open_directory(copy.path()).unwrap());
     let identity = fs::read_to_string(copy.path().join("active/identity")).unwrap();
-    assert!(identity.starts_with(r#"{"format_version":2,"#), "{identity}");
+    assert!(identity.starts_with(r#"{"format_version":3,"#), "{identity}");
     check_sample(&open_directory(copy.path()).unwrap()).unwrap();
 }
 
 #[test]
-fn log_that_is_rolled_back_in_place_counts_as_a_copy_if_its_witness_remains() {
+fn log_that_is_rolled_back_in_place_is_reported_if_its_witness_remains() {
     for witness_contents in [None, Some(&[][..]), Some(&1_u64.to_le_bytes()[..])] {
         let directory = tempfile::tempdir().unwrap();
         let [path, witness_directory] = ["data", "witness"].map(|name| directory.path().join(name));
@@ -364,7 +365,7 @@ fn log_that_is_rolled_back_in_place_counts_as_a_copy_if_its_witness_remains() {
         if let Some(contents) = witness_contents {
             list_files(&witness_directory).for_each(|path| fs::write(path, contents).unwrap());
         }
-        let expected = if witness_contents.is_none() { DiskCondition::Copied } else { DiskCondition::Intact };
+        let expected = if witness_contents.is_none() { DiskCondition::RolledBack } else { DiskCondition::Intact };
         assert_eq!([(); 3].map(|()| append_record()), [expected; 3]);
         DataDirectory::clear_copy_flag(&path).unwrap();
         assert_eq!(append_record(), DiskCondition::Intact);

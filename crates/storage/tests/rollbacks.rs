@@ -46,12 +46,19 @@ impl WitnessedDirectory {
         self.take_snapshot()
     }
 
-    /// Returns the path of the witness.
-    fn assert_refused(&self) -> PathBuf {
-        match self.append_record() {
-            Err(StorageError::RolledBack { witness_path, .. }) => witness_path,
-            result => panic!("unexpected result={result:?}"),
-        }
+    /// Does what a node does whose rollback is not accepted.
+    #[track_caller]
+    fn assert_rolled_back(&self) {
+        assert_eq!(self.append_record().unwrap(), DiskCondition::RolledBack);
+        DataDirectory::clear_copy_flag(&self.path).unwrap();
+    }
+
+    fn accept_rollback(&self) {
+        let mut opened = DataDirectory::open(&self.path, &self.options).unwrap();
+        assert_eq!(opened.condition, DiskCondition::RolledBack);
+        DataDirectory::clear_copy_flag(&self.path).unwrap();
+        opened.log.get_handle().set_witness_suspended(false);
+        commit_record(&mut opened).unwrap();
     }
 
     fn read_boot_record(&self) -> Value {
@@ -85,30 +92,32 @@ fn start_on_an_older_snapshot_hides_no_other_rollback() {
         DataDirectory::clear_copy_flag(&directory.path).unwrap();
         condition
     };
-    assert_eq!(start_on_snapshot(&snapshots[0]), DiskCondition::Copied);
+    assert_eq!(start_on_snapshot(&snapshots[0]), DiskCondition::RolledBack);
     let branch_snapshot = directory.take_snapshot();
     assert_eq!(start_on_snapshot(&branch_snapshot), DiskCondition::Intact);
-    assert_eq!(start_on_snapshot(&branch_snapshot), DiskCondition::Copied);
-    assert_eq!(start_on_snapshot(&snapshots[3]), DiskCondition::Copied);
+    assert_eq!(start_on_snapshot(&branch_snapshot), DiskCondition::RolledBack);
+    assert_eq!(start_on_snapshot(&snapshots[3]), DiskCondition::RolledBack);
     assert_eq!(start_on_snapshot(&snapshots[5]), DiskCondition::Intact);
 }
 
 #[test]
-fn unreplicated_log_that_is_rolled_back_is_refused_until_its_witness_is_deleted() {
+fn unreplicated_log_that_is_rolled_back_changes_its_witness_only_once_it_is_accepted() {
     let directory = WitnessedDirectory::new(false);
     let [old_snapshot, current_snapshot] = [(); 2].map(|()| directory.append_and_take_snapshot());
     directory.restore_snapshot(&old_snapshot);
-    assert_eq!(directory.assert_refused(), directory.assert_refused());
+    directory.assert_rolled_back();
+    directory.restore_snapshot(&old_snapshot);
+    directory.assert_rolled_back();
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 
     directory.restore_snapshot(&old_snapshot);
-    fs::remove_file(directory.assert_refused()).unwrap();
+    directory.accept_rollback();
     assert_eq!([(); 2].map(|()| directory.append_record().unwrap()), [DiskCondition::Intact; 2]);
 }
 
 #[test]
-fn rollback_is_refused_only_if_the_witnessed_log_had_a_sole_replica() {
+fn rollback_is_reported_whether_or_not_the_log_has_a_sole_replica() {
     let directory = WitnessedDirectory::new(true);
     let set_unreplicated = |value| DataDirectory::set_unreplicated(&directory.path, value).unwrap();
     let replicated_snapshot = directory.append_and_take_snapshot();
@@ -116,24 +125,24 @@ fn rollback_is_refused_only_if_the_witnessed_log_had_a_sole_replica() {
     let unreplicated_snapshot = directory.append_and_take_snapshot();
     set_unreplicated(false);
     directory.restore_snapshot(&replicated_snapshot);
-    directory.assert_refused();
+    directory.assert_rolled_back();
 
     directory.restore_snapshot(&unreplicated_snapshot);
     directory.append_record().unwrap();
     set_unreplicated(true);
     directory.restore_snapshot(&unreplicated_snapshot);
-    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::RolledBack);
 }
 
 #[test]
-fn longer_log_is_refused_after_an_accepted_rollback_has_abandoned_it() {
+fn longer_log_is_reported_after_an_accepted_rollback_has_abandoned_it() {
     let directory = WitnessedDirectory::new(false);
     let [old_snapshot, .., abandoned_snapshot] = [(); 4].map(|()| directory.append_and_take_snapshot());
     directory.restore_snapshot(&old_snapshot);
-    fs::remove_file(directory.assert_refused()).unwrap();
+    directory.accept_rollback();
     let current_snapshot = directory.append_and_take_snapshot();
     directory.restore_snapshot(&abandoned_snapshot);
-    directory.assert_refused();
+    directory.assert_rolled_back();
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 }
@@ -155,8 +164,9 @@ fn read_only_witness_still_reveals_a_rollback() {
     let directory = WitnessedDirectory::new(false);
     let [old_snapshot, current_snapshot] = [(); 2].map(|()| directory.append_and_take_snapshot());
     directory.restore_snapshot(&old_snapshot);
-    fs::set_permissions(directory.assert_refused(), fs::Permissions::from_mode(0o444)).unwrap();
-    directory.assert_refused();
+    let witness = fs::read_dir(directory.options.witness_directory.as_ref().unwrap()).unwrap().next().unwrap().unwrap();
+    fs::set_permissions(witness.path(), fs::Permissions::from_mode(0o444)).unwrap();
+    directory.assert_rolled_back();
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 }
@@ -197,11 +207,11 @@ fn change_of_mode_before_the_last_sync_marks_no_copy_and_hides_none() {
     // After the last sync, it cannot be told from a restore of the data and the witness in place.
     reapply_permissions(&directory);
     run_with_change_of_mode(false);
-    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::AttributesChanged);
     run_with_change_of_mode(true);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 
     run_with_change_of_mode(false);
     directory.restore_snapshot(&old_snapshot);
-    assert_eq!(directory.append_record().unwrap(), DiskCondition::Copied);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::RolledBack);
 }

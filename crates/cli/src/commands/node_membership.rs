@@ -1,5 +1,6 @@
-//! `vatline node add`, `drain` and `set-address`.
+//! `vatline node add`, `drain`, `set-address` and `accept-rollback`.
 
+mod accept_rollback;
 mod record_transfer;
 
 use std::{
@@ -50,6 +51,7 @@ pub enum Command {
     Drain(DrainArguments),
     /// Write another address into the files of a node. It takes effect when the node starts with them.
     SetAddress(SetAddressArguments),
+    AcceptRollback(accept_rollback::Arguments),
 }
 
 #[derive(clap::Args)]
@@ -99,6 +101,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Add(arguments) => add_node(arguments).await,
         Command::Drain(arguments) => drain_node(arguments).await,
+        Command::AcceptRollback(arguments) => accept_rollback::run(arguments).await,
         Command::SetAddress(arguments) => set_address(arguments),
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use vatline_model::admin::directory::{
-    ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
+use vatline_model::admin::{
+    directory::{ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus},
+    replication::UNTRUSTED_DISK_REMEDY,
 };
 
 use crate::{
@@ -64,7 +65,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
             rows,
         )?;
     }
-    let loss_description = describe_lost_timelines(&status);
+    let loss_description = describe_lost_timelines(&status).or_else(|| describe_untrusted_disks(&status));
     if !status.contended_cells.is_empty() {
         let rows = status.contended_cells.into_iter().map(|cell| {
             vec![format!("{}/{}", cell.timeline, cell.object), cell.field, cell.transaction_count.to_string()]
@@ -85,9 +86,26 @@ fn describe_record(record: vatline_model::admin::record::RecordReport) -> String
     }
 }
 
-pub fn describe_lost_timelines(ClusterStatus { lost_timelines, .. }: &ClusterStatus) -> Option<String> {
-    (!lost_timelines.is_empty())
-        .then(|| format!("lost timelines: {}: {LOST_TIMELINES_MESSAGE}", format_list(lost_timelines, 12)))
+pub fn describe_lost_timelines(status: &ClusterStatus) -> Option<String> {
+    (!status.lost_timelines.is_empty()).then(|| {
+        let disks =
+            describe_untrusted_disks(status).map(|description| format!("\n\n{description}")).unwrap_or_default();
+        format!("lost timelines: {}: {LOST_TIMELINES_MESSAGE}{disks}", format_list(&status.lost_timelines, 12))
+    })
+}
+
+fn describe_untrusted_disks(status: &ClusterStatus) -> Option<String> {
+    let lines = format_withheld_votes(status);
+    (!lines.is_empty()).then(|| format!("{lines}{UNTRUSTED_DISK_REMEDY}"))
+}
+
+/// Returns one line for each node that withholds a vote.
+pub fn format_withheld_votes(status: &ClusterStatus) -> String {
+    let format_line = |node: &NodeStatus| {
+        let (id, count, disk) = (node.member.id, node.withheld_timelines.len(), node.disk?);
+        (count > 0).then(|| format!("Node {id} withholds its vote in {count} timeline(s). Its disk is {disk}.\n"))
+    };
+    status.nodes.iter().filter_map(format_line).collect()
 }
 
 fn build_node_row(node: &NodeStatus) -> Vec<String> {

@@ -10,6 +10,7 @@ mod compatibility;
 mod console_lines;
 mod deadlines;
 mod disk_errors;
+mod disk_state;
 mod founding;
 mod harness;
 mod http_api;

@@ -14,7 +14,7 @@ pub use registration::Registration;
 use rustc_hash::FxHashSet;
 use shedding::Shedder;
 use suspects::SuspectReporter;
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, admin::replication::DiskState};
 use vatline_replication::Replicator;
 
 use crate::{context::Context, exchanges::Exchanges, map::Assignment, message::Load};
@@ -25,6 +25,7 @@ pub struct Hosting {
     is_map_verified: bool,
     /// The timelines whose only replica is, or is about to be, on this node.
     sole_timelines: FxHashSet<TimelineId>,
+    was_disk_trusted: bool,
     pub mover: Mover,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
@@ -39,6 +40,7 @@ impl Hosting {
             registration,
             is_map_verified: false,
             sole_timelines: FxHashSet::default(),
+            was_disk_trusted: true,
             mover,
             leadership_return,
             shedder,
@@ -53,6 +55,11 @@ impl Hosting {
         if !std::mem::replace(&mut self.is_map_verified, true) {
             context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
         }
+    }
+
+    pub fn handle_map_discarded(&mut self) {
+        self.is_map_verified = false;
+        (self.sole_timelines, self.mover, self.leadership_return) = Default::default();
     }
 
     pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
@@ -71,8 +78,7 @@ impl Hosting {
     pub fn list_missing_timelines(&self, context: &Context, replicator: &Replicator) -> Vec<TimelineId> {
         let assignments = context.map.assignments().filter(|_| self.is_map_verified);
         let assigned = assignments.filter(|(_, assignment)| assignment.hosts().contains(&context.node_id));
-        let is_missing = |&id: &TimelineId| replicator.is_replica_missing(id) || replicator.is_unverifiable_copy(id);
-        assigned.map(|(timeline, _)| timeline).filter(is_missing).collect()
+        assigned.map(|(timeline, _)| timeline).filter(|&timeline| replicator.is_replica_missing(timeline)).collect()
     }
 
     /// Called when the assignment of `timeline` has changed.
@@ -114,6 +120,11 @@ impl Hosting {
         replicator: &mut Replicator,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
+        let is_disk_trusted = replicator.get_disk_state() == DiskState::Trusted;
+        if !std::mem::replace(&mut self.was_disk_trusted, is_disk_trusted) && is_disk_trusted {
+            // An accepted disk can be a founder of timelines that have not started.
+            context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
+        }
         self.registration.tick(context, exchanges, replicator, self.is_map_verified);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
         if registration::find_own_disks(context, replicator).is_some() {

@@ -28,8 +28,6 @@ pub struct Registration {
     stored_coverage: (Incarnation, Option<TimelineId>),
     next_recovery_check: Duration,
     call: Option<ExchangeId>,
-    /// Fetches the current map for [`Replicator::set_generations_at_copy`].
-    synchronization: Option<ExchangeId>,
 }
 
 impl Registration {
@@ -57,7 +55,7 @@ impl Registration {
         }
         let encoded = postcard::to_stdvec(&stored_coverage).expect("ids are serializable");
         replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
-        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None, synchronization: None })
+        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None })
     }
 
     /// Follows every change of the map.
@@ -76,12 +74,6 @@ impl Registration {
         replicator: &mut Replicator,
         is_map_verified: bool,
     ) {
-        if exchanges.poll_call(context, &mut self.synchronization).is_some_and(|reply| reply.is_ok()) {
-            let generations = context.map.assignments().map(|(_, assignment)| assignment.generation().0);
-            replicator.set_generations_at_copy(generations.collect());
-        } else if self.synchronization.is_none() && replicator.needs_first_vat_after_copy() {
-            self.synchronization = Some(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT));
-        }
         exchanges.poll_call(context, &mut self.call);
         if self.call.is_some() {
             return;

@@ -77,8 +77,6 @@ impl Leader {
                     has_kept_replicas,
                 );
             }
-            // The sender repeats it while the map has it as recovering.
-            Command::FinishRecovery(_) if !self.loss_check.can_finish_recovery(&self.map, sender) => {}
             Command::FinishRecovery(incarnation) => finish_recovery(&mut self.map, sender, incarnation),
             Command::GrantSpares { requested_replica_count, count } => {
                 return self.grant_spares(context, requested_replica_count, count as usize);

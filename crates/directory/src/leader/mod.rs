@@ -12,7 +12,6 @@
 mod commands;
 mod disks;
 mod health;
-mod loss_check;
 mod moves;
 mod repeats;
 mod spares;
@@ -20,7 +19,6 @@ mod spares;
 use std::{collections::BTreeMap, time::Duration};
 
 use health::Health;
-use loss_check::LossCheck;
 use spares::Spares;
 pub use spares::encode_free_spare;
 use vatline_model::{
@@ -30,7 +28,6 @@ use vatline_model::{
 
 use crate::{
     context::Context,
-    exchanges::Exchanges,
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
@@ -55,7 +52,6 @@ pub struct Leader {
     map: ClusterMap,
     spares: Spares,
     health: Health,
-    pub loss_check: LossCheck,
     /// Replies to the commands that arrived since the last proposal.
     replies: Replies,
     proposal: Option<Proposal>,
@@ -84,6 +80,13 @@ impl Leader {
             map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));
             Spares::found(&map)
         } else {
+            // After an accepted rollback, the nodes can have a later map than the rows, and have acted on it.
+            let later_records: Vec<_> = context.map.get_records_after(map.version()).collect();
+            for (key, record) in &later_records {
+                timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(record));
+            }
+            map.apply_records(later_records.into_iter().map(|(_, record)| record))
+                .expect("this node has applied the records");
             // Releases up to 0.2.0 could leave a timeline's majority in one failure domain.
             plan_domain_moves(&mut map);
             Spares::load(context, &map, timelines)
@@ -93,7 +96,6 @@ impl Leader {
             map,
             spares,
             health,
-            loss_check: LossCheck::default(),
             replies: Replies::new(),
             proposal: None,
             next_version_time: context.now,
@@ -113,8 +115,7 @@ impl Leader {
         command: Command,
     ) {
         let is_proposed = self.proposal.as_ref().is_some_and(|proposal| proposal.replies.contains_key(&(sender, id)));
-        let is_paused = matches!(command, Command::GrantSpares { .. })
-            && (context.now < self.grants_paused_until || self.loss_check.is_pending(&self.map));
+        let is_paused = matches!(command, Command::GrantSpares { .. }) && context.now < self.grants_paused_until;
         if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
             let writes_rows = matches!(
                 command,
@@ -150,11 +151,10 @@ impl Leader {
         self.proposal.as_ref().filter(|proposal| proposal.is_committed).map(|proposal| &proposal.delta)
     }
 
-    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &mut impl Timelines) {
+    pub fn tick(&mut self, context: &mut Context, timelines: &mut impl Timelines) {
         if let Some(proposal) = self.proposal.take_if(|proposal| proposal.is_committed) {
             self.publish_proposal(context, timelines, proposal);
         }
-        self.loss_check.tick(context, exchanges, timelines, &mut self.map);
         let dead_nodes = self.health.tick(context, &self.map);
         if !dead_nodes.is_empty() {
             tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");

@@ -4,7 +4,7 @@
 //! found that timeline, and no other disk can found it a second time.
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
+use vatline_model::{NodeId, TimelineId};
 use vatline_replication::Incarnation;
 
 use super::{ClusterMap, get_majority};
@@ -16,8 +16,7 @@ pub struct NodeDisks {
     pub registrations: Vec<(TimelineId, Incarnation)>,
     /// No disk but the current one can have hosted this vat or a later one.
     pub first_covered_vat: TimelineId,
-    /// The current disk has replaced another, and still lacks some of the node's replicas. Or it is a copy that the
-    /// return of a missing disk could refute; see `leader/loss_check.rs`.
+    /// The current disk has replaced another, and still lacks some of the node's replicas.
     pub is_recovering: bool,
 }
 
@@ -35,13 +34,6 @@ impl ClusterMap {
             registration.map(|&(_, incarnation)| incarnation)
         };
         nodes.iter().map(find_disk).collect()
-    }
-
-    /// Iterates over the members that have registered a disk, each with its latest.
-    pub fn iter_current_disks(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
-        let members = self.members().filter(|membership| membership.state != MemberState::Removed);
-        let nodes = members.map(|membership| membership.member.id);
-        nodes.filter_map(|node| Some((node, self.get_disks(node)?.registrations.last()?.1)))
     }
 
     /// See [`NodeDisks::is_recovering`].

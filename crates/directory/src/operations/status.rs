@@ -97,6 +97,8 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             version: answer.map(|answer| answer.version.clone()),
             leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
             degradation: answer.and_then(|answer| answer.degradation),
+            disk: answer.map(|answer| answer.disk),
+            withheld_timelines: answer.map(|answer| answer.withheld_timelines.clone()).unwrap_or_default(),
             deploy: answer.map(|answer| answer.deploy),
             transactions: answer.map(|answer| answer.transactions.clone()),
             record: answer.map(|answer| answer.record),

@@ -46,6 +46,15 @@ fn return_disks(cluster: &mut Cluster, nodes: &[NodeId], disks: Vec<DiskImage>) 
     cluster.wait_until_healthy(60 * SECOND);
 }
 
+fn accept_rollback(cluster: &mut Cluster, absent_nodes: &[NodeId]) {
+    cluster.run_for(5 * SECOND);
+    for node in cluster.get_running_nodes() {
+        cluster
+            .wait_until(SECOND, |cluster| cluster.get_process(node).replicator.accept_rollback(absent_nodes).is_ok());
+    }
+    cluster.run_for(5 * SECOND);
+}
+
 #[test]
 fn vats_that_were_created_while_disks_were_missing_survive_their_return() {
     for (count, vat_count) in [(2, 1), (3, 1), (2, 60), (3, 60)] {
@@ -335,7 +344,60 @@ fn empty_disk_does_not_confirm_a_copy_with_unreplicated_vats() {
             cluster.run_for(10 * SECOND);
             assert!(!cluster.get_process(copied_node).replicator.replicas().any(|status| status.is_leader));
         }
-        return_disks(&mut cluster, &[other_node], vec![disk]);
+        cluster.crash_node(other_node);
+        cluster.restore_disk(other_node, disk);
+        cluster.start_node(other_node);
+        accept_rollback(&mut cluster, &[]);
+        cluster.wait_until_healthy(60 * SECOND);
         cluster.check_vats(&vats);
+    }
+}
+
+#[test]
+fn rolled_back_directory_continues_from_the_latest_map() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.run_for(5 * SECOND);
+    let node = cluster.get_replicas(TimelineId::DIRECTORY)[0];
+    let old_disk = cluster.save_disk(node);
+    let mut vats = cluster.create_vats(node, 60, None);
+    vats.retain(|&vat| cluster.get_replicas(vat) != [node]);
+    cluster.run_for(SECOND);
+    cluster.crash_node(node);
+    cluster.restore_disk(node, old_disk);
+    cluster.start_node_on_copy(node);
+    accept_rollback(&mut cluster, &[]);
+    cluster.wait_until_healthy(60 * SECOND);
+    vats.extend(cluster.create_vats(node, 60, None));
+    cluster.check_vats(&vats);
+}
+
+#[test]
+fn node_that_missed_a_rollback_discards_its_later_map() {
+    for seed in 0..4 {
+        let (mut cluster, nodes) = (Cluster::start(3, seed), [1, 2, 3].map(NodeId));
+        let mut vats = cluster.create_vats(nodes[0], 5, None);
+        cluster.run_for(5 * SECOND);
+        let (old_disks, timeline_count) =
+            (nodes.map(|node| cluster.save_disk(node)), cluster.get_status().timeline_count);
+        (0..20).for_each(|_| drop(cluster.create_vats(nodes[0], 20, None)));
+        crash_nodes(&mut cluster, &nodes);
+        for (&node, disk) in nodes[..2].iter().zip(old_disks) {
+            cluster.restore_disk(node, disk);
+            cluster.start_node_on_copy(node);
+        }
+        accept_rollback(&mut cluster, &nodes[2..]);
+        cluster.start_node(nodes[2]);
+        cluster.run_for(5 * SECOND);
+        cluster.wait_until_healthy(60 * SECOND);
+        for node in nodes {
+            assert_eq!(cluster.get_process(node).directory.get_report().timeline_count, u64::from(timeline_count));
+        }
+        vats.extend(cluster.create_vats(nodes[2], 60, None));
+        cluster.wait_until_healthy(60 * SECOND);
+        cluster.crash_node(nodes[0]);
+        cluster.run_for(5 * SECOND);
+        for vat in vats {
+            assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
+        }
     }
 }

@@ -12,7 +12,7 @@ use vatline_model::{
     *,
 };
 use vatline_replication::Replicator;
-use vatline_storage::{LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
+use vatline_storage::{DiskCondition, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -105,14 +105,14 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, node: NodeId) {
-        self.start_process(node, false);
+        self.start_process(node, DiskCondition::Intact);
     }
 
     pub fn start_node_on_copy(&mut self, node: NodeId) {
-        self.start_process(node, true);
+        self.start_process(node, DiskCondition::Copied);
     }
 
-    fn start_process(&mut self, node: NodeId, is_disk_copied: bool) {
+    fn start_process(&mut self, node: NodeId, disk_condition: DiskCondition) {
         let now = self.now();
         let machine = self.machines.entry(node).or_insert_with(|| Machine {
             disk: SimulatedDisk::new(self.rng.random()),
@@ -124,7 +124,7 @@ impl Cluster {
         let options = LogOptions::for_simulation(node.0.into());
         let writer = open_log(machine.disk.share(), options, machine.store.get_log_start().unwrap()).unwrap();
         let config =
-            vatline_replication::Config { is_disk_copied, ..vatline_replication::Config::new(node, self.rng.random()) };
+            vatline_replication::Config { disk_condition, ..vatline_replication::Config::new(node, self.rng.random()) };
         let mut replicator = Replicator::open(now, config, machine.store.clone(), &writer.get_handle()).unwrap();
         if self.permit_holders.contains(&node) {
             replicator.cover_directory();

@@ -12,9 +12,8 @@ use crate::{ClassId, Degradation, DeployNumber, NodeId, Reference, TimelineId, T
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
 
 /// Explains [`ClusterStatus::lost_timelines`], and names the remedies.
-pub const LOST_TIMELINES_MESSAGE: &str = "the data directories of most replicas of a timeline are missing or damaged, \
-    or are copies that only those could verify, \
-    and it is not created again, because it may have committed calls. If the files still exist, for example on a \
+pub const LOST_TIMELINES_MESSAGE: &str = "the data directories of most replicas of a timeline are missing, damaged \
+    or not trusted, and it is not created again, because it may have committed calls. If the files still exist, for example on a \
     volume that is not mounted, stop those nodes, put their data directories back and start them. Otherwise restore a \
     backup with `vatline restore`, or create an empty cluster in a new --cluster directory";
 
@@ -172,7 +171,7 @@ pub struct ClusterStatus {
     pub unavailable_timelines: Vec<TimelineId>,
     /// Timelines with fewer working replicas than they should have, including the unavailable ones.
     pub under_replicated_timelines: Vec<TimelineId>,
-    /// The unavailable timelines of which a majority of the nodes run without a replica, or with an unverifiable copy.
+    /// The unavailable timelines of which a majority of the nodes run without a replica, or withhold it.
     #[serde(default)]
     pub lost_timelines: Vec<TimelineId>,
     pub prepared_count: u64,
@@ -202,11 +201,15 @@ pub struct NodeStatus {
     /// If the node is unreachable, the timelines that have a replica on it.
     #[serde(default)]
     pub affected_timelines: Vec<TimelineId>,
+    /// The timelines in which the node does not vote, because its `disk` is not trusted.
+    #[serde(default)]
+    pub withheld_timelines: Vec<TimelineId>,
     /// The remaining fields are `None` if the node is unreachable.
     pub leader_count: Option<u32>,
     /// The release of the node's binary.
     pub version: Option<String>,
     pub degradation: Option<Degradation>,
+    pub disk: Option<super::replication::DiskState>,
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
     pub record: Option<super::record::RecordReport>,

@@ -21,6 +21,12 @@ pub enum AdminRequest {
     },
     Directory(directory::DirectoryRequest),
     Replication(replication::ReplicationRequest),
+    /// Trusts the node's disk as it is, so that its withheld replicas vote again. The disks of `absent_nodes` may have
+    /// commits that are thereby abandoned, so they become stale when they return. Send it to every other node, trusted or
+    /// not. Answered with `null`.
+    AcceptRollback {
+        absent_nodes: Vec<crate::NodeId>,
+    },
     Transaction(transaction::TransactionRequest),
     /// Answered with the counters and gauges of every layer of the receiving node.
     GetNodeReport,

@@ -1,5 +1,7 @@
 //! Operator requests about the replicas of the receiving node.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{ErrorCode, LeaderStatus, NodeId, TimelineId, Timestamp};
@@ -11,6 +13,60 @@ pub enum ReplicationRequest {
     DescribeReplica { timeline: TimelineId },
     /// Answered with a [`TurnPage`] of at most `limit` turns. `from_index` defaults to the oldest retained turn.
     ReadTurns { timeline: TimelineId, from_index: Option<u64>, limit: u32 },
+}
+
+pub const UNTRUSTED_DISK_REMEDY: &str = "Such a replica keeps its data, and votes again when it has caught up from a \
+    trusted majority. If a timeline has none, start its other nodes, put the current data directory back, or run \
+    `vatline node accept-rollback`, which loses the commits that no running node has";
+
+/// Whether the replicas that a node found on its disk may vote. The order of the variants, also of the reasons, is part of
+/// the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskState {
+    #[default]
+    Trusted,
+    /// The disk may lack synced writes.
+    Unverified(UnverifiedReason),
+    /// The disk is known not to be current.
+    Stale(StaleReason),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnverifiedReason {
+    Copied,
+    AttributesChanged,
+    CorruptTail,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StaleReason {
+    LogWitness,
+    Peer(NodeId),
+    MissedRollback,
+}
+
+impl fmt::Display for DiskState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let description = match self {
+            Self::Trusted => "trusted",
+            Self::Unverified(UnverifiedReason::Copied) => {
+                "unverified: the data directory is a copy that may lack commits"
+            }
+            Self::Unverified(UnverifiedReason::AttributesChanged) => {
+                "unverified: the files changed owner or mode while the node was stopped, or were restored in place"
+            }
+            Self::Unverified(UnverifiedReason::CorruptTail) => {
+                "unverified: the last write of the log was corrupt, and may have been acknowledged"
+            }
+            Self::Stale(StaleReason::LogWitness) => "stale: the log lacks writes that its witness has recorded",
+            Self::Stale(StaleReason::Peer(node)) => &format!("stale: the log lacks writes that node={node} has seen"),
+            Self::Stale(StaleReason::MissedRollback) => "stale: a rollback was accepted while the node was unreachable",
+        };
+        formatter.write_str(description)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -56,8 +56,6 @@ impl Replica {
             && membership.is_voter(self.member.id)
             && !context.is_stopping
             && !context.is_disk_stalled
-            && !self.is_awaiting_member(context)
-            && !self.has_unmet_voter(context)
             && self.has_quorum(context)
             && self.can_support_log(context, self.get_last_position())
     }
@@ -177,7 +175,6 @@ impl Replica {
 
     /// Checks that this replica's leader still leads, or looks for one, and that the replica is still a member.
     pub fn send_inquiry(&self, context: &mut Context) {
-        self.request_membership(context);
         let leader = self.get_live_leader(context);
         let inquiry = ReplicaMessage::Inquiry { term: self.raft.term, is_leaderless: leader.is_none() };
         match leader {

@@ -8,10 +8,8 @@
 //!   know to be committed, also after a restart.
 
 mod confirmation;
-mod copy_verification;
 mod election;
 mod leader;
-mod leader_check;
 mod proposals;
 mod reconfiguration;
 mod replay;
@@ -88,14 +86,6 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
-    /// The answers for `copy_verification.rs`.
-    verification_survey: Option<Box<survey::Survey>>,
-    /// A committed membership that another replica has reported. It only decides which members are awaited.
-    reported_membership: Option<Arc<Membership>>,
-    /// The Raft id of the last replica that has passed the check in `leader_check.rs`.
-    checked_leader_id: u64,
-    /// The replicas that have reported a membership from after this disk was found to be a copy.
-    exempt_candidates: Vec<ReplicaId>,
 }
 
 impl Replica {
@@ -104,9 +94,6 @@ impl Replica {
         let mut log = EntryLog::new(run);
         while log.apply_next_payload(commit_index).is_some() {}
         context.peers.watch_membership(&log.applied.membership);
-        if context.peers.is_copy_unverified(timeline) {
-            context.queues.unverified_copies.push_back(timeline);
-        }
         let config = raft::Config {
             id: member.id.to_raft_id(),
             // A range of one value makes the only random number that `raft` draws a constant.
@@ -139,10 +126,6 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
-            verification_survey: None,
-            reported_membership: None,
-            checked_leader_id: raft::INVALID_ID,
-            exempt_candidates: Vec::new(),
         })
     }
 
@@ -232,14 +215,6 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
-        if self.is_awaiting_member(context)
-            && !matches!(message, ReplicaMessage::SurveyRequest { .. } | ReplicaMessage::MembershipReply(_))
-        {
-            return;
-        }
-        if self.await_leader_check(context, sender, &message) {
-            return;
-        }
         let is_for_raft = match &message {
             &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
                 // The leader retransmits what a backlogged follower drops. Transactions hold their memory until
@@ -279,11 +254,9 @@ impl Replica {
                 }
                 false
             }
-            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, ref voters, .. } => {
+            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
                 (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
-                    && (term < self.raft.term
-                        || (self.can_support_log(context, last)
-                            && !self.await_candidate_check(context, sender, voters)))
+                    && (term < self.raft.term || self.can_support_log(context, last))
             }
             &ReplicaMessage::VoteReply { fence, .. } => {
                 self.fence = self.fence.max(fence);
@@ -297,14 +270,7 @@ impl Replica {
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } => false,
-            ReplicaMessage::MembershipRequest => {
-                return self.send_message(context, sender, ReplicaMessage::MembershipReply(self.membership().clone()));
-            }
-            ReplicaMessage::MembershipReply(membership) => {
-                self.handle_membership_reply(membership);
-                return self.check_leader(context, sender, membership);
-            }
-            &ReplicaMessage::SurveyRequest { boot_id } => {
+            &ReplicaMessage::SurveyRequest { boot_id, .. } => {
                 self.send_message(
                     context,
                     sender,
@@ -315,7 +281,6 @@ impl Replica {
             &ReplicaMessage::SurveyReply { boot_id, last, fence } => {
                 self.fence = self.fence.max(fence);
                 if boot_id == context.outbox.boot_id {
-                    self.record_verification_answer(sender, last);
                     self.handle_survey_reply(context, sender, last);
                 }
                 false
@@ -426,7 +391,7 @@ impl Replica {
             self.send_message(
                 context,
                 ReplicaId::from_raft_id(message.to),
-                ReplicaMessage::from_raft(&message, self.fence, || self.list_logged_voters()),
+                ReplicaMessage::from_raft(&message, self.fence),
             );
         }
         self.raft.msgs = messages;

@@ -27,7 +27,7 @@ impl Replica {
             membership.is_voter(own_id) && others.all(|member| !member.is_voter)
         };
         // The incarnation that is known of a suspected node can be older than that of the member.
-        if !has_no_other_voter(membership) || context.peers.is_suspected(partner.node) || context.is_disk_copied {
+        if !has_no_other_voter(membership) || context.peers.is_suspected(partner.node) {
             return None;
         }
         Some((partner, self.find_pending_membership(|next| !has_no_other_voter(next))))

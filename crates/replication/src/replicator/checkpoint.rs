@@ -209,7 +209,7 @@ impl Replicator {
             history: self.boot_history.clone(),
             record_count: context.outbox.record_count,
             peers: context.peers.iter().map(|(node, peer)| (node, peer.stored.clone())).collect(),
-            is_disk_copied: context.is_disk_copied,
+            is_disk_copied: false,
         }));
         job.checkpoint.log_start = context.outbox.last_sequence().next();
         context.outbox.checkpointing_bytes = mem::take(&mut context.outbox.bytes_since_checkpoint);

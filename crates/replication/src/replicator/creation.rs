@@ -50,19 +50,10 @@ struct Creation {
 
 impl Creation {
     /// Returns true if enough `members` have confirmed that they have no replica.
-    fn is_confirmed(&self, context: &Context, timeline: TimelineId) -> bool {
+    fn is_confirmed(&self, context: &Context) -> bool {
         let mut unconfirmed = self.members.iter().filter(|member| self.unconfirmed_nodes.contains(&member.id.node));
         2 * self.unconfirmed_nodes.len() < self.nodes.len()
             && unconfirmed.all(|member| self.founding_disks.is_some() && !context.is_available(member))
-            && !self.awaits_copy_check(context, timeline)
-    }
-
-    /// Returns true if this disk is a copy, and a founder may know that its original has had the replica.
-    fn awaits_copy_check(&self, context: &Context, timeline: TimelineId) -> bool {
-        self.nodes.iter().enumerate().any(|(index, &node)| match &self.founding_disks {
-            Some(disks) => context.peers.can_disk_refute_copy((node, disks[index]), timeline),
-            None => context.peers.can_refute_copy(node, timeline),
-        })
     }
 }
 
@@ -135,7 +126,7 @@ impl Creations {
 }
 
 impl Replicator {
-    /// Returns the identity of this disk. It changes when the disk turns out to be old, and then covers nothing.
+    /// Returns the identity of this disk. It changes when the disk is distrusted, and then covers nothing.
     pub fn get_incarnation(&self) -> Incarnation {
         self.boot_history.get_current_boot().incarnation
     }
@@ -174,12 +165,6 @@ impl Replicator {
     /// the timeline has committed nothing.
     pub fn is_uncreated(&self, timeline: TimelineId) -> bool {
         self.context.is_ready
-            && !self.context.is_disk_copied
-            && !self
-                .creations
-                .pending
-                .get(&timeline)
-                .is_some_and(|creation| creation.awaits_copy_check(&self.context, timeline))
             && !self.has_hosted(timeline)
             && self.creations.coverage.covers_timeline(timeline) == Some(true)
     }
@@ -202,7 +187,7 @@ impl Replicator {
         assert!(timeline.0 < SECOND_SLOT_OFFSET - 1, "timeline={timeline} is reserved");
         let own_node = self.context.config.node;
         let Some(own_index) = nodes.iter().position(|node| *node == own_node) else { return };
-        let is_founding_disk = founding_disks.as_ref().is_none_or(|disks| disks[own_index] == self.get_incarnation());
+        let is_founding_disk = founding_disks.as_ref().is_none_or(|disks| self.is_own_incarnation(disks[own_index]));
         if is_founding_disk && !self.has_hosted(timeline) {
             self.context.peers.watch_nodes(nodes.iter().copied());
             self.creations.pending.entry(timeline).or_insert_with(|| Creation {
@@ -220,7 +205,9 @@ impl Replicator {
     }
 
     fn has_hosted(&self, timeline: TimelineId) -> bool {
-        self.replicas.contains_key(&timeline) || self.tombstones.contains_key(&timeline)
+        self.replicas.contains_key(&timeline)
+            || self.tombstones.contains_key(&timeline)
+            || (!self.disk.accepted_incarnations().is_empty() && self.disk.has_removed(timeline, 0))
     }
 
     pub(super) fn flush_creations(&mut self) {
@@ -255,7 +242,7 @@ impl Replicator {
             }
             creation.delay_tick_count = 1;
             creation.unconfirmed_nodes.iter().for_each(|node| probed.entry(*node).or_default().push(timeline));
-            confirmed.extend(creation.is_confirmed(&self.context, timeline).then_some(timeline));
+            confirmed.extend(creation.is_confirmed(&self.context).then_some(timeline));
         }
         for (node, timelines) in probed {
             self.context.outbox.send_message(node, NodeMessage::CreationProbe { probe, timelines });
@@ -298,16 +285,21 @@ impl Replicator {
         }
         // The replicas of an existing timeline send this node an `InitialMembership` or a snapshot.
         existing.iter().for_each(|timeline| self.creations.cancel(*timeline));
+        let accepted =
+            self.context.peers.get(sender).map(|peer| peer.accepted_incarnations.clone()).unwrap_or_default();
         for &(timeline, is_covered) in absent {
             let Some(creation) = self.creations.pending.get_mut(&timeline) else { continue };
-            let is_sender = |member: &GroupMember| (member.id.node, member.incarnation) == (sender, incarnation);
+            let is_sender = |member: &GroupMember| {
+                member.id.node == sender
+                    && (member.incarnation == incarnation || accepted.contains(&member.incarnation))
+            };
             if probe.number >= creation.first_probe_number
                 && creation.members.iter().any(is_sender)
                 && creation.unconfirmed_nodes.contains(&sender)
             {
                 creation.covering_count += usize::from(is_covered);
                 creation.unconfirmed_nodes.retain(|node| *node != sender);
-                if creation.is_confirmed(&self.context, timeline) {
+                if creation.is_confirmed(&self.context) {
                     self.complete_creation(timeline);
                 }
             }
@@ -334,7 +326,7 @@ impl Replicator {
 
     pub(super) fn create_initial_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>) {
         let Some(&member) = membership.find_member(self.context.config.node) else { return };
-        if !self.has_hosted(timeline) && self.can_host(timeline, &member, &membership) {
+        if !self.has_hosted(timeline) && self.can_host(timeline, &member) {
             // A founder that comes after a change of membership only votes, until it has received a snapshot.
             let is_empty = membership.version == 0 && !self.refuted_replicas.contains_key(&timeline);
             let row_slot = if is_empty { RowSlot::First } else { RowSlot::None };
@@ -346,13 +338,11 @@ impl Replicator {
     }
 
     /// Returns true if `member` belongs on this disk, and has not been removed from it or superseded on it.
-    pub(super) fn can_host(&mut self, timeline: TimelineId, member: &GroupMember, membership: &Membership) -> bool {
+    pub(super) fn can_host(&self, timeline: TimelineId, member: &GroupMember) -> bool {
         member.id.node == self.context.config.node
-            && member.incarnation == self.boot_history.get_current_boot().incarnation
+            && self.is_trusted_as(timeline, member)
             && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)
             && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id.serial <= member.id.serial)
-            && !self.context.peers.is_any_awaited(membership)
-            && !self.may_have_lost_voter(timeline, member, &membership.voters().collect::<SmallVec<[_; 6]>>())
     }
 
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.

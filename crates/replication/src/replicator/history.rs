@@ -100,7 +100,7 @@ impl Replicator {
     /// witness of another disk or of a forgotten boot.
     pub fn is_rolled_back(&self, witness: &LogWitness) -> Option<bool> {
         let Ok(witness) = postcard::from_bytes(&witness.0) else { return Some(true) };
-        let is_refuted = self.is_refuted_by(&witness);
+        let is_refuted = self.boot_history.is_refuted_by(&witness);
         (is_refuted || self.boot_history.contains_boot(witness.boot)).then_some(is_refuted)
     }
 

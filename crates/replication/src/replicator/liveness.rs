@@ -7,10 +7,9 @@ use std::{borrow::Cow, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
 
-use super::{Replicator, copied_disk::VerificationPass, disk_check::DiskCheck};
+use super::{Replicator, readiness::Consultation};
 use crate::{
     cluster_clock::ClusterClock,
-    identity::BootHistory,
     message::{Heartbeat, NodeMessage},
     record::{FORMAT_VERSION, Record},
     replica::{Access, Replica},
@@ -28,10 +27,7 @@ pub(super) struct Liveness {
     pub clock: ClusterClock,
     /// The other member of a cluster of two. They share no timeline, and exchange heartbeats to compare their clocks.
     pub clock_peer: Option<NodeId>,
-    pub disk_check: DiskCheck,
-    /// For how many ticks the disk has been a copy that has not caught up.
-    pub copy_tick_count: u32,
-    pub verification_pass: VerificationPass,
+    pub consultation: Consultation,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -62,6 +58,7 @@ impl Replicator {
         self.liveness.heartbeat_count += 1;
         let heartbeat = Heartbeat {
             boot: self.boot_history.get_current_boot(),
+            accepted_incarnations: self.disk.accepted_incarnations().to_vec(),
             number: self.liveness.heartbeat_count,
             challenge: peer.challenge,
             echo: echo.unwrap_or(peer.echo),
@@ -90,12 +87,7 @@ impl Replicator {
     }
 
     pub(super) fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: &Heartbeat) {
-        if let Some(witness) = heartbeat.witnesses.iter().find(|witness| self.is_refuted_by(witness)) {
-            tracing::error!(peer = %sender, ?witness, "the disk has lost synced records; rejoining as a new incarnation");
-            self.replace_incarnation();
-        } else if let Some(latest) = heartbeat.witnesses.first() {
-            self.detect_return(latest);
-        }
+        self.check_witnesses(sender, &heartbeat.witnesses);
         let context = &mut self.context;
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
         let peer = context.peers.get_or_insert(sender, &mut context.rng);
@@ -111,51 +103,18 @@ impl Replicator {
         if heartbeat.is_watching {
             peer.watcher_tick_count = context.config.suspicion_tick_count;
         }
+        let previous_accepted_count = peer.accepted_incarnations.len();
         peer.accept_heartbeat(context.now, heartbeat, &mut context.rng);
+        let has_accepted_rollback = !is_new_boot && peer.accepted_incarnations.len() != previous_accepted_count;
         let condition = peer.health.get_condition();
         context.peers.detector.record_message(sender, condition);
-        context.peers.set_awaited(sender, false);
         let is_heard_again = !was_heard && context.peers.get(sender).is_some_and(|peer| context.peers.is_heard(peer));
         if is_new_boot || is_new_watcher || is_heard_again {
             self.send_heartbeat(sender, None);
         }
-        if is_new_boot {
-            self.record_met_disk((sender, heartbeat.boot.incarnation));
-        }
         self.update_peer_health(sender, is_new_boot);
-    }
-
-    /// Stops hosting every replica, because the disk is old. Leaders add the node again under new replica ids. Until
-    /// then, the data stays as a [`RefutedReplica`].
-    pub(super) fn replace_incarnation(&mut self) {
-        let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
-        for timeline in timelines {
-            self.keep_for_salvage(timeline);
-            self.detach_replica(timeline);
-            self.context.queues.dirty_replicas.push(timeline);
-        }
-        self.tombstones.clear();
-        self.successors.clear();
-        self.creations.restart_probes();
-        self.end_disk_check();
-        self.context.counters.old_disk_detections_total += 1;
-        self.boot_history = BootHistory::new(&mut self.context.rng, self.context.outbox.record_count);
-        for node in self.context.peers.iter().map(|(node, _)| node).collect::<Vec<_>>() {
-            self.context.peers.set_awaited(node, false);
-        }
-        self.reset_returned_disk();
-        self.log_boot();
-        // No other disk has the new incarnation, so its replicas need no survey. A snapshot can begin before the next tick.
-        self.review_copied_disk();
-        self.reset_met_nodes(false);
-        self.broadcast_heartbeat();
-    }
-
-    /// Clears `is_disk_copied` unless a replica is still surveying.
-    fn review_copied_disk(&mut self) {
-        if self.context.is_disk_copied && !self.replicas.values().any(|replica| replica.is_surveying()) {
-            self.context.is_disk_copied = false;
-            self.context.outbox.append_record(&Record::DiskCopied(false));
+        if has_accepted_rollback && self.context.is_ready {
+            self.notify_replicas(sender, false);
         }
     }
 
@@ -184,7 +143,7 @@ impl Replicator {
         let is_ready = self.context.is_ready
             || (self.boot_sequence <= self.context.outbox.durable_sequence && self.is_disk_checked());
         if is_ready {
-            self.end_disk_check();
+            self.end_consultation();
         }
         let context = &mut self.context;
         let is_disk_stalled = context.sync_progress.is_stalled(&context.config);
@@ -199,7 +158,7 @@ impl Replicator {
         }
     }
 
-    fn notify_replicas(&mut self, node: NodeId, has_restarted: bool) {
+    pub(super) fn notify_replicas(&mut self, node: NodeId, has_restarted: bool) {
         self.creations.request_probes();
         for replica in self.replicas.values_mut() {
             replica.handle_health_change(&mut self.context, node, has_restarted);
@@ -275,19 +234,16 @@ impl Replicator {
             }
             self.update_peer_health(node, false);
         }
-        self.review_copied_disk();
+        self.review_disk_state();
         self.log_peers();
         let mut timelines = mem::take(&mut self.context.queues.active_leaders);
         self.visit_replicas(&mut timelines, Access::Status, Replica::handle_tick);
         if self.context.is_ready {
             self.send_inquiries();
             self.send_copy_probes();
-            self.review_pending_return();
-            self.tick_copy_verification();
         }
         self.creations.handle_tick();
-        self.tick_disk_check();
-        self.report_unverifiable_copies();
+        self.tick_consultation();
         self.tick_snapshots();
         self.tick_checkpoints();
         self.expire_pins();
@@ -308,7 +264,7 @@ impl Replicator {
         // The membership of a snapshot can predate the leader, and a replica with a live leader refuses its vote.
         let leaders = self.replicas.values().filter_map(|replica| replica.get_known_leader());
         let hosted = hosted.chain(leaders.map(|leader| leader.node));
-        let consulted = self.liveness.disk_check.consulted_nodes.iter().copied();
+        let consulted = self.liveness.consultation.consulted_nodes.iter().copied();
         let successors = self.successors.values().flatten().copied();
         let related: FxHashSet<_> = hosted.chain(self.creations.nodes()).chain(consulted).chain(successors).collect();
         self.context.peers.unwatch_nodes(self.context.now, |node| !related.contains(&node));

@@ -3,15 +3,14 @@
 mod admin;
 mod backup;
 mod checkpoint;
-mod copied_disk;
 mod creation;
-mod disk_check;
+mod disk_state;
 mod history;
 mod liveness;
+mod readiness;
 mod recovery;
 mod refuted;
 mod removal;
-mod returned_disk;
 mod rows;
 mod self_assessment;
 mod snapshot;
@@ -28,16 +27,19 @@ use smallvec::SmallVec;
 pub(crate) use snapshot::get_full_range;
 use vatline_model::{
     Key, NodeId, Now, Row, TimelineEvent, TimelineId,
-    admin::backup::BackupId,
+    admin::{
+        backup::BackupId,
+        replication::{DiskState, StaleReason},
+    },
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
-use vatline_storage::{LogBatch, LogSequence};
+use vatline_storage::{LogBatch, LogHandle, LogSequence};
 
 use crate::{
     Incarnation, Message, ReplicaId, ReplicaStatus,
     context::Context,
     identity::BootHistory,
-    message::{Bundle, Delivery, NodeMessage, ReplicaMessage, Route},
+    message::{Bundle, Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{Record, Tombstone},
     replica::{Access, Replica},
 };
@@ -57,7 +59,9 @@ pub struct Replicator {
     refuted_replicas: BTreeMap<TimelineId, Arc<refuted::RefutedReplica>>,
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
-    returned_disk: returned_disk::ReturnedDisk,
+    disk: disk_state::StoredDiskState,
+    /// Only for [`LogHandle::set_witness_suspended`].
+    log: LogHandle,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,
     /// The record of the latest [`Self::put_node_value`].
@@ -204,7 +208,7 @@ impl Replicator {
             }
             (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
                 tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");
-                self.replace_incarnation();
+                self.distrust_disk(DiskState::Stale(StaleReason::Peer(sender)));
             }
             (Some(replica), message) => {
                 replica.handle_message(
@@ -214,13 +218,33 @@ impl Replicator {
                 );
             }
             (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
-            (None, ReplicaMessage::SurveyRequest { boot_id }) => {
-                let reply =
-                    ReplicaMessage::SurveyReply { boot_id, last: Default::default(), fence: Default::default() };
-                self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
+            (None, ReplicaMessage::SurveyRequest { boot_id, rollback_position }) => {
+                self.answer_survey_without_replica(sender, route, boot_id, rollback_position);
             }
             (None, _) => self.report_missing_replica(sender, route),
         }
+    }
+
+    fn answer_survey_without_replica(
+        &mut self,
+        sender: NodeId,
+        route: Route,
+        boot_id: u64,
+        rollback_position: Option<LogPosition>,
+    ) {
+        let Route { timeline, recipient_serial: serial, .. } = route;
+        let is_removed = self.tombstones.get(&timeline).is_some_and(|tombstone| serial <= tombstone.serial)
+            || self.replicas.get(&timeline).is_some_and(|replica| serial < replica.member.id.serial)
+            || self.disk.has_removed(timeline, serial);
+        let last = match rollback_position {
+            // The withheld replica answers once it is reinstated.
+            Some(_) if self.is_withheld(timeline) => return,
+            // The sender has not applied that removal, so the timeline has continued beyond its log.
+            Some(position) if is_removed => LogPosition { index: position.index + 1, ..position },
+            _ => LogPosition::default(),
+        };
+        let reply = ReplicaMessage::SurveyReply { boot_id, last, fence: Default::default() };
+        self.context.outbox.send_replica_message(LogSequence::default(), sender, route.reverse(), &reply);
     }
 
     fn report_missing_replica(&mut self, sender: NodeId, route: Route) {
@@ -383,6 +407,7 @@ impl Replicator {
     pub fn remove_replica(&mut self, timeline: TimelineId, generation: u64, hosts: &[NodeId]) {
         self.creations.cancel(timeline);
         self.successors.entry(timeline).and_modify(|successors| *successors = hosts.to_vec());
+        self.remove_withheld_replica(timeline, generation, hosts);
         let replica = self.replicas.get(&timeline).filter(|replica| replica.member.generation < generation);
         if let Some(replica) = replica.filter(|replica| replica.leader.is_none()) {
             self.delete_replica(timeline, replica.membership().clone(), hosts);
@@ -432,11 +457,6 @@ impl Replicator {
 
     pub fn get_replica_status(&self, timeline: TimelineId) -> Option<ReplicaStatus<'_>> {
         self.replicas.get(&timeline).map(|replica| replica.get_status())
-    }
-
-    /// Returns true if the replica of `timeline` is a copy that waits for another voter before it votes.
-    pub fn is_vote_withheld(&self, timeline: TimelineId) -> bool {
-        self.replicas.get(&timeline).is_some_and(|replica| replica.is_vote_withheld(&self.context))
     }
 
     /// Returns the timelines in which the local replica has not caught up since its start, or leads a voter that is behind.

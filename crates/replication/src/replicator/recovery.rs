@@ -8,16 +8,11 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
-use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId};
-use vatline_storage::{LogHandle, LogSequence, StateStore, StorageError};
+use vatline_model::{Key, NodeId, Now, Row, Scan, TimelineId, admin::replication::DiskState};
+use vatline_storage::{DiskCondition, LogHandle, LogSequence, StateStore, StorageError};
 
 use super::{
-    Replicator,
-    checkpoint::Checkpoints,
-    copied_disk::{get_generations_key, get_met_disks_key, get_met_nodes_key, get_verified_timelines_key},
-    history::DetachedRuns,
-    refuted::RefutedReplica,
-    returned_disk::ReturnedDisk,
+    Replicator, checkpoint::Checkpoints, disk_state::StoredDiskState, history::DetachedRuns, refuted::RefutedReplica,
     snapshot::get_full_range,
 };
 use crate::{
@@ -134,6 +129,10 @@ impl Recovered {
                 let image = self.detach_replica(timeline).ok_or(StartError::UnknownReplica { sequence, timeline })?;
                 self.replicas.insert(timeline, (StoredReplica::Superseded(tombstone, image), true));
             }
+            Record::Reinstated { timeline } => {
+                let image = self.detach_replica(timeline).ok_or(StartError::UnknownReplica { sequence, timeline })?;
+                self.replicas.insert(timeline, (StoredReplica::Hosted(image), true));
+            }
             Record::Peer { node, stored } => drop(self.peers.insert(node, stored.into_owned())),
             Record::DiskCopied(is_disk_copied) => self.is_disk_copied = is_disk_copied,
             Record::NodeValue { key, row } => drop(self.node_values.insert(key, row)),
@@ -141,8 +140,9 @@ impl Recovered {
         Ok(())
     }
 
-    /// Repeats the effect of [`Replicator::replace_incarnation`].
+    /// Repeats the effect of [`Replicator::distrust_disk`].
     fn refute_replicas(&mut self) {
+        self.is_disk_copied = false;
         for timeline in Vec::from_iter(self.replicas.keys().copied()) {
             match self.detach_replica(timeline) {
                 Some(image) => drop(self.replicas.insert(timeline, (StoredReplica::Refuted(image), true))),
@@ -172,7 +172,7 @@ impl Recovered {
 }
 
 impl Replicator {
-    /// Recovers from the last checkpoint in `store` and the tail of `log`, which is not used afterwards.
+    /// Recovers from the last checkpoint in `store` and the tail of `log`, which is not read afterwards.
     pub fn open(now: Now, config: Config, store: Arc<dyn StateStore>, log: &LogHandle) -> Result<Self, StartError> {
         if let Some(reason) = config.find_invalid_setting() {
             return Err(StartError::InvalidConfig { reason });
@@ -194,26 +194,14 @@ impl Replicator {
         let mut all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
         let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
         node_values.remove(&FenceCeiling::get_key());
-        let returned_disk = all_values.remove(&ReturnedDisk::get_key()).unwrap_or_default();
-        let returned_disk = returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
-        let met_nodes = all_values.remove(&get_met_nodes_key()).unwrap_or_default();
-        let met_disks = all_values.remove(&get_met_disks_key()).unwrap_or_default();
-        let verified = all_values.remove(&get_verified_timelines_key()).unwrap_or_default();
-        let generations = all_values.remove(&get_generations_key()).unwrap_or_default();
+        let disk = all_values.remove(&StoredDiskState::get_key()).unwrap_or_default();
+        let mut obsolete_keys = StoredDiskState::OBSOLETE_KEYS.map(Key::from).to_vec();
+        obsolete_keys.retain(|key| all_values.remove(key).is_some_and(|row| !row.is_empty()));
         let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
         checkpoints.replaced_timelines = replaced_timelines;
 
         let outbox = Outbox::new(log.get_durable_sequence(), record_count, replayed_bytes);
-        let mut peers = Peers::new(config.node, config.suspicion_tick_count, peers);
-        peers.copy_check = met_nodes.get_value().map(postcard::from_bytes).transpose()?;
-        if let Some(check) = &mut peers.copy_check {
-            check.verified_timelines = verified.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
-            // Without the value, the first heartbeat of each peer records its disk again.
-            check.met_disks = met_disks.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
-        }
-        if let Some(check) = peers.copy_check.as_mut().filter(|check| check.first_later_vat.is_some()) {
-            check.generations = generations.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
-        }
+        let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
         let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
         let mut replicator = Self {
@@ -221,7 +209,8 @@ impl Replicator {
                 Some(history) => history.with_next_boot(&mut context.rng, record_count, now.wall),
                 None => BootHistory::new(&mut context.rng, record_count),
             },
-            returned_disk,
+            disk: disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default(),
+            log: log.clone(),
             context,
             replicas: FxHashMap::default(),
             tombstones: FxHashMap::default(),
@@ -263,18 +252,16 @@ impl Replicator {
                 replicator.replicas.insert(timeline, replica);
             }
         }
-        context.is_disk_copied |= is_disk_copied;
-        if context.config.is_disk_copied {
-            context.outbox.append_record(&Record::DiskCopied(true));
-            for node in context.peers.newly_watched.clone() {
-                context.peers.set_awaited(node, true);
-            }
-            replicator.reset_met_nodes(true);
-        } else if !context.is_disk_copied && context.peers.copy_check.is_none() {
-            replicator.boot_history.remove_oldest_boots();
-        }
+        obsolete_keys.into_iter().for_each(|key| replicator.put_node_value(key, None));
         replicator.liveness.next_tick_time = now.monotonic + replicator.context.config.tick_interval;
         replicator.log_boot();
+        if replicator.get_disk_state() != DiskState::Trusted {
+            replicator.log_disk_state();
+        }
+        replicator.check_disk_condition(match replicator.context.config.disk_condition {
+            DiskCondition::Intact if is_disk_copied => DiskCondition::Copied,
+            condition => condition,
+        });
         Ok(replicator)
     }
 }

@@ -1,7 +1,7 @@
-//! The replicas of a disk that has proved old, removed ones that may be the last copy (see `removal`), and those that
+//! The replicas of a disk that is not trusted (see `disk_state`), removed ones that may be the last copy (see `removal`), and those that
 //! a snapshot is about to replace.
 //!
-//! They may lack commits and votes, so they never vote, lead or answer again. But the node cannot know that another copy
+//! They may lack commits and votes, so they do not vote, lead or answer. But the node cannot know that another copy
 //! exists. It keeps each for a salvage, until a new replica of the timeline has complete rows.
 
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use vatline_model::{TimelineId, Timestamp, admin::backup::CutState};
 
 use super::Replicator;
 use crate::{
+    GroupMember, Membership,
     entry_log::{AppliedState, EntryRun},
     message::LogPosition,
     record::{ReplicaImage, RowSlot, StoredReplica, Tombstone},
@@ -22,19 +23,38 @@ pub(super) struct RefutedReplica {
     sealed_runs: Vec<Arc<EntryRun>>,
     /// The state after all entries of `image`.
     end: AppliedState,
+    committed_membership: Arc<Membership>,
 }
 
 impl RefutedReplica {
     pub fn from_image(image: Box<ReplicaImage>) -> Self {
         let mut end = image.run.base.clone();
-        image.run.payloads().for_each(|payload| _ = end.apply_payload(payload));
-        Self { image, sealed_runs: Vec::new(), end }
+        let mut committed_membership = end.membership.clone();
+        for payload in image.run.payloads() {
+            _ = end.apply_payload(payload);
+            if end.index <= image.hard_state.commit_index {
+                committed_membership = end.membership.clone();
+            }
+        }
+        Self { image, sealed_runs: Vec::new(), end, committed_membership }
     }
 
     fn from_replica(replica: &Replica) -> Self {
         let log = replica.log();
         let sealed_runs = log.sealed_runs().filter(|run| run.base.index >= log.checkpointed_index).cloned().collect();
         Self { sealed_runs, ..Self::from_image(replica.to_image()) }
+    }
+
+    pub fn member(&self) -> &GroupMember {
+        &self.image.member
+    }
+
+    pub fn get_committed_membership(&self) -> Arc<Membership> {
+        self.committed_membership.clone()
+    }
+
+    pub fn to_image(&self) -> ReplicaImage {
+        (*self.image).clone()
     }
 
     pub fn to_stored(&self, tombstone: Option<&Tombstone>) -> StoredReplica {

@@ -36,6 +36,17 @@ impl Replicator {
         self.context.queues.dirty_replicas.push(timeline);
     }
 
+    /// Like [`Self::remove_replica`], for a withheld one.
+    pub(super) fn remove_withheld_replica(&mut self, timeline: TimelineId, generation: u64, successors: &[NodeId]) {
+        let kept = self.refuted_replicas.get(&timeline).filter(|_| self.is_withheld(timeline));
+        let Some(kept) = kept.filter(|kept| kept.member().generation < generation) else { return };
+        let tombstone = Tombstone { serial: kept.member().id.serial, membership: kept.get_committed_membership() };
+        self.tombstones.insert(timeline, tombstone.clone());
+        self.successors.insert(timeline, successors.to_vec());
+        self.context.outbox.append_record(&Record::Superseded { timeline, tombstone });
+        self.context.queues.dirty_replicas.push(timeline);
+    }
+
     pub(super) fn send_copy_probes(&mut self) {
         let mut probes = BTreeMap::<NodeId, Vec<_>>::new();
         for (&timeline, nodes) in &self.successors {

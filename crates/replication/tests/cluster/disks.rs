@@ -168,19 +168,22 @@ fn reordered_rejections_remove_no_member() {
 }
 
 #[test]
-fn current_copies_of_all_disks_are_accepted() {
+fn current_copies_of_all_disks_need_an_acceptance_and_no_snapshot() {
     let mut cluster = start_cluster(3, 3, |_| {});
     for node in [NODE_1, NODE_2, NODE_3] {
         cluster.crash_node(node);
         cluster.get_machine(node).is_disk_copied = true;
     }
     cluster.heal_faults();
+    cluster.run_for(ms(5_000));
+    assert_eq!(cluster.find_leader(TIMELINE), None);
+    cluster.accept_rollback();
     cluster.verify_replicas();
     assert_eq!(cluster.sum_counter(|report| report.membership_changes_total), 0);
 }
 
 #[test]
-fn copied_disk_stops_waiting_for_a_voter_that_was_removed() {
+fn copied_disk_catches_up_while_a_minority_of_the_other_voters_is_down() {
     let mut cluster = start_cluster(6, 1, use_small_limits);
     start_move(&mut cluster, 1, &[1, 2, 3, 4, 5]);
     cluster.wait_until_settled(ms(5_000));
@@ -189,7 +192,7 @@ fn copied_disk_stops_waiting_for_a_voter_that_was_removed() {
     cluster.get_machine(NODE_2).is_disk_copied = true;
     cluster.start_node(NODE_2);
     cluster.run_for(ms(3_000));
-    assert!(cluster.get_replicator(NODE_2).is_vote_withheld(TIMELINE));
+    assert!(get_serial(&mut cluster, NODE_2) > 0);
 
     start_move(&mut cluster, 2, &[1, 2, 3, 4, 6]);
     cluster.wait_until_settled(ms(5_000));
@@ -213,7 +216,7 @@ fn check_return_of_two_old_disks(clock_lag: Duration, handle_return: fn(&mut Clu
     for (index, (node, disk)) in empty_disks.into_iter().chain(old_disks).enumerate() {
         let is_return = index == 3;
         cluster.crash_node(node);
-        cluster.get_machine(node).disk = disk;
+        (cluster.get_machine(node).disk, cluster.get_machine(node).is_disk_copied) = (disk, index >= 3);
         cluster.get_machine(node).start_clock_lag = if is_return { clock_lag } else { Duration::ZERO };
         cluster.start_node(node);
         if is_return {
@@ -246,7 +249,7 @@ fn old_disk_does_not_refute_a_node_that_restarted_before_it_had_caught_up() {
 }
 
 #[test]
-fn copy_of_a_sole_replica_waits_for_every_member() {
+fn copy_of_a_sole_replica_waits_for_the_operator() {
     let mut cluster = Cluster::new(1, 2, |_| {});
     cluster.create_timelines(1, &[NODE_1]);
     cluster.wait_for_commits(ms(500));
@@ -260,6 +263,9 @@ fn copy_of_a_sole_replica_waits_for_every_member() {
         assert_eq!(cluster.find_leader(TIMELINE).is_none(), is_disk_copied);
     }
     cluster.start_node(NODE_2);
+    cluster.run_for(ms(5_000));
+    assert_eq!(cluster.find_leader(TIMELINE), None);
+    cluster.accept_rollback();
     cluster.wait_for_commits(ms(1_000));
 }
 

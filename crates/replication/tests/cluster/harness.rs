@@ -10,7 +10,9 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{admin::replication::*, *};
 use vatline_replication::{CheckpointJob, Config, HistoryRun, ReplicaStatus, Replicator};
-use vatline_storage::{LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
+use vatline_storage::{
+    DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log,
+};
 
 use crate::workload::Model;
 
@@ -59,6 +61,7 @@ struct Process {
 pub struct Machine {
     pub disk: Disk,
     pub is_disk_copied: bool,
+    has_run_on_copy: bool,
     pub is_disk_stalled: bool,
     pub is_checkpoint_stalled: bool,
     pub is_paused: bool,
@@ -79,6 +82,13 @@ pub struct History {
     initial_nodes: Vec<NodeId>,
     epoch: Epoch,
     election_clocks: BTreeMap<Epoch, Timestamp>,
+}
+
+impl History {
+    pub fn roll_back(&mut self, step_count: u64) {
+        let initial_nodes = std::mem::take(&mut self.initial_nodes);
+        *self = Self { acknowledged_step_count: step_count, initial_nodes, ..Self::default() };
+    }
 }
 
 pub struct Cluster {
@@ -133,6 +143,7 @@ impl Cluster {
             let machine = Machine {
                 disk,
                 is_disk_copied: false,
+                has_run_on_copy: false,
                 is_disk_stalled: false,
                 is_checkpoint_stalled: false,
                 is_paused: false,
@@ -183,11 +194,17 @@ impl Cluster {
         let now = Now { wall: now.wall.saturating_sub(machine.start_clock_lag), ..now };
         let log_start = machine.disk.store.get_log_start().unwrap();
         let writer = open_log(machine.disk.log.share(), LogOptions::for_simulation(seed), log_start).unwrap();
-        let config = Config { node, seed, is_disk_copied: machine.is_disk_copied, ..self.config.clone() };
+        let disk_condition = if machine.is_disk_copied { DiskCondition::Copied } else { DiskCondition::Intact };
+        let config = Config { node, seed, disk_condition, ..self.config.clone() };
         let mut replicator = Replicator::open(now, config, machine.disk.store.clone(), &writer.get_handle()).unwrap();
         // No test of this layer loses all disks of a timeline, so the replicas that exist must prevent a second creation.
-        replicator.cover_directory();
-        replicator.set_covered_vats(Some(TimelineId(1)..TimelineId(u32::MAX)));
+        // The directory registers a copy as a disk that covers no existing timeline.
+        machine.has_run_on_copy |= machine.is_disk_copied;
+        if !machine.has_run_on_copy {
+            replicator.cover_directory();
+        }
+        let first_covered_vat = TimelineId(if machine.has_run_on_copy { u32::MAX } else { 1 });
+        replicator.set_covered_vats(Some(first_covered_vat..TimelineId(u32::MAX)));
         for (timeline, history) in &self.timelines {
             replicator.create_replica(*timeline, &history.initial_nodes);
         }
@@ -220,6 +237,16 @@ impl Cluster {
         for peer in self.machines.keys().copied().collect::<Vec<_>>() {
             self.give_input(peer, |process| process.replicator.handle_disconnect(now, node));
         }
+    }
+
+    /// Does what `vatline node accept-rollback` does, without the nodes that are down.
+    pub fn accept_rollback(&mut self) {
+        let (nodes, absent_nodes): (Vec<_>, Vec<_>) = self.machines.keys().partition(|&&node| self.is_running(node));
+        nodes.into_iter().for_each(|node| self.accept_rollback_on(node, &absent_nodes));
+    }
+
+    pub fn accept_rollback_on(&mut self, node: NodeId, absent_nodes: &[NodeId]) {
+        self.run_until(ms(5_000), |cluster| cluster.get_replicator(node).accept_rollback(absent_nodes).is_ok());
     }
 
     pub fn cut_node(&mut self, node: NodeId) {

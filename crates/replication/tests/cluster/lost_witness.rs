@@ -17,7 +17,7 @@ fn check_outage_and_recovery(mut cluster: Cluster, current_disk: Disk) {
         cluster.heal_faults();
         cluster.run_for(ms(5_000));
         assert_eq!(cluster.timelines[&TIMELINE].last_commit_time, last_commit_time);
-        assert!(cluster.get_replicator(NODE_2).is_vote_withheld(TIMELINE));
+        assert_eq!(cluster.get_replicator(NODE_2).list_withheld_timelines(), [TIMELINE]);
         cluster.crash_node(NODE_2);
     }
     replace_disk(&mut cluster, NODE_1, current_disk, false);
@@ -184,6 +184,7 @@ fn former_copies_of_all_disks_are_replaced_one_at_a_time() {
         cluster.get_machine(node).is_disk_copied = true;
     }
     cluster.heal_faults();
+    cluster.accept_rollback();
     cluster.verify_replicas();
     for replaced_node in get_nodes(&[1, 1, 2, 3]) {
         [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
@@ -202,6 +203,7 @@ fn idle_copies_of_all_disks_catch_up_and_then_replace_any_disk() {
             cluster.get_machine(node).is_disk_copied = true;
         }
         cluster.heal_faults();
+        cluster.accept_rollback();
         cluster.run_for(ms(2_000));
         [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
         replace_disk(&mut cluster, replaced_node, Disk::new(9), false);

@@ -4,6 +4,7 @@ mod backups;
 mod checkpoints;
 mod confirmations;
 mod deposed_leader;
+mod disk_state;
 mod disks;
 mod failover;
 mod followers;

@@ -36,8 +36,7 @@ fn inject_fault(cluster: &mut Cluster, generation: u64) {
     }
 }
 
-/// Returns the number of bytes that were sent, as a fingerprint of the run.
-fn run_seed(seed: u64) -> u64 {
+fn create_cluster(seed: u64) -> Cluster {
     let mut cluster = Cluster::new(seed, NODE_COUNT, |config| {
         use_small_limits(config);
         config.catch_up_bytes = [0, 20_000, 1 << 20][seed as usize % 3];
@@ -50,6 +49,12 @@ fn run_seed(seed: u64) -> u64 {
         let nodes = draw_nodes(&mut cluster);
         cluster.create_timelines(1, &nodes);
     }
+    cluster
+}
+
+/// Returns the number of bytes that were sent, as a fingerprint of the run.
+fn run_seed(seed: u64) -> u64 {
+    let mut cluster = create_cluster(seed);
     // One disk is lost per run, because every timeline must be repaired before it can lose another.
     let (copy_step, disk_loss_step) = (cluster.rng.random_range(0..60), cluster.rng.random_range(0..60));
     let (node, mut old_disk) = (NodeId(cluster.rng.random_range(1..=NODE_COUNT)), None);
@@ -75,8 +80,39 @@ fn run_seed(seed: u64) -> u64 {
     cluster.sent_bytes
 }
 
+/// Any number of nodes start on current copies, so an accepted rollback must lose nothing.
+fn run_seed_with_acceptances(seed: u64) {
+    let mut cluster = create_cluster(seed);
+    cluster.wait_for_commits(ms(5_000));
+    for step in 0..40 {
+        let node = NodeId(cluster.rng.random_range(1..=NODE_COUNT));
+        if cluster.rng.random_bool(0.2) {
+            cluster.crash_node(node);
+            cluster.get_machine(node).is_disk_copied = true;
+        }
+        inject_fault(&mut cluster, step + 1);
+        let duration = ms(1 << cluster.rng.random_range(1..12));
+        cluster.run_for(duration);
+        if step % 20 == 19 {
+            cluster.heal_faults();
+            cluster.run_for(ms(9_000));
+            cluster.accept_rollback();
+            cluster.verify_replicas();
+        }
+    }
+}
+
 #[test]
 fn replicas_converge_after_random_faults() {
+    check_seeds(|seed| _ = run_seed(seed));
+}
+
+#[test]
+fn acceptance_of_current_copies_loses_nothing_after_random_faults() {
+    check_seeds(run_seed_with_acceptances);
+}
+
+fn check_seeds(run_seed: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..80".into());
     let (start, end) = seeds.split_once("..").expect("SEEDS has the form START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();

@@ -103,7 +103,6 @@ fn former_copy_needs_no_voter_that_a_later_move_has_added() {
         cluster.crash_node(NODE_3);
         cluster.get_machine(NODE_3).is_disk_copied = true;
         cluster.start_node(NODE_3);
-        cluster.get_replicator(NODE_3).set_generations_at_copy(vec![0]);
         cluster.run_for(ms(3_000));
         cluster.crash_node(NODE_3);
         cluster.get_machine(NODE_3).is_disk_copied = false;

@@ -16,7 +16,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{LOG_NAME, STATE_NAME};
+use super::{DiskCondition, LOG_NAME, STATE_NAME};
 use crate::{StorageError, files};
 
 const RECORD_NAME: &str = "boot.json";
@@ -34,6 +34,9 @@ struct BootRecord {
 pub(super) struct BootState {
     /// Set when a start finds a copy, and kept until replication has taken note.
     pub is_copy: bool,
+    /// The finding that set `is_copy`. Releases up to 0.3.0 stored none.
+    #[serde(default)]
+    pub condition: Option<DiskCondition>,
     /// It changes when a start finds the log rolled back, or finds no witness.
     #[serde(default)]
     pub branch_id: u64,
@@ -110,7 +113,7 @@ pub(super) fn record_boot(directory: &Path, state: BootState) -> Result<File, St
 /// Keeps the marker, which the log's witness has open.
 pub(super) fn clear_copy_flag(directory: &Path) -> Result<(), StorageError> {
     let Some(mut record) = read_record(directory)? else { return Ok(()) };
-    record.state.is_copy = false;
+    (record.state.is_copy, record.state.condition) = (false, None);
     write_record(directory, &record)
 }
 

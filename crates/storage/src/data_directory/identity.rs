@@ -14,8 +14,10 @@ use super::{DataDirectoryOptions, LOG_NAME, STATE_NAME};
 use crate::{StorageError, files};
 
 /// Covers everything that a node stores. Raise it whenever the previous release would misread or discard any of that.
-/// Releases up to 0.2.0 have version 1.
-const FORMAT_VERSION: u32 = 2;
+/// Releases up to 0.2.0 have version 1, and 0.3.0 has version 2.
+const FORMAT_VERSION: u32 = 3;
+/// From this version on, the files beside `active` and beside the configuration name their cluster.
+const FIRST_LABELED_VERSION: u32 = 2;
 const FILE_NAME: &str = "identity";
 
 #[derive(Deserialize)]
@@ -68,12 +70,12 @@ pub(super) fn check_and_upgrade_identity(directory: &Path, options: &DataDirecto
     if format_version < FORMAT_VERSION { write_identity(directory, options, log_id) } else { Ok(()) }
 }
 
-pub(super) fn has_current_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
-    read_identity(directory, options).is_ok_and(|identity| identity.format_version == FORMAT_VERSION)
+pub(super) fn has_labeled_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
+    read_identity(directory, options).is_ok_and(|identity| identity.format_version >= FIRST_LABELED_VERSION)
 }
 
-pub(super) fn has_earlier_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
-    read_identity(directory, options).is_ok_and(|identity| identity.format_version < FORMAT_VERSION)
+pub(super) fn has_unlabeled_version(directory: &Path, options: &DataDirectoryOptions) -> bool {
+    read_identity(directory, options).is_ok_and(|identity| identity.format_version < FIRST_LABELED_VERSION)
 }
 
 fn read_identity(directory: &Path, options: &DataDirectoryOptions) -> Result<Identity, StorageError> {

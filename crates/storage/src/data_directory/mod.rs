@@ -23,6 +23,7 @@ use std::{
 };
 
 use boot::BootState;
+use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
 use crate::{
@@ -39,16 +40,23 @@ const UNREPLICATED_NAME: &str = "unreplicated";
 const LOG_NAME: &str = "log";
 const STATE_NAME: &str = "state";
 
-/// What the local checks found at startup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the local checks found at startup. A sign that valid files may be old is reported at every start until
+/// [`DataDirectory::clear_copy_flag`] is called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum DiskCondition {
     /// There is no log record and no metadata: this is a new node, or one that lost its disk.
     Fresh,
     /// The files are those that the previous run left. Peers may still know that they are old.
     Intact,
-    /// The files are valid, but may be old: they were copied, restored or rolled back, or the last write of the log was
-    /// corrupt. It is reported at every start until [`DataDirectory::clear_copy_flag`] is called.
+    /// The files were copied, moved to another file system or restored.
     Copied,
+    /// The owner or the mode of the files changed after the last sync. A restore in place looks the same.
+    AttributesChanged,
+    /// The last write of the log was corrupt, and has been discarded.
+    CorruptTail,
+    /// The log lacks records that its witness has seen.
+    RolledBack,
     /// The log or the store was damaged. Both have been moved aside and are now empty.
     Damaged,
 }
@@ -59,7 +67,7 @@ pub struct DataDirectoryOptions {
     pub node: NodeId,
     /// The capacity of the state store's block cache.
     pub cache_bytes: u64,
-    /// Whether other nodes have the data too. If not, damaged or rolled-back files are refused, and stay in place.
+    /// Whether other nodes have the data too. If not, damaged files are refused, and stay in place.
     pub is_replicated: bool,
     /// Where the log's durable sequence is noted, outside the data directory and preferably on another device.
     pub witness_directory: Option<PathBuf>,
@@ -121,14 +129,15 @@ impl DataDirectory {
         files::sync_directory(path)
     }
 
-    /// Returns true if `path` has this node's data in the current format version, so that no earlier release has used it since.
+    /// Returns true if `path` has this node's data in a format that releases up to 0.2.0 refuse.
     pub fn has_current_format(path: &Path, options: &DataDirectoryOptions) -> bool {
-        identity::has_current_version(&path.join(ACTIVE_NAME), options)
+        identity::has_labeled_version(&path.join(ACTIVE_NAME), options)
     }
 
-    /// Returns true if the directory at `path` is this node's, and [`Self::open`] has yet to upgrade it.
+    /// Returns true if the directory at `path` is this node's, and [`Self::open`] has yet to upgrade it from the
+    /// format of releases up to 0.2.0.
     pub fn has_earlier_format(path: &Path, options: &DataDirectoryOptions) -> bool {
-        identity::has_earlier_version(&path.join(ACTIVE_NAME), options)
+        identity::has_unlabeled_version(&path.join(ACTIVE_NAME), options)
     }
 
     /// Returns true if the directory at `path` has data that was moved aside as damaged.
@@ -156,18 +165,24 @@ impl DataDirectory {
         }
         log.get_handle().set_unreplicated(path.join(UNREPLICATED_NAME).exists());
         let is_rolled_back = detect_rollback(path, options, &mut log, &mut state)?;
-        state.is_copy |= is_rolled_back;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
         let condition = if !has_metadata && log.get_handle().get_durable_sequence() < LogSequence::FIRST {
             DiskCondition::Fresh
-        } else if state.is_copy || log.had_corrupt_tail {
-            DiskCondition::Copied
+        } else if is_rolled_back {
+            DiskCondition::RolledBack
+        } else if state.is_copy && state.unexpected_change_time.is_some() {
+            DiskCondition::AttributesChanged
+        } else if state.is_copy {
+            state.condition.unwrap_or(DiskCondition::Copied)
+        } else if log.had_corrupt_tail {
+            DiskCondition::CorruptTail
         } else {
             DiskCondition::Intact
         };
+        let is_copy = !matches!(condition, DiskCondition::Fresh | DiskCondition::Intact);
         let marker =
-            boot::record_boot(&active_path, BootState { is_copy: condition == DiskCondition::Copied, ..state })?;
+            boot::record_boot(&active_path, BootState { is_copy, condition: is_copy.then_some(condition), ..state })?;
         if let Some(witness) = &mut log.witness {
             witness.boot_marker = Some(marker);
         }
@@ -194,18 +209,12 @@ fn detect_rollback(
         state.accept_change_time(witnessed.marker_change_time);
         let durable_sequence = log.get_handle().get_durable_sequence();
         let witnessed_sequence = witnessed.get_expected_sequence(state.branch_id);
-        is_rolled_back = durable_sequence < witnessed_sequence;
         let is_unreplicated = witnessed.is_unreplicated || !options.is_replicated;
-        if is_unreplicated && (is_rolled_back || state.lacks_branch(witnessed.branch_id)) {
-            let reason = if is_rolled_back {
-                format!("durable_sequence={durable_sequence}, but witnessed_sequence={witnessed_sequence}")
-            } else {
-                "the node has since run on another copy of it".into()
-            };
-            return Err(StorageError::RolledBack { path: path.to_owned(), witness_path, reason });
-        }
+        is_rolled_back =
+            durable_sequence < witnessed_sequence || (is_unreplicated && state.lacks_branch(witnessed.branch_id));
         if is_rolled_back {
-            tracing::warn!(%durable_sequence, %witnessed_sequence, "the log lacks synced records, so it counts as a copy");
+            tracing::warn!(%durable_sequence, %witnessed_sequence, ?witness_path, "the log lacks synced records");
+            log.get_handle().set_witness_suspended(is_unreplicated);
         } else if state.is_branch_unknown {
             // The new boot record must pass this witness, which stays unchanged until the log's next sync.
             state.branch_id = witnessed.branch_id;

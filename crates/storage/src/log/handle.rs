@@ -26,6 +26,12 @@ impl LogHandle {
         self.pool.set_unreplicated(is_unreplicated);
     }
 
+    /// Stops or resumes the updates of the log's witness. An unreplicated log that was rolled back starts with them stopped,
+    /// so that the current data directory still passes the witness until the rollback is accepted.
+    pub fn set_witness_suspended(&self, is_suspended: bool) {
+        self.pool.is_witness_suspended.store(is_suspended, std::sync::atomic::Ordering::Release);
+    }
+
     /// Returns the sequence of the oldest record that can be read.
     pub fn get_first_sequence(&self) -> LogSequence {
         self.pool.lock_state().used[0].first_sequence

@@ -39,6 +39,7 @@ pub(super) struct SegmentPool {
     pub options: LogOptions,
     durable_sequence: AtomicU64,
     is_unreplicated: AtomicBool,
+    pub is_witness_suspended: AtomicBool,
     state: Mutex<PoolState>,
     state_changed: Condvar,
     task_finished: Condvar,
@@ -75,12 +76,13 @@ impl SegmentPool {
         let mut state = PoolState { used, spares, truncation_point, recent_bytes: 0, error: None, is_closed: false };
         state.recent_bytes = state.get_spare_bytes();
         let durable_sequence = AtomicU64::new(durable_sequence.0);
-        let (is_unreplicated, state_changed, task_finished) = Default::default();
+        let (is_unreplicated, is_witness_suspended, state_changed, task_finished) = Default::default();
         Self {
             disk,
             options,
             durable_sequence,
             is_unreplicated,
+            is_witness_suspended,
             state: Mutex::new(state),
             state_changed,
             task_finished,

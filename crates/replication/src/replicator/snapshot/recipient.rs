@@ -135,10 +135,8 @@ impl Replicator {
         session_id: u64,
         header: SnapshotHeader,
     ) -> Result<(), SnapshotReply> {
-        let SnapshotHeader { leader_term, recipient: member, state, voters } = header;
-        let voters: Vec<_> = voters.iter().map(|&(node, _)| node).collect();
-        if !self.can_host(timeline, &member, &state.membership) || self.may_have_lost_voter(timeline, &member, &voters)
-        {
+        let SnapshotHeader { leader_term, recipient: member, state } = header;
+        if !self.can_host(timeline, &member) {
             return Err(SnapshotReply::Refused);
         }
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
@@ -195,10 +193,6 @@ impl Replicator {
         self.install_replica(timeline, image);
         self.with_replica(timeline, |replica, context| {
             replica.drive_raft(context, |raft| raft.become_follower(term, leader_id));
-            if context.is_disk_copied {
-                // The original of the disk may have acknowledged entries that the snapshot lacks.
-                replica.begin_survey();
-            }
         });
     }
 

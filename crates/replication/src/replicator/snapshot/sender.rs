@@ -124,8 +124,7 @@ impl Replicator {
             return;
         }
         let state = replica.log().open_run().base.clone();
-        let header =
-            Some(SnapshotHeader { leader_term: term, recipient: member, state, voters: replica.list_logged_voters() });
+        let header = Some(SnapshotHeader { leader_term: term, recipient: member, state });
         let session_id = context.rng.random();
         let session = Session {
             route: replica.get_route(recipient, Delivery::Immediate),

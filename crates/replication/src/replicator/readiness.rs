@@ -1,21 +1,20 @@
 //! Which members get the chance to object to this node's disk before it becomes ready.
 //!
 //! Normally those are the peers of its replicas. But the disk itself names them, and an old one can name too few: a
-//! replica that was the only voter names none, and would elect itself.
+//! replica that was the only voter names none, and would elect itself or confirm outdated secrets.
 
 use vatline_model::NodeId;
 
 use super::Replicator;
-use crate::Incarnation;
 
 const WARNING_INTERVAL_TICK_COUNT: u32 = 20;
 
 #[derive(Default)]
-pub(super) struct DiskCheck {
+pub(super) struct Consultation {
     /// Each must have answered or be suspected.
     pub consulted_nodes: Vec<NodeId>,
     /// Each must have answered.
-    required_nodes: Vec<NodeId>,
+    pub required_nodes: Vec<NodeId>,
     tick_count: u32,
 }
 
@@ -25,27 +24,26 @@ impl Replicator {
     pub fn set_members(&mut self, mapped_nodes: &[NodeId], unmapped_nodes: &[NodeId]) {
         let mut other_nodes = mapped_nodes.iter().copied().filter(|&node| node != self.context.config.node);
         self.liveness.clock_peer = other_nodes.next().filter(|_| other_nodes.next().is_none());
-        if self.context.is_ready || self.replicas.is_empty() {
+        if self.context.is_ready {
             return;
         }
-        let (own_node, check) = (self.context.config.node, &mut self.liveness.disk_check);
+        let withheld = self.list_withheld_timelines();
+        let hosted = self.replicas.values().map(|replica| replica.membership().clone());
+        let kept = withheld.iter().map(|timeline| self.refuted_replicas[timeline].get_committed_membership());
+        let memberships: Vec<_> = hosted.chain(kept).collect();
+        if memberships.is_empty() {
+            return;
+        }
+        let (own_node, check) = (self.context.config.node, &mut self.liveness.consultation);
         check.consulted_nodes.extend(unmapped_nodes);
-        if self.replicas.values().any(|replica| replica.membership().voters().eq([own_node])) {
+        if memberships.iter().any(|membership| membership.voters().eq([own_node])) {
             check.consulted_nodes.extend(mapped_nodes);
-            // A member that the map lacks, like a copy, is a sign of an old disk, so silence does not clear it.
-            let copy_witnesses = mapped_nodes.iter().filter(|_| self.context.config.is_disk_copied);
+            // A member that the map lacks is a sign of an old disk, so silence does not clear it.
+            let mapped_nodes = mapped_nodes.iter().filter(|_| !withheld.is_empty());
             check.required_nodes =
-                unmapped_nodes.iter().chain(copy_witnesses).copied().filter(|node| *node != own_node).collect();
+                unmapped_nodes.iter().chain(mapped_nodes).copied().filter(|node| *node != own_node).collect();
         }
         self.context.peers.watch_nodes(check.consulted_nodes.iter().copied());
-    }
-
-    /// Names the members' current disks in this node's map. The copy of an unreplicated vat must have met each, because
-    /// another disk has not witnessed its original. Call it before the first input, and whenever they change.
-    pub fn set_member_disks(&mut self, disks: impl Iterator<Item = (NodeId, Incarnation)>) {
-        if self.context.is_disk_copied {
-            self.context.member_disks = disks.collect();
-        }
     }
 
     /// Returns true if every peer that could object to the disk has had the chance.
@@ -55,15 +53,15 @@ impl Replicator {
             && self.list_unanswered_required_nodes().is_empty()
     }
 
-    pub(super) fn end_disk_check(&mut self) {
-        let check = std::mem::take(&mut self.liveness.disk_check);
+    pub(super) fn end_consultation(&mut self) {
+        let check = std::mem::take(&mut self.liveness.consultation);
         self.context.peers.is_watch_set_stale |= !check.consulted_nodes.is_empty();
     }
 
-    pub(super) fn tick_disk_check(&mut self) {
+    pub(super) fn tick_consultation(&mut self) {
         let Some(&node_id) = self.list_unanswered_required_nodes().first() else { return };
-        self.liveness.disk_check.tick_count += 1;
-        if self.liveness.disk_check.tick_count.is_multiple_of(WARNING_INTERVAL_TICK_COUNT) {
+        self.liveness.consultation.tick_count += 1;
+        if self.liveness.consultation.tick_count.is_multiple_of(WARNING_INTERVAL_TICK_COUNT) {
             tracing::warn!(
                 "the data directory is a copy or predates a known member, so this node serves nothing until \
                  node_id={node_id} has checked it; start that node"
@@ -73,6 +71,6 @@ impl Replicator {
 
     fn list_unanswered_required_nodes(&self) -> Vec<NodeId> {
         let is_unanswered = |node: &NodeId| self.context.peers.get(*node).is_none_or(|peer| peer.boot.is_none());
-        self.liveness.disk_check.required_nodes.iter().copied().filter(is_unanswered).collect()
+        self.liveness.consultation.required_nodes.iter().copied().filter(is_unanswered).collect()
     }
 }

@@ -1,0 +1,243 @@
+//! Decides the node's [`DiskState`] from the checks of the data directory and of the peers.
+//!
+//! Any doubt starts a new incarnation. To its peers the node then has an empty disk: no vote or acknowledgement that the
+//! disk may have lost can be contradicted, because leaders remove its replicas and add others under new ids. The former
+//! replicas are **withheld**. They keep their data, and take part in nothing.
+//!
+//! The disk is trusted again when none is left, or when the operator accepts a rollback, which hosts them again.
+//!
+//! # Invariants
+//! - A hosted replica belongs to the current incarnation, or to one that the operator has accepted.
+//! - A state is durable before any heartbeat reflects it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use vatline_model::{
+    ErrorCode, Failure, Key, NodeId, TimelineId,
+    admin::replication::{DiskState, StaleReason, UNTRUSTED_DISK_REMEDY, UnverifiedReason},
+};
+use vatline_storage::DiskCondition;
+
+use super::Replicator;
+use crate::{
+    GroupMember, Incarnation,
+    identity::{BootHistory, Witness},
+    record::Record,
+    replica::Replica,
+};
+
+/// Stored as a node value.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StoredDiskState {
+    state: DiskState,
+    /// The earlier incarnations that have replicas on this disk. They are accepted if `state` is trusted.
+    former_incarnations: Vec<Incarnation>,
+    /// The highest serial of each timeline that was removed from `former_incarnations`.
+    removed_serials: BTreeMap<TimelineId, u32>,
+    /// The boots before the disk became unverified, until a peer's witness proves it stale.
+    unverified_history: Option<BootHistory>,
+    #[serde(skip)]
+    has_unreported_revocation: bool,
+}
+
+impl StoredDiskState {
+    /// The node values of the checks in release 0.3.0.
+    pub const OBSOLETE_KEYS: [&[u8]; 5] =
+        [b"\x7fcopied", b"\x7fgenerations", b"\x7fmet-disks", b"\x7freturned", b"\x7fverified"];
+
+    pub fn get_key() -> Key {
+        Key::from(&b"\x7fdisk-state"[..])
+    }
+
+    pub fn accepted_incarnations(&self) -> &[Incarnation] {
+        if self.state == DiskState::Trusted { &self.former_incarnations } else { &[] }
+    }
+
+    pub fn has_removed(&self, timeline: TimelineId, serial: u32) -> bool {
+        self.removed_serials.get(&timeline).is_some_and(|&removed_serial| serial <= removed_serial)
+    }
+}
+
+impl Replicator {
+    pub fn get_disk_state(&self) -> DiskState {
+        self.disk.state
+    }
+
+    /// Returns the timelines whose replica is withheld and is not being replaced yet, in ascending order.
+    pub fn list_withheld_timelines(&self) -> Vec<TimelineId> {
+        self.refuted_replicas.keys().copied().filter(|&timeline| self.is_withheld(timeline)).collect()
+    }
+
+    /// Returns true once after the node has learned that it missed an accepted rollback. Whatever the caller has stored
+    /// from the timelines can then be part of an abandoned history.
+    pub fn take_revocation(&mut self) -> bool {
+        std::mem::take(&mut self.disk.has_unreported_revocation)
+    }
+
+    /// Returns true if `node` has missed an accepted rollback, and does not know it yet.
+    pub fn is_peer_revoked(&self, node: NodeId) -> bool {
+        self.context.peers.get(node).and_then(|peer| peer.stored.witnesses.first()).is_some_and(Witness::is_revoked)
+    }
+
+    pub(super) fn is_withheld(&self, timeline: TimelineId) -> bool {
+        !self.replicas.contains_key(&timeline) && self.has_former_replica(timeline)
+    }
+
+    fn has_former_replica(&self, timeline: TimelineId) -> bool {
+        self.refuted_replicas.get(&timeline).is_some_and(|kept| {
+            self.disk.state != DiskState::Trusted
+                && self.disk.former_incarnations.contains(&kept.member().incarnation)
+                && !self.disk.has_removed(timeline, kept.member().id.serial)
+                && !self.tombstones.contains_key(&timeline)
+        })
+    }
+
+    pub(super) fn is_own_incarnation(&self, incarnation: Incarnation) -> bool {
+        incarnation == self.get_incarnation() || self.disk.accepted_incarnations().contains(&incarnation)
+    }
+
+    /// Returns true if this disk may act as `member`.
+    pub(super) fn is_trusted_as(&self, timeline: TimelineId, member: &GroupMember) -> bool {
+        member.incarnation == self.get_incarnation()
+            || (self.is_own_incarnation(member.incarnation) && !self.disk.has_removed(timeline, member.id.serial))
+    }
+
+    /// Takes the result of the local checks at the start.
+    pub(super) fn check_disk_condition(&mut self, condition: DiskCondition) {
+        let reason = match condition {
+            DiskCondition::Fresh | DiskCondition::Intact | DiskCondition::Damaged => return,
+            DiskCondition::RolledBack => return self.distrust_disk(DiskState::Stale(StaleReason::LogWitness)),
+            DiskCondition::Copied => UnverifiedReason::Copied,
+            DiskCondition::AttributesChanged => UnverifiedReason::AttributesChanged,
+            DiskCondition::CorruptTail => UnverifiedReason::CorruptTail,
+        };
+        // A cluster of one tolerates no faulty replica, and has no node that could verify its disk.
+        if !self.context.config.is_only_member || self.context.peers.iter().next().is_some() {
+            self.distrust_disk(DiskState::Unverified(reason));
+        }
+    }
+
+    /// Takes what `peer` has witnessed of this node.
+    pub(super) fn check_witnesses(&mut self, peer: NodeId, witnesses: &[Witness]) {
+        let find_refutation = |history: &BootHistory| witnesses.iter().find(|witness| history.is_refuted_by(witness));
+        if let Some(witness) = find_refutation(&self.boot_history) {
+            let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
+            self.disk.has_unreported_revocation |= witness.is_revoked();
+            self.distrust_disk(DiskState::Stale(reason));
+        } else if self.disk.unverified_history.take_if(|history| find_refutation(history).is_some()).is_some() {
+            self.context.counters.old_disk_detections_total += 1;
+            let is_unverified = matches!(self.disk.state, DiskState::Unverified(_));
+            self.set_disk_state(if is_unverified {
+                DiskState::Stale(StaleReason::Peer(peer))
+            } else {
+                self.disk.state
+            });
+        } else {
+            return;
+        }
+        self.end_consultation();
+    }
+
+    /// Starts a new incarnation, and withholds every replica.
+    pub(super) fn distrust_disk(&mut self, state: DiskState) {
+        let removed = self.tombstones.iter().map(|(&timeline, tombstone)| (timeline, tombstone.serial));
+        let replaced = self.replicas.values().filter(|replica| !replica.has_rows() && replica.member.id.serial > 0);
+        self.disk.removed_serials.retain(|timeline, _| !self.replicas.contains_key(timeline));
+        self.disk
+            .removed_serials
+            .extend(removed.chain(replaced.map(|replica| (replica.timeline, replica.member.id.serial - 1))));
+        let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
+        for timeline in timelines {
+            self.keep_for_salvage(timeline);
+            self.detach_replica(timeline);
+            self.context.queues.dirty_replicas.push(timeline);
+        }
+        self.tombstones.clear();
+        self.successors.clear();
+        self.creations.restart_probes();
+
+        let next_history = BootHistory::new(&mut self.context.rng, self.context.outbox.record_count);
+        let history = std::mem::replace(&mut self.boot_history, next_history);
+        let kept_replicas = &self.refuted_replicas;
+        self.disk
+            .former_incarnations
+            .retain(|&incarnation| kept_replicas.values().any(|kept| kept.member().incarnation == incarnation));
+        self.disk.former_incarnations.push(history.get_current_boot().incarnation);
+        let is_stale = matches!(state, DiskState::Stale(_));
+        if is_stale || self.disk.state == DiskState::Trusted {
+            self.disk.unverified_history = (!is_stale).then_some(history);
+        }
+        self.context.counters.old_disk_detections_total += u64::from(is_stale);
+        // A copy of a stale disk is stale too.
+        self.set_disk_state(if matches!(self.disk.state, DiskState::Stale(_)) { self.disk.state } else { state });
+        self.log_boot();
+        self.broadcast_heartbeat();
+    }
+
+    /// Trusts the disk once each former replica is replaced or removed.
+    pub(super) fn review_disk_state(&mut self) {
+        if self.disk.state != DiskState::Trusted
+            && !self.refuted_replicas.keys().any(|&timeline| self.has_former_replica(timeline))
+        {
+            self.disk.former_incarnations.clear();
+            self.disk.removed_serials.clear();
+            self.set_disk_state(DiskState::Trusted);
+        }
+    }
+
+    /// See [`vatline_model::admin::AdminRequest::AcceptRollback`].
+    pub fn accept_rollback(&mut self, absent_nodes: &[NodeId]) -> Result<(), Failure> {
+        let timelines = self.list_withheld_timelines();
+        self.liveness.consultation.required_nodes.retain(|node| !absent_nodes.contains(node));
+        // The running checkpoint can have rows of the withheld replicas.
+        if !self.context.is_ready || (self.checkpoints.is_busy() && !timelines.is_empty()) {
+            let message = format!("node={} is starting or writing a checkpoint", self.context.config.node);
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        }
+        for &node in absent_nodes {
+            if let Some(peer) = self.context.peers.get_mut(node) {
+                peer.revoke_disk(&mut self.context.rng);
+            }
+        }
+        self.log_peers();
+        if self.disk.state == DiskState::Trusted {
+            return Ok(());
+        }
+        tracing::warn!(replica_count = timelines.len(), ?absent_nodes, "the operator has accepted a rollback");
+        for timeline in timelines {
+            let kept = self.refuted_replicas.remove(&timeline).expect("a withheld replica is kept");
+            let mut replica = Replica::new(&mut self.context, timeline, kept.to_image());
+            replica.last_sequence = self.context.outbox.append_record(&Record::Reinstated { timeline });
+            replica.mark_dirty(&mut self.context);
+            replica.begin_rollback_survey();
+            self.creations.cancel(timeline);
+            self.replicas.insert(timeline, replica);
+        }
+        self.disk.unverified_history = None;
+        self.set_disk_state(DiskState::Trusted);
+        self.boot_sequence = self.node_value_sequence;
+        self.broadcast_heartbeat();
+        self.notify_replicas(self.context.config.node, false);
+        Ok(())
+    }
+
+    fn set_disk_state(&mut self, state: DiskState) {
+        let has_changed = std::mem::replace(&mut self.disk.state, state) != state;
+        let encoded = postcard::to_stdvec(&self.disk).expect("the disk state is serializable");
+        self.put_node_value(StoredDiskState::get_key(), Some(encoded.into()));
+        if state == DiskState::Trusted {
+            self.log.set_witness_suspended(false);
+        }
+        if has_changed {
+            self.log_disk_state();
+        }
+    }
+
+    pub(super) fn log_disk_state(&self) {
+        match self.disk.state {
+            DiskState::Trusted => tracing::info!("the disk is trusted again"),
+            state => tracing::warn!("the disk is {state}. {UNTRUSTED_DISK_REMEDY}"),
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! Timelines without a trusted majority, and the operator's acceptance of a rollback.
+
+use vatline_model::admin::replication::{DiskState, StaleReason, UnverifiedReason};
+
+use crate::{harness::Disk, *};
+
+const COPIED: DiskState = DiskState::Unverified(UnverifiedReason::Copied);
+
+fn copy_disk(cluster: &mut Cluster, node: NodeId) -> Disk {
+    cluster.get_machine(node).disk.duplicate()
+}
+
+fn get_step_count(cluster: &Cluster) -> u64 {
+    cluster.timelines[&TIMELINE].acknowledged_step_count
+}
+
+fn commit_steps(cluster: &mut Cluster) {
+    cluster.step_probability = 0.05;
+    cluster.wait_for_commits(ms(5_000));
+    cluster.run_for(ms(300));
+    cluster.step_probability = 0.0;
+    cluster.run_for(ms(2_000));
+}
+
+/// Stops `node`, and gives it `old_disk`, or a current copy of its own.
+fn install_copy(cluster: &mut Cluster, node: NodeId, old_disk: Option<Disk>) {
+    cluster.kill_node(node);
+    let machine = cluster.get_machine(node);
+    machine.disk = old_disk.unwrap_or_else(|| machine.disk.duplicate());
+    machine.is_disk_copied = true;
+}
+
+#[track_caller]
+fn assert_leaderless(cluster: &mut Cluster) {
+    cluster.run_for(ms(5_000));
+    assert_eq!(cluster.find_leader(TIMELINE), None);
+}
+
+/// Accepts the rollback, and checks that the next leader has exactly `step_count` steps.
+#[track_caller]
+fn accept_rollback_to(cluster: &mut Cluster, step_count: u64) {
+    cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
+    cluster.accept_rollback();
+    cluster.run_until(ms(5_000), |cluster| cluster.find_leader(TIMELINE).is_some());
+    assert_eq!(cluster.describe_replica(cluster.find_leader(TIMELINE).unwrap(), TIMELINE).turn_count, step_count);
+}
+
+/// Cuts the power of all nodes, and checks that they recover without an operator.
+fn verify_after_power_loss(mut cluster: Cluster) {
+    cluster.run_for(ms(100));
+    Vec::from_iter(cluster.machines.keys().copied()).into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.step_probability = 0.05;
+    cluster.heal_faults();
+    cluster.verify_replicas();
+    assert!(cluster.replicators().all(|(_, replicator)| replicator.get_disk_state() == DiskState::Trusted));
+}
+
+#[test]
+fn two_old_copies_never_vote_beside_a_node_that_has_been_down_since() {
+    for is_accepted in [false, true] {
+        let mut cluster = start_idle_cluster(3, 1, |_| {});
+        [NODE_3, NODE_2, NODE_1].into_iter().for_each(|node| cluster.kill_node(node));
+        let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+        let step_count = get_step_count(&cluster);
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+        commit_steps(&mut cluster);
+        cluster.kill_node(NODE_1);
+        let current_disk = copy_disk(&mut cluster, NODE_1);
+        copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+        // The state is first replayed from the log, and then read from a checkpoint.
+        for duration in [ms(100), ms(5_000), ms(5_000)] {
+            [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+            cluster.heal_faults();
+            cluster.run_for(duration);
+            assert_eq!(cluster.sum_counter(|report| report.elections_total), 0);
+            assert_eq!(cluster.get_replicator(NODE_1).get_disk_state(), COPIED);
+            assert!(!cluster.get_machine(NODE_1).is_disk_copied);
+        }
+        if is_accepted {
+            accept_rollback_to(&mut cluster, step_count);
+        } else {
+            cluster.crash_node(NODE_1);
+            cluster.get_machine(NODE_1).disk = current_disk;
+        }
+        verify_after_power_loss(cluster);
+    }
+}
+
+#[test]
+fn most_recent_of_three_copies_wins_even_if_it_is_accepted_last() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2, NODE_3].map(|node| {
+        commit_steps(&mut cluster);
+        (node, copy_disk(&mut cluster, node))
+    });
+    let step_count = get_step_count(&cluster);
+    commit_steps(&mut cluster);
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    cluster.heal_faults();
+    assert_leaderless(&mut cluster);
+    assert!(matches!(cluster.get_replicator(NODE_1).get_disk_state(), DiskState::Stale(StaleReason::Peer(_))));
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+    assert_leaderless(&mut cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn accepted_copies_follow_a_running_replica_and_supersede_an_absent_one() {
+    for is_absent in [false, true] {
+        let mut cluster = start_idle_cluster(3, 1, |_| {});
+        let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+        let old_step_count = get_step_count(&cluster);
+        commit_steps(&mut cluster);
+        copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+        cluster.heal_faults();
+        if is_absent {
+            cluster.kill_node(NODE_3);
+        }
+        assert_leaderless(&mut cluster);
+        let step_count = if is_absent { old_step_count } else { get_step_count(&cluster) };
+        accept_rollback_to(&mut cluster, step_count);
+        if is_absent {
+            cluster.start_node(NODE_3);
+            let expected = DiskState::Stale(StaleReason::MissedRollback);
+            cluster.run_until(ms(100), |cluster| cluster.get_replicator(NODE_3).get_disk_state() == expected);
+        }
+        verify_after_power_loss(cluster);
+    }
+}
+
+#[test]
+fn original_of_an_accepted_copy_is_stale() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2, NODE_3].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    commit_steps(&mut cluster);
+    let abandoned_disk = copy_disk(&mut cluster, NODE_1);
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    cluster.heal_faults();
+    accept_rollback_to(&mut cluster, step_count);
+    cluster.run_for(ms(1_000));
+    cluster.kill_node(NODE_1);
+    cluster.get_machine(NODE_1).disk = abandoned_disk;
+    cluster.start_node(NODE_1);
+    cluster.run_for(ms(5_000));
+    assert_eq!(cluster.describe_replica(NODE_1, TIMELINE).turn_count, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn accepted_copy_replaces_an_empty_disk_however_often_it_was_copied() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    for seed in [9, 10] {
+        cluster.kill_node(NODE_3);
+        cluster.get_machine(NODE_3).disk = Disk::new(seed);
+        commit_steps(&mut cluster);
+        for _ in 0..2 {
+            install_copy(&mut cluster, NODE_2, None);
+            cluster.heal_faults();
+            assert_leaderless(&mut cluster);
+        }
+        let step_count = get_step_count(&cluster);
+        accept_rollback_to(&mut cluster, step_count);
+        cluster.wait_until_settled(ms(5_000));
+    }
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn accepted_copies_do_not_revive_a_timeline_that_has_moved() {
+    let mut cluster = start_idle_cluster(6, 1, |_| {});
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    start_move(&mut cluster, 1, &[4, 5, 6]);
+    cluster.wait_until_settled(ms(10_000));
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    cluster.heal_faults();
+    cluster.accept_rollback();
+    cluster.run_for(ms(5_000));
+    for node in [NODE_1, NODE_2] {
+        let report = cluster.get_replicator(node).get_report();
+        assert_eq!((report.elections_total, report.replica_count), (0, 0));
+    }
+    verify_after_power_loss(cluster);
+}
