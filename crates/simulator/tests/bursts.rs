@@ -174,7 +174,8 @@ fn calls_commit_in_each_second_of_a_lasting_query_overload() -> Result<(), Viola
         simulation.clients.are_refused_queries_abandoned = true;
         // With a cost mainly for each frame, a backlog would only make the batches larger.
         for node in simulation.cluster.list_nodes() {
-            simulation.cluster.get_machine(node).processor.as_mut().unwrap().byte_time = Duration::from_nanos(1500);
+            simulation.cluster.get_machine(node).processor.as_mut().unwrap().costs.byte_time =
+                Duration::from_nanos(1500);
         }
         let (mut calls, mut queries) = (Vec::new(), Vec::new());
         for query_rate in [100].into_iter().chain([3000; 7]) {

@@ -1,13 +1,17 @@
 //! The contention benchmark at a small scale. Only its verification is asserted, not its figures.
 
 use vatline_bench::contention::{Options, Report, ShapeName, run_benchmark};
-use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
+use vatline_simulator::{
+    application::ApplicationCluster,
+    cluster::{ClusterOptions, ProcessorCosts},
+};
 
 /// Returns the report and the hash of the trace.
 fn run_seed(seed: u64) -> (Report, u64) {
     let assignments = ["rate=100", "accounts_per_vat=20"].map(String::from).into();
     let options = Options { shape: None, assignments, duration: 3, no_burst: true };
-    let mut runner = ApplicationCluster::new(seed, ClusterOptions::new(5)).with_processors();
+    let mut runner =
+        ApplicationCluster::new(seed, ClusterOptions::new(5)).with_processors(ProcessorCosts::SMALL_MACHINE);
     (run_benchmark(&mut runner, seed, &options).unwrap(), runner.cluster.get_trace_hash())
 }
 
@@ -31,7 +35,7 @@ fn calls_of_a_hot_target_with_serial_numbers_as_keys_stay_in_the_stream() {
         ["rate=800", "accounts_per_vat=100", "timeline_count=2", "is_target_hot=true", "serial_use=map_key"];
     let assignments = assignments.map(String::from).into();
     let options = Options { shape: Some(ShapeName::Plain), assignments, duration: 3, no_burst: true };
-    let mut runner = ApplicationCluster::new(1, ClusterOptions::new(9)).with_processors();
+    let mut runner = ApplicationCluster::new(1, ClusterOptions::new(9)).with_processors(ProcessorCosts::SMALL_MACHINE);
     let report = run_benchmark(&mut runner, 1, &options).unwrap();
     assert_eq!(report.violation_count, 0, "{report}");
     let (mut streamed_count, mut background_count) = (0, 0);

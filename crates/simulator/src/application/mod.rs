@@ -22,7 +22,7 @@ use vatline_value::Value;
 
 use self::client::Client;
 use crate::{
-    cluster::{Cluster, ClusterOptions, Crash, Processor},
+    cluster::{Cluster, ClusterOptions, Crash, Processor, ProcessorCosts},
     queue::EventQueue,
 };
 
@@ -53,10 +53,10 @@ impl ApplicationCluster {
         Self { cluster, client: Client::new(), rng, outage: None, crashed_entry_count: 0 }
     }
 
-    /// Gives each machine the costs of one slow core.
-    pub fn with_processors(mut self) -> Self {
+    pub fn with_processors(mut self, costs: ProcessorCosts) -> Self {
         for node in self.cluster.list_nodes() {
-            self.cluster.get_machine(node).processor = Some(Processor::new(self.rng.random(), self.cluster.time()));
+            let processor = Processor::new(self.rng.random(), self.cluster.time());
+            self.cluster.get_machine(node).processor.insert(processor).costs = costs;
         }
         self
     }

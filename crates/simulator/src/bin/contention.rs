@@ -6,7 +6,10 @@ use anyhow::{Result, anyhow};
 use clap::Parser;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use vatline_bench::contention::{Figure, Options, Report, ShapeName, run_benchmark};
-use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
+use vatline_simulator::{
+    application::ApplicationCluster,
+    cluster::{ClusterOptions, ProcessorCosts},
+};
 
 const DEFAULT_NODE_COUNT: u32 = 60;
 
@@ -22,6 +25,9 @@ struct Arguments {
     /// The default is 60, or the cluster size of the named shape.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1000))]
     nodes: Option<u32>,
+    /// Give each node a core of a large machine that is this many times slower, instead of a small machine.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    core_slowdown: Option<u32>,
     /// The default is the number of cores.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -51,10 +57,11 @@ fn main() -> Result<ExitCode> {
     Ok(if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_seed(seed: u64, Arguments { nodes, json, options, .. }: &Arguments) -> Result<Report> {
+fn run_seed(seed: u64, Arguments { nodes, core_slowdown, json, options, .. }: &Arguments) -> Result<Report> {
     let node_count = nodes.or(options.shape.and_then(ShapeName::get_node_count)).unwrap_or(DEFAULT_NODE_COUNT);
+    let costs = core_slowdown.map_or(ProcessorCosts::SMALL_MACHINE, ProcessorCosts::for_large_machine);
     let report = panic::catch_unwind(|| {
-        let mut cluster = ApplicationCluster::new(seed, ClusterOptions::new(node_count)).with_processors();
+        let mut cluster = ApplicationCluster::new(seed, ClusterOptions::new(node_count)).with_processors(costs);
         run_benchmark(&mut cluster, seed, options)
     });
     let report = report.map_err(|_| anyhow!("the simulation panicked"))??;

@@ -1,6 +1,6 @@
 //! One simulated host: its disk, its clock, and the node process that may be running on it.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{Rng, rngs::SmallRng};
@@ -14,6 +14,7 @@ use vatline_storage::{
 use super::{
     EngineFactory, Processor,
     jobs::{JobProgress, Jobs},
+    metered_engine::{ExecutionMeter, MeteredEngine},
 };
 
 /// The wall clock at the start of a simulation.
@@ -104,6 +105,7 @@ pub(super) struct Process {
     pub node: Node,
     pub log: LogWriter,
     pub jobs: Jobs,
+    pub meter: Rc<ExecutionMeter>,
     pub inputs: VecDeque<Input>,
     pub unwritten_batches: Vec<LogBatch>,
     pub is_syncing: bool,
@@ -198,13 +200,16 @@ impl Machine {
         self.is_powered = true;
         let (log, storage) = self.data_directory.open(rng, self.has_founding_permit)?;
         assert!(self.may_be_damaged || storage.condition != DiskCondition::Damaged, "an undamaged log failed to open");
-        let node = Node::recover(self.read_clocks(time), config, storage, create_engine(Lane::Inline))
+        let meter = Rc::<ExecutionMeter>::default();
+        let engine = Box::new(MeteredEngine { inner: create_engine(Lane::Inline), meter: meter.clone() });
+        let node = Node::recover(self.read_clocks(time), config, storage, engine)
             .expect("a node recovers from a verified log");
         self.start_count += 1;
         self.process = Some(Process {
             node,
             log,
             jobs: Jobs::new(create_engine),
+            meter,
             inputs: VecDeque::new(),
             unwritten_batches: Vec::new(),
             is_syncing: false,

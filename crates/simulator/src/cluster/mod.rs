@@ -4,6 +4,7 @@
 mod control;
 mod jobs;
 mod machine;
+mod metered_engine;
 mod network;
 mod packets;
 mod processor;
@@ -29,7 +30,7 @@ pub use control::Crash;
 pub use machine::{DataDirectory, Machine, WALL_CLOCK_ORIGIN};
 pub use network::{Network, Noise};
 pub use packets::{Host, PacketNetwork};
-pub use processor::{Processor, Usage};
+pub use processor::{Processor, ProcessorCosts, Usage};
 
 use self::machine::{Input, Process};
 use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
@@ -323,11 +324,20 @@ impl Cluster {
         process.next_run_at = Duration::MAX;
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         let is_run_without_input = process.inputs.is_empty();
+        let execution_time = machine.processor.as_ref().map(|processor| processor.costs.execution_time);
+        process.meter.time_per_execution.set(execution_time.unwrap_or_default());
         process.handle_inputs(now);
         machine.has_founding_permit &= !process.node.has_stored_replica();
 
         let (mut events, mut response_count, mut response_departure) = (Vec::new(), 0, self.time);
+        let charge_executions = |processor: &mut Option<Processor>| {
+            let time = process.meter.uncharged_time.take();
+            if let Some(processor) = processor.as_mut().filter(|_| !time.is_zero()) {
+                processor.add_work(self.time, time);
+            }
+        };
         let mut get_departure = |byte_count| {
+            charge_executions(&mut machine.processor);
             machine.processor.as_mut().map_or(self.time, |processor| processor.send_frame(self.time, byte_count))
         };
         process.node.flush(now, |effect| {
@@ -389,6 +399,7 @@ impl Cluster {
                 Effect::ClearCopyFlag => machine.data_directory.condition = DiskCondition::Intact,
             }
         });
+        charge_executions(&mut machine.processor);
 
         if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
             let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };

@@ -1,7 +1,6 @@
-//! The single core of a small virtual machine, whose network uses that core.
+//! The one core of a node, which its network uses too.
 //!
-//! Without it a simulated node handles any number of frames at once, so no overload can sustain itself. The costs were
-//! fitted to measurements on 600 such machines; see `journal/large-cluster.md`.
+//! Without it a simulated node handles any number of frames and turns at once, so no overload can sustain itself.
 
 use std::time::Duration;
 
@@ -9,16 +8,47 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::draw_duration;
 
-/// For each frame, request or response, at its sender and again at its receiver.
-const FRAME_TIME: Duration = Duration::from_micros(240);
-/// For a packet without a new frame, at each end.
-const TRANSPORT_PACKET_TIME: Duration = Duration::from_micros(110);
-/// Stands for everything that grows with the content: encoding, encryption and execution.
-const BYTE_TIME: Duration = Duration::from_nanos(60);
-const SYNC_TIME: Duration = Duration::from_micros(60);
-/// The host takes the core away about this often, for a log-uniform time of up to `MAX_STALL_TIME`.
+/// The host takes the core away about this often.
 const MEAN_STALL_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_STALL_TIME: Duration = Duration::from_millis(32);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessorCosts {
+    /// For each frame, request or response, at its sender and again at its receiver.
+    pub frame_time: Duration,
+    /// For a packet without a new frame, at each end.
+    pub transport_packet_time: Duration,
+    /// For each byte of a frame, at each end. It stands for encoding, encryption, validation and replication.
+    pub byte_time: Duration,
+    pub sync_time: Duration,
+    /// For each execution on the protocol thread, also one that is discarded or refused afterwards.
+    pub execution_time: Duration,
+    /// The duration of a stall is log-uniform up to this.
+    pub max_stall_time: Duration,
+}
+
+impl ProcessorCosts {
+    /// Fitted to 600 one-core virtual machines, with executions as a part of `byte_time`; see `journal/large-cluster.md`.
+    pub const SMALL_MACHINE: Self = Self {
+        frame_time: Duration::from_micros(240),
+        transport_packet_time: Duration::from_micros(110),
+        byte_time: Duration::from_nanos(60),
+        sync_time: Duration::from_micros(60),
+        execution_time: Duration::ZERO,
+        max_stall_time: Duration::from_millis(32),
+    };
+
+    /// Returns the costs of a node with `1 / slowdown` of a core of a large machine; see `journal/simulated-cpu-time.md`.
+    pub fn for_large_machine(slowdown: u32) -> Self {
+        Self {
+            frame_time: Duration::from_micros(14) * slowdown,
+            transport_packet_time: Duration::from_micros(7) * slowdown,
+            byte_time: Duration::from_nanos(10) * slowdown,
+            sync_time: Duration::from_micros(5) * slowdown,
+            execution_time: Duration::from_micros(14) * slowdown,
+            max_stall_time: Duration::from_millis(1),
+        }
+    }
+}
 
 /// What a processor has done since it was created.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,8 +61,7 @@ pub struct Usage {
 /// Serves its work in order of arrival.
 pub struct Processor {
     pub usage: Usage,
-    /// The cost of each byte that it sends or receives.
-    pub byte_time: Duration,
+    pub costs: ProcessorCosts,
     rng: SmallRng,
     /// Scales every cost.
     cost_percent: u32,
@@ -47,7 +76,7 @@ impl Processor {
             (rng.random_range(80..=120), rng.random_range(Duration::ZERO..MEAN_STALL_INTERVAL));
         Self {
             usage: Usage::default(),
-            byte_time: BYTE_TIME,
+            costs: ProcessorCosts::SMALL_MACHINE,
             rng,
             cost_percent,
             busy_until: now,
@@ -61,32 +90,33 @@ impl Processor {
 
     pub(super) fn receive_frame(&mut self, now: Duration, byte_count: usize) {
         self.usage.received_count += 1;
-        self.add_work(now, FRAME_TIME + self.byte_time * byte_count as u32);
+        self.add_work(now, self.costs.frame_time + self.costs.byte_time * byte_count as u32);
     }
 
     /// For bytes that are read together with an earlier frame.
     pub(super) fn receive_bytes(&mut self, now: Duration, byte_count: usize) {
-        self.add_work(now, self.byte_time * byte_count as u32);
+        self.add_work(now, self.costs.byte_time * byte_count as u32);
     }
 
     /// Returns the time at which the frame leaves.
     pub(super) fn send_frame(&mut self, now: Duration, byte_count: usize) -> Duration {
         self.usage.sent_count += 1;
-        self.add_work(now, FRAME_TIME + self.byte_time * byte_count as u32)
+        self.add_work(now, self.costs.frame_time + self.costs.byte_time * byte_count as u32)
     }
 
     /// Returns the time at which the packet has been sent or received.
     pub(super) fn handle_transport_packet(&mut self, now: Duration) -> Duration {
-        self.add_work(now, TRANSPORT_PACKET_TIME)
+        self.add_work(now, self.costs.transport_packet_time)
     }
 
     pub(super) fn sync_log(&mut self, now: Duration) {
-        self.add_work(now, SYNC_TIME);
+        self.add_work(now, self.costs.sync_time);
     }
 
-    fn add_work(&mut self, now: Duration, time: Duration) -> Duration {
+    /// Returns the time at which the work ends.
+    pub(super) fn add_work(&mut self, now: Duration, time: Duration) -> Duration {
         while self.next_stall_at <= now {
-            let stall_time = draw_duration(&mut self.rng, MAX_STALL_TIME / 32, MAX_STALL_TIME);
+            let stall_time = draw_duration(&mut self.rng, self.costs.max_stall_time / 32, self.costs.max_stall_time);
             self.busy_until = self.busy_until.max(self.next_stall_at) + stall_time;
             self.next_stall_at += self.rng.random_range(Duration::ZERO..MEAN_STALL_INTERVAL * 2);
         }

@@ -13,7 +13,7 @@ use crate::{
     Simulation,
     checker::Violation,
     clients::TaskId,
-    cluster::{ClusterOptions, Host, Processor, Usage},
+    cluster::{ClusterOptions, Host, Processor, ProcessorCosts, Usage},
     workload::{Field, ObjectAddress, Step},
 };
 
@@ -56,6 +56,15 @@ pub struct PeakOptions {
     /// Simulate packets instead of whole frames, and delay those of the last node.
     #[arg(long)]
     pub slow_node_delay_ms: Option<u64>,
+    /// Give each node a core of a large machine that is this many times slower, instead of a small machine.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub core_slowdown: Option<u32>,
+    /// Added to each log sync.
+    #[arg(long, default_value_t = 0)]
+    pub sync_delay_ms: u64,
+    /// Clients repeat no refused request.
+    #[arg(long)]
+    pub abandon_refused: bool,
 }
 
 impl PeakOptions {
@@ -100,8 +109,14 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
     simulation.clients.are_nodes_pinged = true;
     let start = simulation.time();
     for node in simulation.cluster.list_nodes() {
-        simulation.cluster.get_machine(node).processor = Some(Processor::new(simulation.rng.random(), start));
+        let machine = simulation.cluster.get_machine(node);
+        machine.sync_delay = Duration::from_millis(options.sync_delay_ms);
+        let processor = machine.processor.insert(Processor::new(simulation.rng.random(), start));
+        processor.costs = options.core_slowdown.map_or(processor.costs, ProcessorCosts::for_large_machine);
     }
+    simulation.cluster.are_requests_pipelined = options.core_slowdown.is_some();
+    simulation.clients.abandon_probability = options.abandon_refused.into();
+    simulation.clients.are_refused_queries_abandoned = options.abandon_refused;
     if let Some(percent) = options.packet_loss_percent {
         simulation.cluster.packets.get_or_insert_default().loss_probability = percent.clamp(0.0, 100.0) / 100.0;
     }

@@ -1,0 +1,122 @@
+//! Loads under which purchases collapse, on nodes that pay for each execution.
+
+use std::time::Duration;
+
+use rand::{Rng, seq::IndexedRandom};
+use vatline_model::{TimelineId, client::ResponseBody};
+use vatline_simulator::{
+    Simulation,
+    clients::TaskId,
+    cluster::{ClusterOptions, Processor, ProcessorCosts},
+    scenario::{PeakOptions, PeakRun, RequestKind, run_peak_scenario},
+    workload::{Field, ObjectAddress, Step},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Returns `rate` transactions per second in the proportions of Furlong.
+fn create_furlong_mix(node_count: u32, core_slowdown: u32, rate: u32) -> PeakOptions {
+    PeakOptions {
+        node_count,
+        hot_rate: rate * 24 / 1000,
+        cold_rate: rate * 56 / 1000,
+        single_rate: rate * 92 / 100,
+        extra_rate: rate / 100,
+        seconds: 12,
+        core_slowdown: Some(core_slowdown),
+        abandon_refused: true,
+        ..PeakOptions::default()
+    }
+}
+
+/// Counts only the second half of the run, when burst allowances have ended.
+fn count_successes(run: &PeakRun, kind: RequestKind) -> usize {
+    run.samples
+        .iter()
+        .filter(|sample| sample.kind == kind && sample.is_successful && sample.offset > 6 * SECOND)
+        .count()
+}
+
+#[test]
+#[should_panic(expected = "kind=HotPurchase")]
+fn known_issue_each_kind_keeps_80_percent_of_its_commits_at_twice_the_capacity() {
+    let runs = [7000, 14_000].map(|rate| run_peak_scenario(1, &create_furlong_mix(9, 20, rate)).unwrap());
+    for kind in [RequestKind::Single, RequestKind::HotPurchase, RequestKind::ColdPurchase, RequestKind::Query] {
+        let [capacity_count, overload_count] = runs.each_ref().map(|run| count_successes(run, kind));
+        assert!(
+            overload_count * 10 >= capacity_count * 8,
+            "kind={kind:?} capacity_count={capacity_count} overload_count={overload_count}"
+        );
+    }
+}
+
+fn assert_no_refusal(sync_delay_ms: u64) {
+    let run = run_peak_scenario(1, &PeakOptions { sync_delay_ms, ..create_furlong_mix(3, 1, 5000) }).unwrap();
+    let refused_count = run.samples.iter().filter(|sample| !sample.is_successful).count();
+    assert!(refused_count == 0, "refused_count={refused_count} of {}", run.samples.len());
+}
+
+#[test]
+fn nothing_is_refused_below_the_capacity_with_syncs_of_10_ms() {
+    assert_no_refusal(10);
+}
+
+#[test]
+#[should_panic(expected = "refused_count=")]
+fn known_issue_nothing_is_refused_below_the_capacity_with_syncs_of_60_ms() {
+    assert_no_refusal(60);
+}
+
+/// For one second, sends `rate` payments to 10 to 20 accounts. Hot account `n` is in one of `2^n` payments, and one request
+/// in 20 is followed by a withdrawal from a hot account and by an audit of all of them.
+fn submit_wide_payments(simulation: &mut Simulation, timelines: &[TimelineId], rate: u32) -> Vec<TaskId> {
+    let Simulation { rng, generator, clients, cluster, .. } = simulation;
+    let get_account = |timeline, index| Field { object: ObjectAddress { timeline, index }, index: 0 };
+    let hot_accounts = Vec::from_iter(timelines[..8].iter().map(|&timeline| get_account(timeline, 0)));
+    let submit_payment = |index| {
+        let (time, width) = (cluster.time() + SECOND * index / rate, rng.random_range(10..=20));
+        let mut accounts =
+            Vec::from_iter((0..width).map(|_| get_account(*timelines.choose(rng).unwrap(), rng.random_range(1..=255))));
+        accounts.extend((0..8).filter(|rank| rng.random_ratio(1, 2 << rank)).map(|rank| hot_accounts[rank]));
+        if index % 20 == 0 {
+            let account = *hot_accounts.choose(rng).unwrap();
+            let withdrawal = generator.create_program(vec![Step::Append(account)]);
+            clients.submit_call(cluster, time, account.object.timeline, &withdrawal);
+            let audit = generator.create_program(hot_accounts.iter().copied().map(Step::Read).collect());
+            clients.submit_call(cluster, time, account.object.timeline, &audit);
+        }
+        let payment = generator.create_program(accounts.iter().copied().map(Step::Append).collect());
+        clients.submit_call(cluster, time, accounts[0].object.timeline, &payment)
+    };
+    (0..rate).map(submit_payment).collect()
+}
+
+#[test]
+#[should_panic(expected = "commit_counts=")]
+fn known_issue_wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers() {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(9));
+    simulation.deploy(u32::MAX).unwrap();
+    simulation.run_for(SECOND).unwrap();
+    let timelines = simulation.generator.list_all_timelines();
+    timelines.iter().for_each(|&timeline| _ = simulation.find_leader(timeline).unwrap());
+    (simulation.clients.are_nodes_pinged, simulation.cluster.are_requests_pipelined) = (true, true);
+    let start = simulation.time();
+    for node in simulation.cluster.list_nodes() {
+        let processor = Processor::new(simulation.rng.random(), start);
+        simulation.cluster.get_machine(node).processor.insert(processor).costs = ProcessorCosts::for_large_machine(10);
+    }
+    let rates = [400, 400, 800, 800, 800, 800, 400, 400];
+    let mut tasks = Vec::new();
+    for rate in rates {
+        tasks.extend(submit_wide_payments(&mut simulation, &timelines, rate));
+        simulation.run_for(SECOND).unwrap();
+    }
+    let mut commit_counts = rates.map(|_| 0);
+    for task in tasks {
+        if let Some((time, ResponseBody::Committed { .. })) = simulation.clients.get_task(task).result {
+            commit_counts[(time - start).as_secs() as usize] += 1;
+        }
+    }
+    assert!(commit_counts[1] >= 380, "the first rate exceeds the capacity: commit_count={}", commit_counts[1]);
+    assert!(commit_counts[2..].iter().all(|&count| count >= 320), "commit_counts={commit_counts:?}");
+}
