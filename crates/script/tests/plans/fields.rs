@@ -1,0 +1,112 @@
+//! Changes of code and of fields.
+
+use vatline_bundle::{FieldCheck, GenerationId};
+
+use crate::harness::*;
+
+#[test]
+fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() {
+    for (old, new) in [
+        ("get() { return 1; }", "get() { return 2; } migrate() { throw new Error(); }"),
+        ("static version = 2; a = 1; migrate() { this.a++; }", "static version = 2; a = 1;"),
+        ("a = 1;", "a: number | string | null = null;"),
+        ("a = 1;", "a: unknown = 1;"),
+        ("a = { b: 1 };", "a: { b: number; c?: string } = { b: 1 };"),
+        ("a = { b: 1 };", "a: Record<string, number> = {};"),
+        ("a = new PersistentList<number>();", "a = new PersistentList<number | bigint>();"),
+        ("", "a?: number; b!: string; constructor(public c?: number) { super(); }"),
+        ("a = Date.now();", "a = Date.now() + 1;"),
+        ("a = 1;", "a: number; constructor() { super(); this.a = 2; }"),
+        ("a?: number;", "a: number | undefined = 5;"),
+    ] {
+        let generations = Deploy::new(&format_item(old)).deploy_source(&format_item(new), &[]).get_generations();
+        assert_eq!((generations.target.id, generations.source), (GenerationId(0), None), "{new}");
+        assert!(generations.retyped_collections.is_empty(), "{new}");
+    }
+}
+
+#[test]
+fn a_new_initializer_needs_a_backfill_and_no_version() {
+    for old in ["a = 1;", "a = 1; b?: number;"] {
+        let deploy = Deploy::new(&format_item(old)).deploy_source(&format_version(1, "a = 1; b = this.a;"), &[]);
+        let conversion = deploy.get_conversion();
+        assert_eq!((conversion.generation.id, deploy.get_generations().target.id), (GenerationId(0), GenerationId(2)));
+        assert_eq!((conversion.initialized_fields, conversion.steps), (["b".into()].into(), Vec::new()));
+        assert_eq!(deploy.decode_bundle().list_backfills()[0].list_count_columns(), ["Item"]);
+    }
+}
+
+#[test]
+fn any_other_change_of_a_field_needs_a_higher_version_and_a_check() {
+    for (old, new) in [
+        ("a = 1;", "a = 1n;"),
+        ("a: any = 1;", "a = 1;"),
+        ("a: string = 'x';", "a: 'x' | 'y' = 'x';"),
+        ("a = { b: 1, c: 2 };", "a = { b: 1 };"),
+        ("a: { b?: number } = {};", "a: { c?: number } = {};"),
+        ("a = 1;", "a = new Counter();"),
+        ("a = new Counter();", "a: unknown = 0;"),
+        ("a = new Counter(0, { max: 5 });", "a = new Counter(0, { max: 6 });"),
+        ("a = new Counter(0, { min: 0 });", "a = new Counter();"),
+        ("a?: Counter;", "a = new Counter(0, { min: 0 });"),
+        ("a = new PersistentList<number>();", "a = new PersistentList<string>();"),
+        ("a!: number;", "a: number; constructor() { super(); this.a = 1; }"),
+    ] {
+        let active = Deploy::new(&format_item(old));
+        active.expect_refusal(&format_version(1, new), &["Item"], "set `static version = 2` in Item");
+        let conversion = active.deploy_source(&format_version(2, new), &[]).get_conversion();
+        assert_eq!(conversion.checked_fields, [("a".into(), FieldCheck::Exact)].into(), "{new}");
+        assert_eq!(conversion.steps, [("Item".into(), 1)]);
+    }
+}
+
+#[test]
+fn a_removed_field_needs_a_higher_version() {
+    for (old, stored_name) in [("a = 1;", "a"), ("a?: number;", "a"), ("#a = 1;", "#Item.a")] {
+        let active = Deploy::new(&format_item(old));
+        active.expect_refusal(&format_item(""), &[], &format!("`delete (this as any)[{stored_name:?}]`"));
+        let conversion = active.deploy_source(&format_version(2, ""), &[]).get_conversion();
+        assert_eq!(conversion.removed_fields, [stored_name.into()].into());
+    }
+}
+
+#[test]
+fn a_new_parameter_property_needs_a_higher_version_despite_its_default() {
+    for parameter in ["a = 1", "a: number", "a: number | undefined = 1"] {
+        let (active, members) = (Deploy::new(&format_item("")), format!("constructor(public {parameter}) {{ super(); }}"));
+        active.expect_refusal(&format_item(&members), &[], "Item.a is new and has no initializer");
+        let conversion = active.deploy_source(&format_version(2, &members), &[]).get_conversion();
+        assert!(conversion.checked_fields.contains_key("a") && conversion.initialized_fields.is_empty());
+    }
+}
+
+#[test]
+fn a_collection_stays_checked_after_it_was_retyped_or_moved() {
+    let mut deploy = Deploy::new(&format_item("a = new PersistentList<number>(); kept = new PersistentList<number>();"));
+    for (version, name) in [(2, "a"), (2, "a"), (3, "b")] {
+        let members = format!("{name} = new PersistentList<string>(); kept = new PersistentList<number>();");
+        deploy = deploy.deploy_source(&format_version(version, &members), &[]).finish_backfill();
+        let retyped = deploy.get_generations().retyped_collections;
+        assert!(retyped.contains(name) && (version == 3 || !retyped.contains("kept")), "{retyped:?}");
+    }
+}
+
+#[test]
+fn a_class_is_removed_only_without_objects_and_returns_in_a_new_generation() {
+    Deploy::new(&format_item("")).expect_refusal("", &["Item"], "drops class Item");
+    let base = "class Base extends Persistent {}";
+    let without_base = Deploy::new(base).deploy_source("", &[]);
+    assert_eq!(without_base.decode_bundle().schema.removed_classes, ["Base".into()].into());
+    let columns = vatline_bundle::list_current_count_columns(&without_base.deploy_source(base, &[]).application);
+    assert_eq!(columns, ["Base@3", "Root"]);
+}
+
+#[test]
+fn a_bundle_does_not_grow_with_the_number_of_versions() {
+    let (mut deploy, mut byte_counts) = (Deploy::new(&format_item("")), Vec::new());
+    for version in 2..10 {
+        deploy = deploy.deploy_source(&format_version(version, &format!("a{version} = 1;")), &[]).finish_backfill();
+        byte_counts.push(deploy.application.bundle.len());
+    }
+    assert_eq!(byte_counts[1], byte_counts[7]);
+}

@@ -1,0 +1,8 @@
+//! What a deploy requires for each change of the declarations. The engine only evaluates `static version` here.
+
+mod enumerations;
+mod fields;
+mod harness;
+mod legacy;
+mod modes;
+mod versions;
