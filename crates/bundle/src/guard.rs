@@ -40,7 +40,8 @@ pub enum Guard {
         rest: Option<GuardId>,
     },
     /// A plain object. A missing property is checked as `undefined`. The value of each other property must satisfy
-    /// `rest`, and there must be none if `rest` is `None`.
+    /// `rest`, and there must be none if `rest` is `None`. In a stored type with `properties`, a `rest` of `Any` means
+    /// that it declares no others, and an index signature of type `any` is a union with that one member.
     Object {
         properties: Vec<(String, GuardId)>,
         rest: Option<GuardId>,

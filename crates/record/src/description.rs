@@ -51,7 +51,7 @@ impl ClassNames {
         let decode_names = || {
             let Ok(Bundle { classes, schema, .. }) = Bundle::decode(&self.bundle) else { return HashMap::new() };
             let names = classes.into_iter().map(|class| class.name);
-            let names = names.chain(schema.histories.into_iter().map(|history| history.class_name));
+            let names = names.chain(schema.removed_classes);
             names.map(|name| (compute_class_id(&name), name)).collect()
         };
         self.names.get_or_init(decode_names).get(&class)

@@ -35,9 +35,6 @@ pub struct Schema {
     pub source_enumerations: Vec<Enumeration>,
     /// The names of the classes that only earlier deploys had.
     pub removed_classes: BTreeSet<String>,
-    /// Always empty. Superseded by `removed_classes`.
-    #[serde(skip)]
-    pub histories: Vec<legacy::ClassHistory>,
     pub messages: MessageHistory,
     /// Present while objects may have been written last under a bundle of format 1 to 3.
     pub legacy: Option<legacy::Schema>,

@@ -297,7 +297,7 @@ impl<'a> GuardBuilder<'a, '_> {
                         Guard::Any => return Ok(Guard::Any),
                         _ => return Err(NOT_EVIDENT.into()),
                     };
-                    rests.extend(rest.filter(|_| !self.is_unconstrained(rest)));
+                    rests.extend(rest.filter(|_| self.is_index_signature(rest)));
                     for (name, value) in added {
                         let Some(earlier) = properties.iter_mut().find(|earlier| earlier.0 == name) else {
                             properties.push((name, value));

@@ -184,7 +184,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
 
     /// Returns the guards that the described methods use, with unions flattened.
     pub fn finish(&mut self) -> Vec<Guard> {
-        let mut guards = Vec::new();
+        let (mut guards, mut indexed_objects) = (Vec::new(), Vec::new());
         while let Some(&slot) = self.exported_slots.get(guards.len()) {
             let members =
                 self.flatten_union(slot, |builder, id| Ok(builder.require_guard(id))).expect("each slot has a guard");
@@ -193,8 +193,15 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
                 _ if members.iter().any(|member| member.1 == Guard::Any) => Guard::Any,
                 _ => Guard::Union(members.iter().map(|member| member.0).collect()),
             };
+            if matches!(&guard, Guard::Object { properties, rest } if !properties.is_empty() && self.is_index_signature(*rest))
+            {
+                indexed_objects.push(guards.len());
+            }
             guard.list_children_mut().into_iter().for_each(|child| *child = self.export_slot(*child));
             guards.push(guard);
+        }
+        if self.purpose == Purpose::StoredValues {
+            indexed_objects.into_iter().for_each(|index| mark_index_signature(&mut guards, index));
         }
         guards
     }
@@ -340,6 +347,16 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             }
         }
         Ok(members)
+    }
+}
+
+/// Tells an index signature of type `any` in the object `guards[index]` from the `rest` that every object type has.
+fn mark_index_signature(guards: &mut Vec<Guard>, index: usize) {
+    if let Guard::Object { properties, rest: Some(rest) } = guards[index].clone()
+        && guards[rest.0 as usize] == Guard::Any
+    {
+        guards[index] = Guard::Object { properties, rest: Some(GuardId(guards.len() as u32)) };
+        guards.push(Guard::Union(vec![rest]));
     }
 }
 

@@ -141,6 +141,11 @@ impl GuardBuilder<'_, '_> {
         rest.is_none_or(|rest| matches!(self.slots[rest.0 as usize], super::Slot::Evaluated(Guard::Any)))
     }
 
+    /// Returns whether the source declares the `rest` of an object guard, even if as `any`.
+    pub(super) fn is_index_signature(&self, rest: Option<GuardId>) -> bool {
+        !self.is_unconstrained(rest) || rest.is_some_and(|rest| self.slot_sources.contains_key(&rest))
+    }
+
     pub(super) fn evaluate_indexed_access(&mut self, object: GuardId, key: GuardId) -> Result<Guard, Unsupported> {
         let keys = self.list_members(key)?;
         let mut values = Vec::new();
@@ -188,6 +193,7 @@ impl GuardBuilder<'_, '_> {
         right: Option<GuardId>,
     ) -> Result<Option<GuardId>, Unsupported> {
         match (left, right) {
+            _ if self.is_index_signature(left) && !self.is_index_signature(right) => Ok(left),
             _ if self.is_unconstrained(left) => Ok(right),
             (Some(left), Some(right)) if !self.is_unconstrained(Some(right)) => {
                 self.intersect_slots(left, right).map(Some)

@@ -44,7 +44,10 @@ fn a_change_that_keeps_each_member_needs_nothing() {
         ("enum State { open, sold }", &format_constant("open: 0, sold: 1")),
         ("enum State { Open } enum Unused { Void }", "enum State { Open }"),
         ("type State = [price: number];", "type State = [price: number, fee?: number];"),
-        ("const P = { a: 1 } as const; type State = keyof typeof P;", "const P = { a: 2 } as const; type State = keyof typeof P;"),
+        (
+            "const P = { a: 1 } as const; type State = keyof typeof P;",
+            "const P = { a: 2 } as const; type State = keyof typeof P;",
+        ),
         ("const P = { a: 1 }; type State = typeof P;", "const P = { a: 2 }; type State = typeof P;"),
     ] {
         let item = format_item("state?: State;");

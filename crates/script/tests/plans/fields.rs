@@ -12,6 +12,10 @@ fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() 
         ("a = 1;", "a: number | string | null = null;"),
         ("a = 1;", "a: unknown = 1;"),
         ("a = { b: 1 };", "a: { b: number; c?: string } = { b: 1 };"),
+        ("a = { b: 1, c: 2 };", "a?: { b: number; [key: string]: any };"),
+        ("a = { b: 1, c: 2 };", "a?: Record<string, unknown> & { b: number };"),
+        ("a = { b: 1, c: 2 };", "a?: { b: number } & Record<string, unknown>;"),
+        ("a?: { b: number };", "a?: { b: number; [key: string]: any };"),
         ("a = { b: 1 };", "a: Record<string, number> = {};"),
         ("a = new PersistentList<number>();", "a = new PersistentList<number | bigint>();"),
         ("", "a?: number; b!: string; constructor(public c?: number) { super(); }"),
@@ -44,6 +48,7 @@ fn any_other_change_of_a_field_needs_a_higher_version_and_a_check() {
         ("a: string = 'x';", "a: 'x' | 'y' = 'x';"),
         ("a = { b: 1, c: 2 };", "a = { b: 1 };"),
         ("a: { b?: number } = {};", "a: { c?: number } = {};"),
+        ("a?: { b: number; [key: string]: any };", "a?: { b: number; c?: string; [key: string]: any };"),
         ("a = 1;", "a = new Counter();"),
         ("a = new Counter();", "a: unknown = 0;"),
         ("a = new Counter(0, { max: 5 });", "a = new Counter(0, { max: 6 });"),
@@ -73,7 +78,8 @@ fn a_removed_field_needs_a_higher_version() {
 #[test]
 fn a_new_parameter_property_needs_a_higher_version_despite_its_default() {
     for parameter in ["a = 1", "a: number", "a: number | undefined = 1"] {
-        let (active, members) = (Deploy::new(&format_item("")), format!("constructor(public {parameter}) {{ super(); }}"));
+        let (active, members) =
+            (Deploy::new(&format_item("")), format!("constructor(public {parameter}) {{ super(); }}"));
         active.expect_refusal(&format_item(&members), &[], "Item.a is new and has no initializer");
         let conversion = active.deploy_source(&format_version(2, &members), &[]).get_conversion();
         assert!(conversion.checked_fields.contains_key("a") && conversion.initialized_fields.is_empty());
@@ -82,7 +88,8 @@ fn a_new_parameter_property_needs_a_higher_version_despite_its_default() {
 
 #[test]
 fn a_collection_stays_checked_after_it_was_retyped_or_moved() {
-    let mut deploy = Deploy::new(&format_item("a = new PersistentList<number>(); kept = new PersistentList<number>();"));
+    let mut deploy =
+        Deploy::new(&format_item("a = new PersistentList<number>(); kept = new PersistentList<number>();"));
     for (version, name) in [(2, "a"), (2, "a"), (3, "b")] {
         let members = format!("{name} = new PersistentList<string>(); kept = new PersistentList<number>();");
         deploy = deploy.deploy_source(&format_version(version, &members), &[]).finish_backfill();

@@ -33,7 +33,8 @@ fn a_stored_bundle_is_a_paused_backfill_of_all_its_generations() {
         paused.expect_refusal(&read_source(), &["--revert"], "`vatline migration resume`");
 
         let resumed = resume_backfill(&paused);
-        let ([before, after], generations) = ([&paused, &resumed].map(Deploy::decode_bundle), resumed.get_generations());
+        let ([before, after], generations) =
+            ([&paused, &resumed].map(Deploy::decode_bundle), resumed.get_generations());
         assert_eq!((&after.modules, &after.schema.legacy), (&before.modules, &before.schema.legacy));
         assert_eq!(after.list_backfills().len(), 2);
         assert_eq!((generations.target.id, generations.target.get_header_version()), (GenerationId(3), 2));
@@ -47,6 +48,8 @@ fn the_first_deploy_confirms_once_what_was_never_recorded() {
     for (bundle, names) in RELEASES.into_iter().zip(UNRECORDED_NAMES) {
         let (stable, source) = (resume_backfill(&load_release(bundle)).finish_backfill(), read_source());
         stable.expect_refusal(&source, &[], &format!("declares them: {}; check", names.join(", ")));
+        // The guards of format 2 lack the later declarations of an enum.
+        stable.deploy_source(&format!("{source} enum State {{ Void = 2 }}"), UNRECORDED_NAMES[0]);
         let first = stable.deploy_source(&source.replace("cents = 5", "cents = 6"), names);
         assert_eq!(first.decode_bundle().schema.legacy, None);
         if bundle == RELEASES[2] {
@@ -77,10 +80,10 @@ fn the_first_deploy_cannot_exchange_names_without_a_confirmation() {
 #[test]
 fn a_source_whose_types_were_recorded_in_part_can_be_deployed_again() {
     let source = include_str!("../earlier_formats/app.ts");
-    for bundle in [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")] {
+    for bundle in
+        [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
+    {
         let stable = resume_backfill(&load_release(bundle)).finish_backfill();
-        // The guards of those formats also lack the later declarations of an enum.
-        stable.deploy_source(&format!("{source} enum Action {{ Refund = 2 }}"), &["Action", "Use"]);
         let first = stable.deploy_source(source, &["Action", "Use"]);
         assert!(first.get_conversion().checked_fields.contains_key("state"));
         first.finish_backfill().expect_refusal(&source.replace("isSold", "isTaken"), &[], "changes from");

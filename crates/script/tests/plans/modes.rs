@@ -44,7 +44,10 @@ fn a_revert_exchanges_the_generations() {
     let (target, conversion) = (revert.get_generations().target, revert.get_conversion());
     assert_eq!((target.id, target.get_header_version()), (GenerationId(0), 3));
     assert_eq!((conversion.generation.id, conversion.steps), (GenerationId(2), vec![("Item".into(), 2)]));
-    assert_eq!([conversion.initialized_fields, conversion.removed_fields], [["cents".into()].into(), ["mills".into()].into()]);
+    assert_eq!(
+        [conversion.initialized_fields, conversion.removed_fields],
+        [["cents".into()].into(), ["mills".into()].into()]
+    );
     assert_eq!(vatline_bundle::list_current_count_columns(&revert.application), ["Item", "Root"]);
 }
 
@@ -65,7 +68,8 @@ fn a_revert_needs_the_fields_of_the_source_and_the_next_version() {
 fn a_revert_needs_the_enums_of_the_source() {
     for field in ["state?: State;", "state: any;"] {
         let format_source = |members, version| format!("enum State {{ {members} }} {}", format_version(version, field));
-        let active = Deploy::new(&format_source("Open, Sold", 1)).deploy_source(&format_source("Sold, Open", 2), &["State"]);
+        let active =
+            Deploy::new(&format_source("Open, Sold", 1)).deploy_source(&format_source("Sold, Open", 2), &["State"]);
         let active = active.deploy_source(&format_source("Sold, Open", 2), &["--hotfix"]);
         active.expect_refusal(&format_source("Sold, Open", 3), &["--revert"], "have not migrated");
         active.expect_refusal(&format_source("Open, Sold", 3), &["--revert"], "`--accept-change State`");
@@ -102,7 +106,8 @@ fn no_sequence_of_deploys_strands_or_misreads_an_object() {
                 _ => assert!(generation == generations.target.id && types.contains(&stored_type), "{source}"),
             }
         }
-        revert_count += usize::from(next_version > version && objects.iter().any(|object| object.0 == generations.target.id));
+        revert_count +=
+            usize::from(next_version > version && objects.iter().any(|object| object.0 == generations.target.id));
         objects.extend(types.iter().map(|&stored_type| (generations.target.id, stored_type)));
         (deploy, version) = (next, next_version);
         if rng.random_ratio(1, 5) {

@@ -25,7 +25,11 @@ fn a_skipped_version_needs_a_confirmation() {
 
 #[test]
 fn a_lower_version_is_always_refused() {
-    Deploy::new(&format_item(STEP_3)).expect_refusal(&format_item(STEP_2), &["Item"], "lowers Item.version from 3 to 2");
+    Deploy::new(&format_item(STEP_3)).expect_refusal(
+        &format_item(STEP_2),
+        &["Item"],
+        "lowers Item.version from 3 to 2",
+    );
     let active = Deploy::new(&format_hierarchy(STEP_3, ""));
     active.expect_refusal(&format_hierarchy(STEP_2, ""), &["Base"], "lowers Base.version");
     active.expect_refusal(&format_item(STEP_2), &["Item"], "lowers Item.version");
@@ -73,7 +77,8 @@ fn a_migration_that_may_have_moved_needs_a_confirmation() {
 
 #[test]
 fn an_inherited_migration_that_would_not_run_needs_a_confirmation() {
-    let (active, source) = (Deploy::new(&format_hierarchy(STEP_2, "")), format_hierarchy(STEP_2, "static version = 3;"));
+    let (active, source) =
+        (Deploy::new(&format_hierarchy(STEP_2, "")), format_hierarchy(STEP_2, "static version = 3;"));
     active.expect_refusal(&source, &[], "Base.migrate would not run");
     assert_eq!(format_steps(&active.deploy_source(&source, &["Item"])), "");
 }
