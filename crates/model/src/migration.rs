@@ -76,6 +76,8 @@ pub struct ObjectSample {
 /// The failed objects in the vats that one node leads. The class counts show the progress.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackfillReport {
+    /// The rows that the first pass of each vat has read. Retries add nothing, so it rises only with progress.
+    pub scanned_row_count: u64,
     pub failed_count: u64,
     pub failures: Vec<ObjectFailure>,
 }
@@ -88,6 +90,10 @@ pub struct DryRunReport {
     pub checked_vats: Vec<TimelineId>,
     /// An object counts again after a change of its leader.
     pub checked_count: u64,
+    /// The checked objects whose upgrade sends a message, or writes anything but headers and class counts.
+    pub changed_count: u64,
+    /// The object rows of any class that were read, and one for each page of a collection's entries.
+    pub scanned_row_count: u64,
     pub failed_count: u64,
     pub failures: Vec<ObjectFailure>,
     /// At most one of each class.

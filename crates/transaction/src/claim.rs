@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation, Key, KeySpace, Message,
-    RowAddress, TimelineId, Timestamp, Turn, TurnRecord,
+    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Key,
+    KeySpace, Message, RowAddress, TimelineId, Timestamp, Turn, TurnRecord,
 };
 
 use crate::{
@@ -12,6 +12,7 @@ use crate::{
     channel::ChannelId,
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
+    migration::discard_upgrade,
     outcomes::{Outcome, OutcomeId, OutcomeWrite, StoredResult, Verdict},
     record::encode_origins,
     wire::Position,
@@ -197,8 +198,14 @@ pub(crate) fn execute_turn(
     }
     workspace.read_large_rows();
     workspace.remove_duplicate_scans();
-    if let Some(Err(failure)) = claim.map(|_| workspace.check_limits()) {
+    let is_dry_run = invocation.kind == InvocationKind::DryRun;
+    if (claim.is_some() || is_dry_run)
+        && let Err(failure) = workspace.check_limits()
+    {
         (execution, workspace) = (Execution::Failed(failure), Workspace::without_reads());
+    }
+    if is_dry_run {
+        discard_upgrade(&mut execution, &mut workspace);
     }
     workspace.console_lines = console_lines;
     (execution, workspace)
@@ -217,7 +224,7 @@ pub(crate) fn update_wall_time(invocation: &mut Invocation, host: &Host, is_cont
 
 #[cfg(test)]
 mod tests {
-    use vatline_model::{ClassId, InvocationKind, ObjectId, Reference};
+    use vatline_model::{ClassId, ObjectId, Reference};
 
     use super::*;
 

@@ -8,6 +8,7 @@
 //! - `executor`: runs the transactions whose root is served here.
 //! - `witness`: recovers attempts that lack a participant, while the node leads the directory.
 //! - `stream`: the sequencers, the mirrors and the witness, through which transactions on hot rows commit.
+//! - `migration`: the backfill and the dry run of a deploy. Each is a `scan` of the led vats, whose tasks the executor runs.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
 //! The one exception is the common case. A small transaction that stays within its root is executed on the leader's rows
@@ -25,6 +26,7 @@ mod context;
 mod executor;
 mod expiry;
 mod leader;
+mod migration;
 mod outcomes;
 mod prefetch;
 mod prepared_turns;
@@ -32,6 +34,7 @@ mod read_order;
 mod record;
 mod relay;
 mod router;
+mod scan;
 mod services;
 mod snapshot;
 mod stream;
@@ -53,7 +56,7 @@ pub use stream::recover_lost_batches;
 use vatline_commit::Process;
 use vatline_model::{
     NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::backup::CutStatus, admin::transaction::TransactionReport,
-    prefetch::PREFETCH_GROUP_SIZE,
+    migration::MigrationCommand, prefetch::PREFETCH_GROUP_SIZE,
 };
 pub use wire::PeerMessage;
 
@@ -62,6 +65,7 @@ use crate::{
     executor::Executor,
     expiry::Expiry,
     leader::{Leader, Leaders},
+    migration::Migrations,
     prefetch::Inputs,
     services::Services,
     stream::{Sequencers, StreamMirrors, StreamWitness},
@@ -90,6 +94,7 @@ pub struct Transactions {
     /// Likewise.
     attempt_witness: Option<AttemptWitness>,
     executor: Executor,
+    migrations: Migrations,
     inputs: Inputs,
     /// `None` until the first call of `run`.
     expiry: Option<Expiry>,
@@ -116,6 +121,7 @@ impl Transactions {
             sequencers: Sequencers::default(),
             witness: None,
             attempt_witness: None,
+            migrations: Migrations::new(&seed),
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
@@ -147,11 +153,13 @@ impl Transactions {
                 let mut leader = Box::new(Leader::start(&mut self.services, host, timeline, epoch, clock));
                 self.sequencers.handle_leadership_gain(&mut leader, &mut self.services, host);
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
+                self.migrations.handle_leadership_gain(timeline);
                 self.services.router.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 let successor = self.call_executor(host, |_, context| context.find_other_leader(timeline));
                 self.sequencers.handle_leadership_loss(&mut self.services, timeline);
+                self.migrations.handle_leadership_loss(&mut self.executor, timeline);
                 if let Some(leader) = self.leaders.remove(&timeline) {
                     leader.stop(&mut self.services, successor);
                 }
@@ -227,6 +235,10 @@ impl Transactions {
         self.executor.handle_deploy_check(ticket);
     }
 
+    pub fn handle_migration_command(&mut self, now: Now, command: MigrationCommand) {
+        self.migrations.handle_command(&mut self.executor, now.monotonic, command);
+    }
+
     pub fn get_report(&self, now: Now) -> TransactionReport {
         let mut report = admin::create_report(&self.services, &self.leaders, &self.executor, now);
         report.acceptor_record_count +=
@@ -274,6 +286,8 @@ impl Transactions {
         }
         let has_backlog = self.executor.has_ready_work() || self.sequencers.has_ready_work();
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
+        let mut context = Context { host, services: &mut self.services, leaders: &mut self.leaders };
+        self.migrations.run_step(&mut self.executor, &mut context, has_backlog);
         self.services.router.detour_packets(host);
         self.executor.has_ready_work()
     }
@@ -287,6 +301,7 @@ impl Transactions {
         timer_deadline
             .min(bulk_deadline)
             .min(self.executor.get_review_deadline())
+            .min(self.migrations.get_deadline(&self.executor))
             .min(self.services.router.get_deadline())
     }
 

@@ -4,7 +4,9 @@ use std::{collections::VecDeque, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_commit::{AttemptId, Process, stream::Envelope};
-use vatline_model::{NodeId, Now, TimelineId, Timestamp, admin::transaction::TransactionReport, client::ResponseBody};
+use vatline_model::{
+    Candidate, NodeId, Now, TimelineId, Timestamp, admin::transaction::TransactionReport, client::ResponseBody,
+};
 
 use crate::{
     Host, Output, Requester, Settings,
@@ -36,6 +38,8 @@ pub(crate) struct Services {
     pub upload_memory: UploadMemory,
     /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
     pub stepping_leaders: VecDeque<TimelineId>,
+    /// The code of the current dry run.
+    pub candidate: Option<Candidate>,
 }
 
 impl Services {
@@ -58,6 +62,7 @@ impl Services {
             channel_memory: ChannelMemory::default(),
             upload_memory: UploadMemory::default(),
             stepping_leaders: VecDeque::new(),
+            candidate: None,
         }
     }
 

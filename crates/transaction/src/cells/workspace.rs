@@ -232,6 +232,10 @@ impl Workspace {
         row_costs.chain(self.footprints.iter().map(|(_, footprint)| footprint.compute_commit_cost())).sum()
     }
 
+    pub fn has_messages(&self) -> bool {
+        self.footprints.iter().any(|(_, footprint)| !footprint.sends.is_empty())
+    }
+
     pub fn is_confined_to(&self, timeline: TimelineId) -> bool {
         self.iter_timelines().all(|other| other == timeline)
     }

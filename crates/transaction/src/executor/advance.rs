@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row, RowAddress, client::ResponseBody};
 
 use super::{
-    Executor, Guessing, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource,
+    Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource,
     windows::WindowShare,
 };
 use crate::{
@@ -254,6 +254,10 @@ impl Executor {
         verdict: Verdict,
         freshness: Freshness,
     ) {
+        if let (Some(Origin::Scan), Err(failure)) = (transaction.get_origin(), &verdict) {
+            // A scan repeats its failed tasks without end, and each abort would store an outcome and a turn.
+            return self.refuse(context, transaction, failure.clone());
+        }
         // Reservations for each call that needs a lost timeline would delay the calls that do not.
         let is_unavailable = verdict.as_ref().is_err_and(|failure| failure.code == ErrorCode::TimelineUnavailable);
         let has_validating_commit = !transaction.is_query() && transaction.forced_failure.is_none();

@@ -145,6 +145,9 @@ impl Executor {
                 }
             },
             Kind::Call(Call { origin: Origin::Upgrade { query }, .. }) => self.finish_upgrade(context, query, body),
+            Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::ScanQuery => {
+                self.scan_results.push((transaction.id, body))
+            }
             Kind::Call(Call { origin: Origin::Delivery, claim, .. }) => {
                 let (Some(leader), Some(source)) = (leader, claim.get_channel()) else { return };
                 if let Some(next) = leader.take_next_message(context.services, context.host, source) {

@@ -14,7 +14,8 @@ use smallvec::SmallVec;
 use vatline_model::{Lane, TimelineId};
 
 use super::{
-    Executor, Origin, Phase, Transaction, base_latencies::BaseLatencies, refused_queries::RefusedQueries, round::Round,
+    Executor, Kind, Origin, Phase, Transaction, base_latencies::BaseLatencies, refused_queries::RefusedQueries,
+    round::Round,
 };
 use crate::{
     admission::{CongestionWindow, Overload},
@@ -247,8 +248,8 @@ impl Executor {
         let is_query = transaction.is_query();
         let is_limited = match transaction.get_origin() {
             Some(Origin::Client(_) | Origin::Delivery) => true,
-            None => transaction.admission.attempt_share.is_none(),
-            Some(Origin::Outcome(_) | Origin::Upgrade { .. }) => false,
+            None => transaction.admission.attempt_share.is_none() && !matches!(transaction.kind, Kind::ScanQuery),
+            Some(Origin::Outcome(_) | Origin::Upgrade { .. } | Origin::Scan) => false,
         };
         if !is_limited || transaction.lane != Lane::Inline || transaction.admission.stream_share.is_some() {
             return Some(transaction);

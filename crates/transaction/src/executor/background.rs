@@ -1,7 +1,8 @@
 //! Executions that are too long for the protocol thread. On their own thread they can block for rows, so they run once.
 
 use vatline_model::{
-    Engine, Execution, Failure, Invocation, Key, Row, RowAddress, Scan, TimelineId, drop_in_background,
+    Candidate, Engine, Execution, Failure, Invocation, InvocationKind, Key, Row, RowAddress, Scan, TimelineId,
+    drop_in_background,
 };
 
 use super::{Executor, Phase, Transaction};
@@ -60,6 +61,8 @@ pub struct BackgroundJob {
     claim: Option<Claim>,
     idempotency_key: String,
     max_step_cost: usize,
+    /// That of the node's dry run, also in other jobs, so that an engine keeps it only as long as that lasts.
+    candidate: Option<Candidate>,
     cache: Fetched,
 }
 
@@ -156,6 +159,15 @@ impl BackgroundJob {
     /// [`crate::Transactions::handle_job_fetch`] and blocks until the matching [`Output::ResumeJob`]. A driver that cannot
     /// block may instead return `None` at once; the job then ends, and is started again when the rows are there.
     pub fn run(self, engine: &mut dyn Engine, fetch: &mut dyn FnMut(Needs) -> Option<Fetched>) -> JobResult {
+        match &self.candidate {
+            Some(candidate) if self.invocation.kind == InvocationKind::DryRun => {
+                if let Err(failure) = engine.prepare_candidate(candidate) {
+                    return JobResult::from_failure(self.id, failure);
+                }
+            }
+            Some(_) => {}
+            None => engine.unload_candidate(),
+        }
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
         let (execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
         let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
@@ -197,6 +209,7 @@ impl Executor {
             claim,
             idempotency_key: transaction.as_call().map(|call| call.idempotency_key.clone()).unwrap_or_default(),
             max_step_cost: context.services.settings.max_step_cost,
+            candidate: context.services.candidate.clone(),
             cache,
         };
         let (flow, is_repeated) = (transaction.get_flow(), transaction.job != JobState::NeverStarted);

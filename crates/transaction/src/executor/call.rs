@@ -27,6 +27,8 @@ pub(super) enum Origin {
     Upgrade {
         query: TaskId,
     },
+    /// A [`super::ScanTask`].
+    Scan,
 }
 
 #[derive(Debug)]

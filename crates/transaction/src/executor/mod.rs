@@ -27,6 +27,7 @@ mod requests;
 mod reservations;
 mod retries;
 mod round;
+mod scan_tasks;
 mod scheduling;
 mod slow_calls;
 mod snapshot_reads;
@@ -47,8 +48,9 @@ use std::{
 pub use background::{BackgroundJob, JobId, JobResult};
 pub(crate) use requests::{Target, describe_unavailable};
 use rustc_hash::FxHashMap;
+pub(crate) use scan_tasks::ScanTask;
 use vatline_commit::AttemptId;
-use vatline_model::{ByteReserve, Reference, TimelineId, prefetch::PREFETCH_GROUP_SIZE};
+use vatline_model::{ByteReserve, Reference, TimelineId, client::ResponseBody, prefetch::PREFETCH_GROUP_SIZE};
 
 use self::{
     attempts::Attempt,
@@ -104,6 +106,7 @@ pub(crate) struct Executor {
     log_reserve: ByteReserve,
     long_queries: long_queries::LongQueries,
     slow_calls: slow_calls::SlowCallLog,
+    scan_results: Vec<(TaskId, ResponseBody)>,
 }
 
 impl Executor {
@@ -132,6 +135,7 @@ impl Executor {
             backlog: Backlog::default(),
             log_reserve: ByteReserve::new(scheduling::LOG_RESERVE_BYTES),
             long_queries: Default::default(),
+            scan_results: Vec::new(),
         }
     }
 

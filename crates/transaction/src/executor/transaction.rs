@@ -29,6 +29,8 @@ pub(super) enum Kind {
     Call(Call),
     /// It reads a snapshot and logs nothing.
     Query { requester: Requester },
+    /// Likewise, for a [`super::ScanTask`].
+    ScanQuery,
 }
 
 #[derive(Debug)]
@@ -102,7 +104,7 @@ impl Transaction {
     }
 
     pub fn is_query(&self) -> bool {
-        matches!(self.kind, Kind::Query { .. })
+        self.as_call().is_none()
     }
 
     pub fn is_delivery(&self) -> bool {
@@ -112,14 +114,14 @@ impl Transaction {
     pub fn as_call(&self) -> Option<&Call> {
         match &self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } => None,
+            Kind::Query { .. } | Kind::ScanQuery => None,
         }
     }
 
     pub fn as_call_mut(&mut self) -> Option<&mut Call> {
         match &mut self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } => None,
+            Kind::Query { .. } | Kind::ScanQuery => None,
         }
     }
 

@@ -177,9 +177,19 @@ impl Leader {
         host: &mut Host,
         response: Arc<JointResponse>,
     ) {
-        let fence = compute_fence(services.clock.tick(host.now));
+        let fence = self.request_confirmation(services, host);
         self.snapshot_reads.joint_responses.push((fence, response));
+    }
+
+    /// Returns a fence that [`Self::is_confirmed`] once a majority has confirmed that this leadership outlasted the call.
+    pub fn request_confirmation(&mut self, services: &mut Services, host: &mut Host) -> Timestamp {
+        let fence = compute_fence(services.clock.tick(host.now));
         self.require_fence(services, host, fence);
+        fence
+    }
+
+    pub fn is_confirmed(&self, fence: Timestamp) -> bool {
+        fence <= self.snapshot_reads.confirmed_fence
     }
 
     /// Fails with the attempt to wait for, and for a branch, the timestamp of its stream that also ends the wait.
