@@ -27,13 +27,9 @@ scripts/install-tools.sh
 npm run build
 cargo build --workspace --locked --bin vatline --bin vatline-faults
 build_release c142fa1 &
-first_build_pid=$!
-build_release dca55ab &
 build_release 08092b6
 wait $!
-wait "$first_build_pid"
 export VATLINE_SOURCE=$PWD VATLINE_BINARY=$target_directory/debug/vatline
 export VATLINE_OLD_BINARY=$target_directory/releases/vatline-c142fa1
 export VATLINE_PREVIOUS_BINARY=$target_directory/releases/vatline-08092b6
-export VATLINE_UNRELEASED_BINARY=$target_directory/releases/vatline-dca55ab
 reproductions/run --known-issues --timeout 240 --jobs $((($(nproc) + 1) / 2))

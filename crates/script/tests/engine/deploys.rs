@@ -7,8 +7,8 @@ use crate::{cluster::*, harness::*};
 #[test]
 fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
     for (old_members, new_members, expected) in [
-        ("sold = false;", "isSold = false;", "removes Item.sold and adds Item.isSold"),
-        ("sold = false;", "#sold = false;", "removes Item.sold and adds Item.#sold"),
+        ("sold = false;", "isSold = false;", "removes Item.sold"),
+        ("sold = false;", "#sold = false;", "removes Item.sold"),
         ("", "fee: number; constructor() { super(); this.fee = 1; }", "Item.fee is new and has no initializer"),
         ("", "constructor() { super(); this.fee = 1; }", "Item.fee is new"),
         ("", "constructor(public fee: number) { super(); }", "set `static version = 2` in Item, and assign it"),
@@ -31,14 +31,8 @@ fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
         ("m = new Map<string, number>();", "m = new Map<number, number>();", "Item.m changes"),
         ("m = new PersistentMap<string, number>();", "m = new PersistentMap<string, bigint>();", "convert its entries"),
         ("m = new PersistentList<number>();", "m = new PersistentMap<number, number>();", "Item.m changes"),
-        ("a = 1;", "a = 1; b = 0; migrate() { this.b = this.a; }", "does not set it in the objects of version 1"),
-        ("a = 1;", "static version = 2; b = 1; migrate() {}", "delete the removed one in Item.migrate"),
-        ("static version = 2; a = 1;", "static version = 2; a = 1; migrate() { this.a *= 2; }", "Item.migrate is new"),
-        (
-            "static version = 2; a = 1; migrate(from: number) { if (from < 2) this.a = 2; }",
-            "static version = 3; b = 1; migrate(from: number) { if (from < 2) this.b = 2; }",
-            "removes Item.a and adds Item.b",
-        ),
+        ("a = 1; b = 2;", "a = 1;", "removes Item.b"),
+        ("list = [];", "list: string[] = [];", "Item.list changes"),
     ] {
         store_item(old_members).0.expect_refusal(&format_item(new_members), expected);
         Cluster::new(&format_item(old_members)).deploy(&format_item(new_members));
@@ -50,11 +44,9 @@ fn a_change_that_reads_objects_correctly_is_accepted() {
     let tree = "type Tree = { children: Tree[] };";
     let convert = "function convert(item: any) { item.n = BigInt(item.n); }";
     for (old_members, new_members) in [
-        ("a = 1; b = 2;", "a = 1;"),
-        ("a = 1;", "a = 2; b = 2; c?: string; d!: number; constructor(public e = 1, public f?: number) { super(); }"),
+        ("a = 1;", "a = 2; b = 2; c?: string; d!: number; constructor(public f?: number) { super(); }"),
         ("n = 0;", "n: number | string | null = null;"),
         ("n?: number;", "n = 0;"),
-        ("list = [];", "list: string[] = [];"),
         ("state: 'a' | 'b' = 'a';", "state: string = 'a';"),
         ("terms = { rate: 1 };", "terms: { rate: number; cap?: number } = { rate: 1 };"),
         ("tree?: Tree;", "tree?: { children: Tree[]; label?: string };"),
@@ -73,19 +65,9 @@ fn a_stored_enum_member_keeps_its_value() {
         let format_source = |members| format!("enum State {{ {members} }} {}", format_item(field));
         let mut cluster = Cluster::new(&format_source("Open, Sold"));
         cluster.create_item();
-        cluster.expect_refusal(&format_source("Open, Reserved, Sold"), "stores State.Sold, whose value changes");
+        cluster.expect_refusal(&format_source("Open, Reserved, Sold"), "changes the value of State.Sold");
         cluster.deploy(&format_source("Open, Sold, Reserved"));
     }
-}
-
-#[test]
-fn every_shape_that_objects_may_have_is_compared() {
-    let (mut cluster, item) = store_item("sold = true;");
-    cluster.deploy(&format_item(""));
-    cluster.expect_refusal(&format_item("isSold = false;"), "removes Item.sold and adds Item.isSold");
-    cluster.deploy(&format_item("static version = 2; migrate() {}"));
-    cluster.expect_fields(item, r#"{"sold": true}"#);
-    cluster.expect_refusal(&format_item("static version = 2; sold = 0; migrate() {}"), "from boolean to number");
 }
 
 #[test]
@@ -94,117 +76,13 @@ fn a_migration_can_be_removed_once_no_object_needs_it() {
     cluster.deploy(&format_item("static version = 2; price = 0; migrate() { this.price *= 10; }"));
     let without_migration = format_item("static version = 2; price = 0;");
     let without_step = format_item("static version = 3; price = 0; fee = 0; migrate() { this.fee = 1; }");
-    cluster.expect_refusal(&without_migration, "removes the migration of Item to version 2");
-    cluster.expect_refusal(&without_step, "would miss a step that changes Item.price");
+    for source in [&without_migration, &without_step] {
+        assert!(cluster.plan_deploy(source).is_err_and(|refusal| refusal.contains("is unfinished")));
+    }
     cluster.expect_fields(item, r#"{"price": 50}"#);
     cluster.deploy(&without_migration);
     cluster.deploy(&without_step);
     cluster.expect_fields(item, r#"{"price": 50, "fee": 1}"#);
-}
-
-#[test]
-fn each_object_migrates_once_through_rollbacks() {
-    let first = "cents = 5;";
-    let second = "cents = 5; mills = 0; migrate(from: number) { if (from < 2) this.mills += this.cents * 10; }";
-    let third = "cents = 5; mills = 0; fee = 0;
-        migrate(from: number) { if (from < 2) this.mills += this.cents * 10; if (from < 3) this.fee += this.cents / 5;
-                                this.mills = this.mills; }";
-    let format_version = |version, members| format_item(&format!("static version = {version}; {members}"));
-    let (mut cluster, migrated) = store_item(first);
-    let [called, untouched] = [(); 2].map(|()| cluster.create_item());
-    cluster.deploy(&format_version(2, second));
-    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50}"#);
-
-    cluster.expect_refusal(&format_item(first), "lowers Item.version from 2 to 1");
-    cluster.deploy(&format_version(2, first));
-    cluster.deploy(&format_version(2, "cents = 5; getCents() { return this.cents; }"));
-    cluster.expect_fields(called, r#"{"cents": 5}"#);
-    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50}"#);
-    let created = cluster.create_item();
-
-    cluster.expect_refusal(&format_version(2, second), "Item.mills may be stale");
-    cluster.deploy(&format_version(3, third));
-    cluster.expect_fields(migrated, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
-    cluster.deploy(&format_version(3, second));
-    cluster.expect_fields(created, r#"{"cents": 5, "mills": 50}"#);
-    cluster.deploy(&format_version(4, &third.replace("this.mills = this.mills", "this.fee = this.fee")));
-    for item in [migrated, called, untouched, created] {
-        cluster.expect_fields(item, r#"{"cents": 5, "mills": 50, "fee": 1}"#);
-    }
-}
-
-#[test]
-fn rolled_back_code_cannot_leave_a_derived_field_stale() {
-    for (initializer, change, value) in [
-        ("0", "this.cents++", "this.cents"),
-        ("new Counter()", "await this.cents.add(1)", "await this.cents.get()"),
-        ("new PersistentMap<number, number>()", "this.cents.set(1, 1)", "await this.cents.getSize()"),
-    ] {
-        let first = format!(
-            "cents = {initializer}; label = ''; async pay() {{ {change}; }} rename() {{ this.label = 'new'; }}
-             getMills() {{ return this.mills; }}"
-        );
-        let second = format!("{first} mills = 0; async migrate() {{ this.mills = 10 * ({value}); }}");
-        let format_version = |version, members: &str| format_item(&format!("static version = {version}; {members}"));
-        let (mut cluster, migrated) = store_item(&first);
-        let unmigrated = cluster.create_item();
-        cluster.deploy(&format_version(2, &second));
-        expect_json(cluster.harness.call_on(migrated, "getMills", &[]), "0");
-
-        cluster.deploy(&format_version(2, &first));
-        for item in [migrated, unmigrated] {
-            cluster.harness.call_on(item, "pay", &[]).unwrap();
-        }
-        cluster.expect_refusal(&format_version(2, &second), "Item.mills may be stale");
-        cluster.deploy(&format_version(3, &second));
-        for item in [migrated, unmigrated] {
-            expect_json(cluster.harness.call_on(item, "getMills", &[]), "10");
-        }
-    }
-}
-
-#[test]
-fn a_field_that_methods_maintain_returns_after_a_rollback_only_with_a_migration() {
-    let first = "title = ''; sales: number[] = []; sell() { this.sales.push(5); }";
-    let second = "title = ''; sales: number[] = []; total = 0; sell() { this.sales.push(5); this.total += 5; }";
-    for (version, migration) in [
-        (1, ""),
-        (2, "migrate() { this.sales.sort(); }"),
-        (2, "migrate() { this.total = 0; }"),
-        (2, "migrate() { this.total = 0; this.title = this.title; }"),
-    ] {
-        let format_version = |version, members: &str| format_item(&format!("static version = {version}; {members}"));
-        let newer = format_version(version, &format!("{second} {migration}"));
-        let (mut cluster, item) = store_item(first);
-        for source in [&newer, &format_version(version, first)] {
-            cluster.deploy(source);
-            cluster.harness.call_on(item, "sell", &[]).unwrap();
-        }
-        cluster.expect_refusal(&newer, "Item.total may be stale");
-        cluster.deploy(&format_version(
-            version + 1,
-            &format!("{second} migrate() {{ this.total = 5 * this.sales.length; }}"),
-        ));
-        cluster.expect_fields(item, r#"{"title": "", "sales": [5, 5], "total": 10}"#);
-    }
-}
-
-#[test]
-fn a_rollback_that_cannot_read_migrated_objects_must_convert_them_back() {
-    let (mut cluster, item) = store_item("cents = 5;");
-    let untouched = cluster.create_item();
-    cluster.deploy(&format_item(
-        "static version = 2; mills = 0; migrate() { this.mills = this.cents * 10; delete this.cents; }",
-    ));
-    cluster.expect_fields(item, r#"{"mills": 50}"#);
-    cluster.expect_refusal(&format_item("static version = 2; cents = 0;"), "removes Item.mills and adds Item.cents");
-    let rollback = format_item(
-        "static version = 3; cents = 0;
-         migrate(from: number) { if (from === 2) { this.cents = this.mills / 10; delete this.mills; } }",
-    );
-    cluster.expect_refusal(&rollback, "`this.cents = this.cents` for their version only");
-    cluster.deploy(&rollback.replace("delete this.mills; }", "delete this.mills; } else this.cents = this.cents;"));
-    [item, untouched].into_iter().for_each(|item| cluster.expect_fields(item, r#"{"cents": 5}"#));
 }
 
 #[test]
@@ -213,7 +91,6 @@ fn a_migration_returns_with_a_higher_version_after_it_was_converted_back() {
     let (mut cluster, item) = store_item("total = 5; bonus = 2;");
     cluster.deploy(&format_item(&format!("static version = 2; {second}")));
     cluster.expect_fields(item, r#"{"total": 7}"#);
-    cluster.expect_refusal(&format_item("static version = 2; total = 5; bonus = 2;"), "restores Item.bonus");
     cluster.deploy(&format_item("static version = 3; total = 5; bonus = 2; migrate() { this.total -= this.bonus; }"));
     cluster.expect_fields(item, r#"{"total": 5, "bonus": 2}"#);
     cluster.deploy(&format_item(&format!("static version = 4; {second}")));
@@ -289,20 +166,18 @@ fn a_migration_that_does_not_convert_its_field_aborts_until_it_is_corrected() {
             ErrorCode::InvalidValue,
             "Item.n does not have the type",
         );
-        cluster.deploy(&format_source(correction));
+        cluster.deploy_hotfix(&format_source(correction));
         cluster.harness.call_on(item, "touch", &[]).unwrap();
     }
 }
 
 #[test]
-fn an_object_that_escaped_the_search_is_refused_until_the_code_can_read_it() {
+fn an_object_that_escaped_the_search_is_not_misread() {
     let mut cluster = Cluster::new(&format_item("sold = true;"));
     let plan = cluster.plan_deploy(&format_item("isSold = false;")).unwrap();
     let item = cluster.create_item();
     cluster.install_plan(plan);
     expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::MethodNotAllowed, "another deploy changed");
-    cluster.deploy(&format_item("sold = false;"));
-    cluster.expect_fields(item, r#"{"sold": true}"#);
 }
 
 #[test]

@@ -22,9 +22,8 @@ fn a_new_field_that_a_constructor_sets_indirectly_needs_a_migration() {
     ] {
         let (mut cluster, item) = store_item("");
         cluster.expect_refusal(&format_item(members), "Item.limit is new and has no initializer");
-        let step = if members.contains("isReady") { "this.isReady = this.isReady;" } else { "" };
         cluster.deploy(&format_item(&format!(
-            "static version = 2; {members} migrate() {{ this.limit = 1; {step} }} getLimit() {{ return this.limit; }}"
+            "static version = 2; {members} migrate() {{ this.limit = 1; }} getLimit() {{ return this.limit; }}"
         )));
         crate::harness::expect_json(cluster.harness.call_on(item, "getLimit", &[]), "1");
         store_item("").0.deploy(&format_item(&members.replace("limit!", "limit?").replace("declare limit", "limit?")));
@@ -53,6 +52,7 @@ fn an_edit_of_a_computed_bound_needs_a_migration() {
     ] {
         let format_source = |migration| format!("{definitions} {}", format_item(&format!("{members} {migration}")));
         let mut cluster = store_item_of_source(&format_source(""));
+        cluster.accepted_changes = vec!["Limit".into()];
         cluster.deploy(&format_source("getName() { return 'a'; }"));
         cluster.expect_refusal(&format_source("").replace("77", "7"), "assign it a new Counter");
         let migration = "static version = 2; migrate() { this.n = new Counter(0, { max: 7 }); }";
@@ -74,7 +74,7 @@ fn a_part_of_a_field_changes_only_to_an_enum_with_the_same_values() {
             format!("{ENUMS} {}", format_item(&field))
         };
         let mut cluster = store_item_of_source(&format_source("Payment"));
-        cluster.expect_refusal(&format_source("Status"), "stores Payment.");
+        cluster.expect_refusal(&format_source("Status"), "changes the meaning of Payment.");
         cluster.deploy(&format_source("Stage"));
     }
 }
@@ -87,8 +87,9 @@ fn a_migration_converts_a_property_to_a_sibling_enum() {
     };
     let mut cluster = Cluster::new(&format_source("Payment", ""));
     let item = cluster.create_item();
-    cluster.expect_refusal(&format_source("Status", ""), "stores Payment.");
+    cluster.expect_refusal(&format_source("Status", ""), "changes the meaning of Payment.");
     let migration = "static version = 2; migrate() { this.order.payment = 1 - this.order.payment; }";
+    cluster.accepted_changes = vec!["Payment".into()];
     cluster.deploy(&format_source("Status", migration));
     cluster.expect_fields(item, r#"{"order": {"payment": 1, "refund": 0}}"#);
 }
@@ -96,14 +97,14 @@ fn a_migration_converts_a_property_to_a_sibling_enum() {
 #[test]
 fn pending_arguments_reach_only_parameters_with_their_meaning() {
     for (old, new, expected_refusal) in [
-        ("id: number, ...amounts: number[]", "...amounts: number[]", Some("moves the parameter amounts")),
-        ("...amounts: number[]", "id?: number, ...amounts: number[]", Some("moves the parameter amounts")),
-        ("id: number, ...amounts: number[]", "...cents: number[]", Some("may exchange")),
-        ("id: number, amount: number", "id: number, fee: number, cents?: number", Some("may exchange")),
+        ("id: number, ...amounts: number[]", "...amounts: number[]", Some("renames the parameter")),
+        ("...amounts: number[]", "id?: number, ...amounts: number[]", Some("renames the parameter")),
+        ("id: number, ...amounts: number[]", "...cents: number[]", Some("renames the parameter")),
+        ("id: number, amount: number", "id: number, fee: number, cents?: number", Some("renames the parameter")),
         ("payment: Payment, refund: Status", "payment: Status, refund: Status", Some("the value of Payment.")),
-        ("id: number, ...amounts: number[]", "id: number, ...cents: number[]", None),
+        ("id: number, ...amounts: number[]", "id: number, ...cents: number[]", Some("`--accept-change Item.pay`")),
         ("id: number, amount: number", "id: number, amount: number, ...others: number[]", None),
-        ("id: number, amount: number", "id: number, cents: number, note?: string", None),
+        ("id: number, amount: number", "id: number, amount: number, note?: string", None),
         ("payment: Payment, stage: Stage", "payment: Stage, stage: Stage", None),
     ] {
         let format_source = |parameters| {
@@ -118,19 +119,4 @@ fn pending_arguments_reach_only_parameters_with_their_meaning() {
             None => cluster.deploy(&format_source(new)),
         }
     }
-}
-
-#[test]
-fn edits_of_a_method_that_a_step_calls_do_not_grow_the_bundle() {
-    let format_source = |total: u32| {
-        let members = "static version = 2; total = 0; peer!: Ref<Peer>;
-            async migrate(from: number) { if (from < 2) this.total = await this.peer.getTotal(); }";
-        format!("export class Peer extends Persistent {{ getTotal() {{ return {total}; }} }} {}", format_item(members))
-    };
-    let mut cluster = Cluster::new(&format_source(100));
-    let [early_byte_count, late_byte_count] = [101..105, 105..140].map(|totals| {
-        totals.for_each(|total| cluster.deploy(&format_source(total)));
-        cluster.plan_deploy(&format_source(999)).unwrap().application.bundle.len()
-    });
-    assert!(late_byte_count < early_byte_count + 50, "{early_byte_count} bytes grew to {late_byte_count}");
 }

@@ -23,16 +23,23 @@ fn send_message() -> Cluster {
 #[test]
 fn a_change_is_refused_until_the_messages_that_it_would_misread_have_arrived() {
     for (old, new, expected) in [
-        ("price: number, fee: number", "fee: number, price: number", "moves the parameter price of Item.expire"),
-        ("price: number, fee: number", "feeCents: number, priceCents: number", "may exchange"),
+        (
+            "price: number, fee: number",
+            "fee: number, price: number",
+            "renames the parameter price of Item.expire to fee",
+        ),
+        ("price: number, fee: number", "feeCents: number, priceCents: number", "price of Item.expire to feeCents"),
+        ("price", "cents", "`--accept-change Item.expire`"),
         ("{ Renew,", "{ Refund, Renew,", "the value of Action.Renew"),
-        ("isSold", "sold", "removes the property isSold and adds sold"),
+        ("isSold", "sold", "removes the property isSold"),
         ("expire", "finish", "removes Item.expire"),
         ("note: unknown", "note: number", "changes the parameters"),
         ("note: unknown", "note: unknown, tax: number", "changes the parameters"),
         (", note: unknown", "", "changes the parameters"),
     ] {
         let (mut cluster, changed) = (send_message(), SOURCE.replace(old, new));
+        // No `migrate` converts a message, so this confirmation does not cover it.
+        cluster.accepted_changes = vec!["Action".into()];
         cluster.expect_refusal(&changed, expected);
         cluster.deploy(&SOURCE.replace("start() { send", "// "));
         cluster.expect_refusal(&changed, expected);
@@ -51,7 +58,6 @@ fn a_change_is_refused_until_the_messages_that_it_would_misread_have_arrived() {
 #[test]
 fn a_change_that_keeps_the_meaning_of_messages_is_accepted() {
     for (old, new) in [
-        ("price", "cents"),
         ("Action", "Step"),
         ("Revoke }", "Revoke, Refund }"),
         ("fee: number", "fee: number | bigint"),
@@ -64,6 +70,19 @@ fn a_change_that_keeps_the_meaning_of_messages_is_accepted() {
         let (message, _) = cluster.harness.store.messages.remove(0);
         expect_json(cluster.deliver_message(message), EXPECTED);
     }
+}
+
+#[test]
+fn a_confirmation_of_a_method_covers_only_the_names_of_its_parameters() {
+    let (mut cluster, renamed) = (send_message(), SOURCE.replace("price", "cents"));
+    cluster.accepted_changes = vec!["Item.expire".into(), "Action".into()];
+    cluster.expect_refusal(&renamed.replace("{ Renew,", "{ Refund, Renew,"), "the value of Action.Renew");
+    cluster.expect_refusal(&renamed.replace("fee: number", "fee: string"), "changes the parameters");
+    cluster.deploy(&renamed);
+    cluster.accepted_changes.clear();
+    cluster.deploy(&renamed);
+    let (message, _) = cluster.harness.store.messages.remove(0);
+    expect_json(cluster.deliver_message(message), EXPECTED);
 }
 
 #[test]

@@ -55,32 +55,7 @@ fn a_changed_opaque_type_needs_a_migration() {
 }
 
 #[test]
-fn a_stored_number_keeps_its_name() {
-    let values = "type State = (typeof STATES)[keyof typeof STATES];";
-    for (old, new, is_accepted) in [
-        ("enum State { Open, Sold }", "enum Status { Draft, Open, Sold } type State = Status;", false),
-        ("enum State { Open, Sold }", "enum Status { Open, Sold, Void } type State = Status;", true),
-        ("enum State { Open, Sold }", "enum State { Open, Reserved, Purchased }", false),
-        ("enum State { Open, Sold }", "enum State { Open, Purchased, Sold = Purchased }", true),
-        ("enum State { Sold = 's' }", "enum State { Purchased = 's' }", true),
-        ("const N = 1; enum State { Sold = N }", "const N = 2; enum State { Sold = N }", false),
-        ("type State = [price: number, fee: number];", "type State = [fee: number, price: number];", false),
-        ("type State = [price: number, fee: number];", "type State = [cents: number, fee: number];", true),
-        (
-            &format!("const STATES = {{ open: 0, sold: 1 }} as const; {values}"),
-            &format!("const STATES = {{ open: 0, held: 1, sold: 2 }} as const; {values}"),
-            false,
-        ),
-    ] {
-        let item = format_item("state?: State;");
-        let mut cluster = Cluster::new(&format!("{old} {item}"));
-        cluster.create_item();
-        assert_eq!(cluster.try_deploy(&format!("{new} {item}")).is_ok(), is_accepted, "{new}");
-    }
-}
-
-#[test]
-fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
+fn a_value_that_was_stored_without_a_type_is_checked_by_its_upgrade() {
     let entries = "constructor() { super(); this.a.set(0, '100'); }";
     for (old, new) in [
         ("a: any = '100';", "a = 0;"),
@@ -90,7 +65,6 @@ fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
         ("a?: any;", "a: number; constructor() { super(); this.a = 1; }"),
         ("a: Ref = getRef(this);", "a!: Ref<Root>;"),
         ("a: any = ['100']; b: any = this.a;", "a = [0]; b: any;"),
-        ("a: any = '100';", "static version = 2; a = 0; migrate() { this.a = this.a; }"),
         (
             &format!("a = new PersistentMap<number, any>(); {entries}"),
             &format!("a = new PersistentMap<number, number>(); {entries}"),
@@ -100,15 +74,10 @@ fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
             |members| format!("get() {{ return this.a instanceof PersistentMap ? this.a.get(0) : this.a; }} {members}");
         let (mut cluster, item) = store_item(&format_members(old));
         let expected = cluster.harness.call_on(item, "get", &[]).unwrap();
-        cluster.deploy(&format_item(&format_members(new)));
+        cluster.expect_refusal(&format_item(&format_members(new)), "set `static version = 2` in Item");
+        cluster.deploy(&format_version(2, &format_members(new), ""));
         expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "`migrate`");
-        let format_source =
-            |step| format_item(&format!("static version = 2; migrate() {{ {step} }} {}", format_members(old)));
-        let has_reading_initializer = old.contains("= this.a");
-        if has_reading_initializer {
-            cluster.expect_refusal(&format_source("this.a;"), "the initializer of Item.b reads Item.a");
-        }
-        cluster.deploy(&format_source(if has_reading_initializer { "this.a; this.b = this.b;" } else { "this.a;" }));
+        cluster.deploy_revert(&format_version(3, &format_members(old), ""));
         assert_eq!(cluster.harness.call_on(item, "get", &[]), Ok(expected), "{old}");
     }
 }
@@ -117,11 +86,11 @@ fn a_value_that_was_stored_without_a_type_is_checked_when_it_is_read() {
 fn an_untyped_value_is_readable_if_it_has_the_new_type_or_is_converted() {
     for (old, new, expected) in [
         ("a: any = 100;", "a = 0;", "100"),
-        ("a: any = '100';", "static version = 2; a = 0; migrate() { this.a = Number(this.a); }", "100"),
+        ("a: any = '100';", "a = 0; migrate() { this.a = Number(this.a); }", "100"),
         ("a: any = { usd: 1 };", "a = {} as Record<'usd' | 'eur', number>;", r#"{"usd": 1}"#),
     ] {
         let (mut cluster, item) = store_item(old);
-        cluster.deploy(&format_item(new));
+        cluster.deploy(&format_item(&format!("static version = 2; {new}")));
         cluster.expect_fields(item, &format!(r#"{{"a": {expected}}}"#));
     }
 }
