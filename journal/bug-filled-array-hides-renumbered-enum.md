@@ -1,11 +1,11 @@
 # An array that is filled with an enum member hides a renumbering
 
-**Finder:** a tester, a model. **Script:** `applications/filled_array_hides_renumbered_enum`.
+**Finder:** a tester, a model.
 
 **Symptom:** a field is `new Array(3).fill(Seat.Free)`, without an annotation. A deploy that renumbers `Seat` is accepted, and free seats read as sold.
 
 **Cause:** the inferred type is `any[]`, as in TypeScript, so the field is unchecked.
 
-**Open:** no fix was attempted. The type of the argument would be too narrow for a correct program that stores other values in the array.
+**Fix:** a deploy [compares every enum](declaration-checks.md), whether or not a field names it. The type of the argument would be too narrow for a program that stores other values in the array.
 
-**Workaround:** annotate the field.
+**Test:** `an_untyped_value_does_not_hide_a_renumbered_enum`.

@@ -19,3 +19,5 @@ With such a constant object in a field and such an enum in a parameter, 0.2.0 st
 So, [as for the labels of a tuple](bug-first-deploy-ignores-packages.md#what-remains), any check that refuses the edit also refuses the unchanged source.
 
 Over 0.1.0, the comparison skips a member whose value is no literal.
+
+**Superseded.** The first deploy no longer compares sources. It [requires a confirmation](declaration-checks.md) of each enum and tuple label that was not recorded (`script/tests/plans/legacy.rs`).

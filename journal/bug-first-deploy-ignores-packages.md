@@ -17,3 +17,5 @@ stored the same 740 bytes, and by 0.2.0 the same 831. No file of the node had a 
 unchanged source, which is the only remedy. The later deploy, which changes an index, is an ordinary edit.
 
 An unchanged `super.migrate(Math.min(version, 2))` counts as a change, because of the nested parentheses, and needs `--accept-changed-source`.
+
+**Superseded.** The first deploy no longer compares sources. It [requires a confirmation](declaration-checks.md) of each enum and tuple label that was not recorded (`script/tests/plans/legacy.rs`).

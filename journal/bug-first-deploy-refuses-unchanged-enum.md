@@ -24,3 +24,5 @@ a stored `Lost` no longer equaled `State.Lost`. The refusal changes no data, and
 A union that repeats a later value, as `State | 5 | 2` does, gets its literals in another order, which is also how an exchange of values shows.
 
 0.1.0 stored no names of an ambient enum, so an exchange of only those passes, [as over 0.2.0](bug-first-deploy-edits-type-only-module.md#what-remains).
+
+**Superseded.** The first deploy no longer compares sources. It [requires a confirmation](declaration-checks.md) of each enum and tuple label that was not recorded (`script/tests/plans/legacy.rs`).
