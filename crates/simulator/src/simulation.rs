@@ -17,7 +17,7 @@ use vatline_model::{
 use crate::{
     checker::{Promise, ReplicaDigests, Violation, ensure},
     clients::{Clients, Route, TaskId},
-    cluster::{Cluster, ClusterOptions, WALL_CLOCK_ORIGIN},
+    cluster::{Cluster, ClusterOptions, EngineFactory, WALL_CLOCK_ORIGIN},
     workload::{Generator, Observation, ProgramId, Step, decode_payload},
 };
 
@@ -39,11 +39,23 @@ pub struct Simulation {
 impl Simulation {
     /// Starts the nodes. Call [`Self::deploy`] before submitting a program.
     pub fn new(seed: u64, options: ClusterOptions) -> Self {
+        Self::start(seed, options, Cluster::new)
+    }
+
+    pub fn with_engine(seed: u64, options: ClusterOptions, create_engine: EngineFactory) -> Self {
+        Self::start(seed, options, |rng, options| Cluster::with_engine(rng, options, create_engine))
+    }
+
+    fn start(
+        seed: u64,
+        options: ClusterOptions,
+        create_cluster: impl FnOnce(SmallRng, ClusterOptions) -> Cluster,
+    ) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut clients = Clients::new(SmallRng::from_rng(&mut rng));
         clients.can_results_expire = options.settings.transaction.result_retention < Duration::from_secs(24 * 3600);
         Self {
-            cluster: Cluster::new(SmallRng::from_rng(&mut rng), options),
+            cluster: create_cluster(SmallRng::from_rng(&mut rng), options),
             clients,
             generator: Generator::new(SmallRng::from_rng(&mut rng), vec![TimelineId(1)]),
             rng,

@@ -11,7 +11,7 @@ struct DeterministicEngine {
     inner: ScriptEngine,
 }
 
-pub(super) fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
+pub fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
     let limits = Limits { cpu_time: Duration::MAX, ..Limits::for_lane(lane) };
     Box::new(DeterministicEngine { inner: ScriptEngine::with_limits(lane, limits) })
 }

@@ -21,6 +21,7 @@ use vatline_model::{
 use vatline_value::Value;
 
 use self::client::Client;
+pub use self::engine::create_script_engine;
 use crate::{
     cluster::{Cluster, ClusterOptions, Crash, Processor, ProcessorCosts},
     queue::EventQueue,
@@ -48,7 +49,7 @@ pub struct ApplicationCluster {
 impl ApplicationCluster {
     pub fn new(seed: u64, options: ClusterOptions) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut cluster = Cluster::with_engine(SmallRng::from_rng(&mut rng), options, engine::create_script_engine);
+        let mut cluster = Cluster::with_engine(SmallRng::from_rng(&mut rng), options, create_script_engine);
         cluster.are_requests_pipelined = true;
         Self { cluster, client: Client::new(), rng, outage: None, crashed_entry_count: 0 }
     }

@@ -157,7 +157,7 @@ fn take_disturbed_backup(
     Ok(Backup { cut, catalog, pages, is_ordered })
 }
 
-fn read_catalog(simulation: &mut Simulation) -> Result<Catalog, Violation> {
+pub fn read_catalog(simulation: &mut Simulation) -> Result<Catalog, Violation> {
     let request = DirectoryRequest::ReadCatalog { first_timeline: TimelineId::DIRECTORY, is_cached: false };
     simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))
 }
@@ -167,8 +167,12 @@ fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
 }
 
 /// The new cluster's wall clocks are behind the cut.
-pub fn restore_backup(seed: u64, Backup { cut, catalog, pages, .. }: Backup) -> Result<Simulation, Violation> {
-    let mut simulation = Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6));
+pub fn restore_backup(seed: u64, backup: Backup) -> Result<Simulation, Violation> {
+    restore_backup_into(Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6)), seed, backup)
+}
+
+pub fn restore_backup_into(mut simulation: Simulation, seed: u64, backup: Backup) -> Result<Simulation, Violation> {
+    let Backup { cut, catalog, pages, .. } = backup;
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let members: Vec<_> = nodes.iter().copied().map(get_member).collect();
     let replica_counts: Vec<_> = catalog.timelines.iter().map(|timeline| timeline.requested_replica_count).collect();
