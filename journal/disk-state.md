@@ -52,10 +52,11 @@ Raft assumes that nobody forgets, so reinstating alone would let replicas diverg
   arrives. Two undetectable rollbacks of different nodes can now end in an outage that the command resolves.
 - The directory's loss check existed because a copy kept its registration. A new incarnation registers as recovering by itself.
 - A node without other replicas used to refuse to start on an old log, which left the witness intact. Now it starts, so that `status` works, and
-  its syncs would have made the current directory look abandoned. So it suspends the witness until the acceptance.
+  its syncs would have made the current directory look abandoned. The first fix suspended the witness of such a node until the acceptance.
+  The new fault `two-old-copies` failed in its first run, because replicated nodes have the same problem: the old log outgrew the current one within 3 s, so the
+  current one was stale at its return. The witness now keeps the sequence of each branch until a rollback is accepted. That replaced the suspension and the witness's flag for unreplicated logs.
 
 ## What remains
 
 - [A rollback of a whole machine](bug-rolled-back-device.md) is undetectable while its witnesses are down.
 - A node that restarts in the middle of the command no longer waits for withheld voters, so a more recent copy that was not accepted yet can lose.
-- A stale unreplicated log that is restarted until it outgrows the current one overwrites the witness. The current directory then needs the command too, and loses nothing.

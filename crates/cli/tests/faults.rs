@@ -58,6 +58,11 @@ async fn promises_hold_under_disk_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_with_two_old_copies() {
+    assert_promises_hold(&[TwoOldCopies]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_without_any_one_role_of_a_stream() {
     assert_promises_hold_with(7, HOT_LOAD, &[LoseMirrors, LoseDirectory, LoseSequencer, LoseHotBranch]).await;
 }

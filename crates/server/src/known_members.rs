@@ -136,7 +136,7 @@ impl KnownMembers {
 
     /// Stores what the next start must know before it reads the data. The members wait until the map is durable, because
     /// a file that is ahead of the map is the sign of an old disk.
-    pub fn write_changes(&mut self, node: &Node, log: &LogHandle) -> anyhow::Result<()> {
+    pub fn write_changes(&mut self, node: &Node, _log: &LogHandle) -> anyhow::Result<()> {
         if node.is_map_durable()
             && mem::take(&mut self.is_write_due)
             && let Err(error) = write_known_members(&self.path, &self.cluster_id, &self.recorded)
@@ -145,7 +145,6 @@ impl KnownMembers {
         }
         let has_sole_replica = node.has_sole_replica();
         if self.has_sole_replica.replace(has_sole_replica) != Some(has_sole_replica) {
-            log.set_unreplicated(has_sole_replica);
             DataDirectory::set_unreplicated(&self.data_directory, has_sole_replica)?;
         }
         Ok(())

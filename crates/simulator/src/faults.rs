@@ -1,6 +1,6 @@
 //! Draws faults and injects them. Each seed enables its own subset of the kinds.
 //!
-//! The only limit is that of promise 1: at most one node loses data. Any number may be down or cut off at once.
+//! The only limit is that of promise 1: at most one node loses data for good. Any number may be down or cut off at once.
 
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub enum FaultKind {
     /// An old disk or a damaged log tail that passes every local check. Only peers can detect it, so it is never
     /// combined with faults that make them unreachable.
     RolledBackDisk,
+    /// Two nodes return to copies of their disks, and one of them later gets its current disk back.
+    TwoOldCopies,
     ClockJump,
     Move,
     Drain,
@@ -113,12 +115,22 @@ pub fn draw_fault_kinds(rng: &mut SmallRng) -> Vec<FaultKind> {
     COMBINABLE_KINDS.choose_multiple(rng, kind_count).copied().collect()
 }
 
+/// Like [`draw_fault_kinds`], with [`TwoOldCopies`] as the only loss of data.
+pub fn draw_kinds_with_two_old_copies(rng: &mut SmallRng) -> Vec<FaultKind> {
+    let mut kinds = draw_fault_kinds(rng);
+    kinds.retain(|kind| !matches!(kind, EmptyDisk | CopiedDisk | DamagedDisk | RolledBackDisk));
+    kinds.extend(vec![TwoOldCopies; 1 + kinds.len() / 2]);
+    kinds
+}
+
 enum Action {
     Inject(FaultKind),
     HealNode(NodeId),
     UnblockLinks(Vec<(NodeId, NodeId)>),
     EndNoise,
     RestoreDisk(NodeId, Box<DataDirectory>),
+    RestoreTwoCopies(Vec<(NodeId, DataDirectory)>),
+    ReturnCurrentDisk,
 }
 
 pub struct FaultInjector {
@@ -126,19 +138,21 @@ pub struct FaultInjector {
     actions: EventQueue<Action>,
     /// The one node that may lose its data.
     data_loss_node: Option<NodeId>,
+    /// The disk that [`TwoOldCopies`] has taken away for a while.
+    current_disk: Option<(NodeId, DataDirectory)>,
     has_drained: bool,
 }
 
 impl FaultInjector {
     pub fn new(rng: SmallRng) -> Self {
-        Self { rng, actions: EventQueue::new(), data_loss_node: None, has_drained: false }
+        Self { rng, actions: EventQueue::new(), data_loss_node: None, current_disk: None, has_drained: false }
     }
 
     pub fn schedule_fault(&mut self, time: Duration, kind: FaultKind) {
         self.actions.push(time, Action::Inject(kind));
     }
 
-    /// Runs `simulation` until `end_time`. Faults that are active then stay active.
+    /// Runs `simulation` until `end_time`. Faults that are active then stay active, except [`TwoOldCopies`].
     pub fn run(&mut self, simulation: &mut Simulation, end_time: Duration) -> Result<(), Violation> {
         while let Some((time, action)) = self.actions.pop_until(end_time) {
             simulation.run_for(time.saturating_sub(simulation.time()))?;
@@ -160,9 +174,30 @@ impl FaultInjector {
                     cluster.get_machine(node).data_directory = *copy;
                     self.schedule_end(time, Action::HealNode(node));
                 }
+                Action::RestoreTwoCopies(copies) => {
+                    for (node, copy) in copies {
+                        tracing::info!(?time, %node, "restore one of two old copies");
+                        cluster.crash_node(node, Crash::Process);
+                        self.current_disk =
+                            Some((node, std::mem::replace(&mut cluster.get_machine(node).data_directory, copy)));
+                        self.schedule_end(time, Action::HealNode(node));
+                    }
+                    self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisk);
+                }
+                Action::ReturnCurrentDisk => self.return_current_disk(simulation),
             }
         }
-        simulation.run_for(end_time.saturating_sub(simulation.time()))
+        simulation.run_for(end_time.saturating_sub(simulation.time()))?;
+        self.return_current_disk(simulation);
+        Ok(())
+    }
+
+    fn return_current_disk(&mut self, Simulation { cluster, .. }: &mut Simulation) {
+        let Some((node, disk)) = self.current_disk.take() else { return };
+        tracing::info!(%node, "return the current disk");
+        cluster.crash_node(node, Crash::Process);
+        cluster.get_machine(node).data_directory = disk;
+        cluster.heal_node(node);
     }
 
     /// Crashes nodes while they found the cluster, and may give one an empty disk.
@@ -187,8 +222,11 @@ impl FaultInjector {
         let random_node = *nodes.choose(&mut self.rng).expect("a cluster has a node");
         let mut node =
             simulation.clients.get_leader_hint(timeline).filter(|_| self.rng.random()).unwrap_or(random_node);
-        if matches!(kind, EmptyDisk | CopiedDisk | DamagedDisk | RolledBackDisk) {
+        if matches!(kind, EmptyDisk | CopiedDisk | DamagedDisk | RolledBackDisk | TwoOldCopies) {
             if simulation.clients.placement.iter().any(|replicas| replicas.len() < 3) {
+                return;
+            }
+            if kind == TwoOldCopies && self.data_loss_node.is_some() {
                 return;
             }
             node = *self.data_loss_node.get_or_insert(node);
@@ -259,6 +297,18 @@ impl FaultInjector {
             CopiedDisk | RolledBackDisk => {
                 let copy = cluster.get_machine(node).data_directory.duplicate(kind == RolledBackDisk);
                 return self.schedule_end(time, Action::RestoreDisk(node, Box::new(copy)));
+            }
+            TwoOldCopies => {
+                let mut others = nodes.iter().copied().filter(|&other| other != node).choose_multiple(rng, 2);
+                others.rotate_left(rng.random_range(0..2));
+                // No node has then witnessed a write that the copies lack.
+                nodes.iter().for_each(|&node| cluster.crash_node(node, Crash::Process));
+                let copies =
+                    [node, others[0]].map(|node| (node, cluster.get_machine(node).data_directory.duplicate(false)));
+                let restore_time = time + draw_duration(rng, Duration::from_millis(500), Duration::from_secs(4));
+                nodes.iter().filter(|&&node| node != others[1]).for_each(|&node| cluster.heal_node(node));
+                self.actions.push(restore_time, Action::RestoreTwoCopies(copies.into()));
+                return self.actions.push(restore_time, Action::HealNode(others[1]));
             }
             ClockJump => {
                 let max_step = if rng.random() { YEAR } else { Duration::from_secs(60) };

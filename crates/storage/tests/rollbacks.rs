@@ -57,7 +57,7 @@ impl WitnessedDirectory {
         let mut opened = DataDirectory::open(&self.path, &self.options).unwrap();
         assert_eq!(opened.condition, DiskCondition::RolledBack);
         DataDirectory::clear_copy_flag(&self.path).unwrap();
-        opened.log.get_handle().set_witness_suspended(false);
+        opened.log.get_handle().abandon_other_copies();
         commit_record(&mut opened).unwrap();
     }
 
@@ -101,13 +101,15 @@ fn start_on_an_older_snapshot_hides_no_other_rollback() {
 }
 
 #[test]
-fn unreplicated_log_that_is_rolled_back_changes_its_witness_only_once_it_is_accepted() {
+fn current_log_can_return_until_a_rollback_is_accepted() {
     let directory = WitnessedDirectory::new(false);
     let [old_snapshot, current_snapshot] = [(); 2].map(|()| directory.append_and_take_snapshot());
     directory.restore_snapshot(&old_snapshot);
     directory.assert_rolled_back();
     directory.restore_snapshot(&old_snapshot);
     directory.assert_rolled_back();
+    // The old log grows beyond the current one.
+    (0..3).for_each(|_| _ = directory.append_record().unwrap());
     directory.restore_snapshot(&current_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 
@@ -214,4 +216,15 @@ fn change_of_mode_before_the_last_sync_marks_no_copy_and_hides_none() {
     run_with_change_of_mode(false);
     directory.restore_snapshot(&old_snapshot);
     assert_eq!(directory.append_record().unwrap(), DiskCondition::RolledBack);
+}
+
+#[test]
+fn original_can_return_after_the_node_has_run_on_a_current_copy() {
+    let directory = WitnessedDirectory::new(true);
+    let original = directory.append_and_take_snapshot();
+    reapply_permissions(&directory);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::AttributesChanged);
+    DataDirectory::clear_copy_flag(&directory.path).unwrap();
+    directory.restore_snapshot(&original);
+    assert_eq!(directory.append_record().unwrap(), DiskCondition::Intact);
 }

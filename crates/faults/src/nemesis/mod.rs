@@ -62,6 +62,8 @@ pub enum FaultKind {
     DamagedDisk,
     /// All nodes run without their data directories for a while, as if no volume were mounted.
     MissingDisks,
+    /// Two of three replicas run on old copies for a while, beside a third that has been down since they were taken.
+    TwoOldCopies,
     RollingRestart,
     /// A node is added, receives replicas and is drained.
     AddAndDrain,

@@ -77,6 +77,7 @@ impl Nemesis<'_> {
             FaultKind::EmptyDisk | FaultKind::OldDisk | FaultKind::RolledBackDisk | FaultKind::DamagedDisk => {
                 return self.replace_disk(kind, cluster, &location).await;
             }
+            FaultKind::TwoOldCopies => return run_on_two_old_copies(cluster, &location).await,
             FaultKind::MissingDisks => return run_without_disks(cluster).await,
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
@@ -291,6 +292,25 @@ async fn run_without_disks(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     }
     ensure!(!is_founded, "the nodes founded an empty cluster");
     Ok(())
+}
+
+/// All nodes stop for the copies, so that only the two have witnessed each other's later writes. One of them finally gets
+/// its current directory back.
+async fn run_on_two_old_copies(cluster: &mut LocalCluster, location: &Location) -> anyhow::Result<()> {
+    let &[first, second, _] = &location.replicas[..] else { bail!("{location:?} has not 3 replicas") };
+    let (nodes, paths) = (cluster.nodes.clone(), [first, second].map(|node| cluster.get_data_directory(node)));
+    cluster.stop_nodes(&nodes, Signal::KILL).await?;
+    paths.iter().try_for_each(|path| disk::replace_directory(path, &path.with_extension("old")))?;
+    [first, second].into_iter().try_for_each(|node| cluster.start_node(node))?;
+    sleep(FAULT_DURATION).await;
+    cluster.stop_nodes(&[first, second], Signal::KILL).await?;
+    fs::rename(&paths[0], paths[0].with_extension("current"))?;
+    paths.iter().try_for_each(|path| disk::replace_directory(&path.with_extension("old"), path))?;
+    nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+    sleep(FAULT_DURATION).await;
+    cluster.stop_nodes(&[first], Signal::KILL).await?;
+    fs::remove_dir_all(&paths[0])?;
+    Ok(fs::rename(paths[0].with_extension("current"), &paths[0])?)
 }
 
 async fn restart_each_node(cluster: &mut LocalCluster) -> anyhow::Result<()> {

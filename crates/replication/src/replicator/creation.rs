@@ -156,8 +156,11 @@ impl Replicator {
         }
     }
 
-    /// Returns true if this disk has never had a replica of `timeline`, and is not going to create one.
+    /// Returns true if this disk has never had a replica of `timeline`, and is not going to create one, or withholds it.
     pub fn is_replica_missing(&self, timeline: TimelineId) -> bool {
+        if self.is_withheld(timeline) {
+            return true;
+        }
         !self.has_hosted(timeline) && self.creations.pending.get(&timeline).is_none_or(|creation| creation.is_refused)
     }
 

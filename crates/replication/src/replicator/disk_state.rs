@@ -35,8 +35,8 @@ pub(super) struct StoredDiskState {
     former_incarnations: Vec<Incarnation>,
     /// The highest serial of each timeline that was removed from `former_incarnations`.
     removed_serials: BTreeMap<TimelineId, u32>,
-    /// The boots before the disk became unverified, until a peer's witness proves it stale.
-    unverified_history: Option<BootHistory>,
+    /// The boots before a local check distrusted the disk, until a peer's witness refutes them.
+    former_history: Option<BootHistory>,
     #[serde(skip)]
     has_unreported_revocation: bool,
 }
@@ -115,6 +115,8 @@ impl Replicator {
         // A cluster of one tolerates no faulty replica, and has no node that could verify its disk.
         if !self.context.config.is_only_member || self.context.peers.iter().next().is_some() {
             self.distrust_disk(DiskState::Unverified(reason));
+        } else {
+            self.log.abandon_other_copies();
         }
     }
 
@@ -125,8 +127,11 @@ impl Replicator {
             let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
             self.disk.has_unreported_revocation |= witness.is_revoked();
             self.distrust_disk(DiskState::Stale(reason));
-        } else if self.disk.unverified_history.take_if(|history| find_refutation(history).is_some()).is_some() {
-            self.context.counters.old_disk_detections_total += 1;
+        } else if let Some(witness) = self.disk.former_history.as_ref().and_then(find_refutation) {
+            self.disk.has_unreported_revocation |= witness.is_revoked();
+            self.disk.former_history = None;
+            self.context.counters.old_disk_detections_total +=
+                u64::from(!matches!(self.disk.state, DiskState::Stale(_)));
             let is_unverified = matches!(self.disk.state, DiskState::Unverified(_));
             self.set_disk_state(if is_unverified {
                 DiskState::Stale(StaleReason::Peer(peer))
@@ -165,8 +170,9 @@ impl Replicator {
             .retain(|&incarnation| kept_replicas.values().any(|kept| kept.member().incarnation == incarnation));
         self.disk.former_incarnations.push(history.get_current_boot().incarnation);
         let is_stale = matches!(state, DiskState::Stale(_));
-        if is_stale || self.disk.state == DiskState::Trusted {
-            self.disk.unverified_history = (!is_stale).then_some(history);
+        if self.disk.state == DiskState::Trusted {
+            let is_refuted = is_stale && state != DiskState::Stale(StaleReason::LogWitness);
+            self.disk.former_history = (!is_refuted).then_some(history);
         }
         self.context.counters.old_disk_detections_total += u64::from(is_stale);
         // A copy of a stale disk is stale too.
@@ -214,7 +220,8 @@ impl Replicator {
             self.creations.cancel(timeline);
             self.replicas.insert(timeline, replica);
         }
-        self.disk.unverified_history = None;
+        self.disk.former_history = None;
+        self.log.abandon_other_copies();
         self.set_disk_state(DiskState::Trusted);
         self.boot_sequence = self.node_value_sequence;
         self.broadcast_heartbeat();
@@ -226,9 +233,6 @@ impl Replicator {
         let has_changed = std::mem::replace(&mut self.disk.state, state) != state;
         let encoded = postcard::to_stdvec(&self.disk).expect("the disk state is serializable");
         self.put_node_value(StoredDiskState::get_key(), Some(encoded.into()));
-        if state == DiskState::Trusted {
-            self.log.set_witness_suspended(false);
-        }
         if has_changed {
             self.log_disk_state();
         }

@@ -60,7 +60,7 @@ pub struct Replicator {
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
     disk: disk_state::StoredDiskState,
-    /// Only for [`LogHandle::set_witness_suspended`].
+    /// Only for [`LogHandle::abandon_other_copies`].
     log: LogHandle,
     /// The record of the current boot, which heartbeats wait for.
     boot_sequence: LogSequence,

@@ -183,3 +183,18 @@ fn accepted_copies_do_not_revive_a_timeline_that_has_moved() {
     }
     verify_after_power_loss(cluster);
 }
+
+/// A limit of the fault model: node 1 is down and node 2 has lost synced writes, so two of three replicas are faulty.
+/// Nodes 2 and 3 have the same bytes as if those writes had never happened, and must then serve.
+#[test]
+#[should_panic(expected = "lost steps")]
+fn undetectable_rollback_loses_commits_while_its_only_witness_is_down() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    cluster.kill_node(NODE_3);
+    let snapshot = copy_disk(&mut cluster, NODE_2);
+    commit_steps(&mut cluster);
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.kill_node(node));
+    cluster.get_machine(NODE_2).disk = snapshot;
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(ms(5_000));
+}

@@ -20,14 +20,15 @@ use crate::{
     Simulation,
     checker::Violation,
     draw_duration,
-    faults::{FaultInjector, MEMBERSHIP_KINDS, draw_fault_kinds},
+    faults::{FaultInjector, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies},
 };
 
 /// Of 20 seeds, one takes a timeline's majority, one concentrates on membership, and the others draw their faults.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     match seed % 20 {
         19 => run_outage_scenario(seed),
-        remainder => run_fault_scenario(seed, remainder == 18),
+        18 => run_fault_scenario(seed, FaultSelection::Membership),
+        _ => run_fault_scenario(seed, FaultSelection::Any),
     }
 }
 
@@ -36,18 +37,30 @@ fn is_hot_seed(seed: u64) -> bool {
     seed % 3 == 2
 }
 
+pub fn run_two_old_copies_scenario(seed: u64) -> Result<Statistics, Violation> {
+    run_fault_scenario(seed, FaultSelection::TwoOldCopies)
+}
+
+enum FaultSelection {
+    Any,
+    Membership,
+    TwoOldCopies,
+}
+
 /// Sends bursts of requests, and injects most faults in the middle of a burst.
-fn run_fault_scenario(seed: u64, is_changing_membership: bool) -> Result<Statistics, Violation> {
+fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
     let mut options = settings::draw_options(&mut rng);
     if is_hot_seed(seed) {
         options.settings.transaction.hot_conflict_count = rng.random_range(1..=4);
     }
-    let (fault_kinds, max_burst_fault_count) = if is_changing_membership {
-        options.node_count = options.node_count.max(4);
-        (MEMBERSHIP_KINDS.to_vec(), 10)
-    } else {
-        (draw_fault_kinds(&mut rng), 3)
+    let (fault_kinds, max_burst_fault_count) = match selection {
+        FaultSelection::Any => (draw_fault_kinds(&mut rng), 3),
+        FaultSelection::Membership => {
+            options.node_count = options.node_count.max(4);
+            (MEMBERSHIP_KINDS.to_vec(), 10)
+        }
+        FaultSelection::TwoOldCopies => (draw_kinds_with_two_old_copies(&mut rng), 3),
     };
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;

@@ -11,6 +11,7 @@ use vatline_simulator::{
     checker::Violation,
     clients::Route,
     cluster::{ClusterOptions, Crash, DataDirectory},
+    scenario::run_two_old_copies_scenario,
     workload::Step,
 };
 
@@ -162,4 +163,32 @@ fn leader_whose_copied_disk_lacks_its_last_commit_does_not_elect_a_stale_replica
     simulation.cluster.start_node(leader);
     simulation.run_for(TIMEOUT)?;
     simulation.verify()
+}
+
+/// `VATLINE_SEED_COUNT` sets the number of seeds.
+#[test]
+fn two_old_copies_keep_every_promise_under_random_faults() {
+    let seed_count = std::env::var("VATLINE_SEED_COUNT").map_or(100, |count| count.parse().unwrap());
+    let run_seed = |seed| run_two_old_copies_scenario(seed).err().map(|violation| format!("seed={seed} {violation}"));
+    let failures: Vec<_> = (0..seed_count).filter_map(run_seed).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn current_copies_of_all_disks_lose_nothing_at_any_step_once_they_are_accepted() {
+    sweep_frames(submit_transfer, |simulation, interruption| {
+        for node in simulation.cluster.list_nodes() {
+            simulation.cluster.crash_node(node, Crash::PowerLoss);
+            let machine = simulation.cluster.get_machine(node);
+            machine.data_directory = machine.data_directory.duplicate(false);
+        }
+        simulation.end_faults();
+        simulation.run_for(Duration::from_secs(2))?;
+        for node in simulation.cluster.list_nodes() {
+            assert_eq!(simulation.cluster.get_report(node).unwrap().replication.elections_total, 0);
+            let request = AdminRequest::AcceptRollback { absent_nodes: Vec::new() };
+            simulation.request_admin::<()>(Route::Node(node), &request)?;
+        }
+        simulation.wait_for_task(interruption.task, TIMEOUT).map(drop)
+    });
 }

@@ -163,7 +163,6 @@ impl DataDirectory {
         if log.had_corrupt_tail {
             tracing::error!(?path, "discarded a corrupt last write of the log, which may have been acknowledged");
         }
-        log.get_handle().set_unreplicated(path.join(UNREPLICATED_NAME).exists());
         let is_rolled_back = detect_rollback(path, options, &mut log, &mut state)?;
         // Replication reads all metadata first, and damage found here costs no further restart.
         let has_metadata = store.get_node_metadata()?.is_some() | !store.list_replica_metadata()?.is_empty();
@@ -191,7 +190,7 @@ impl DataDirectory {
 }
 
 /// Attaches the witness to `log`, and returns true if it has seen records that `log` lacks. `state` gets a new branch
-/// unless the witness confirms its present one, and is no copy for a change of the marker that the witness has seen.
+/// unless it is an original that the witness confirms. It is no copy for a change of the marker that the witness has seen.
 fn detect_rollback(
     path: &Path,
     options: &DataDirectoryOptions,
@@ -203,27 +202,34 @@ fn detect_rollback(
     let log_error = |error: &io::Error| {
         tracing::error!(%error, ?directory, "cannot open the log's witness, so only peers can detect a rollback");
     };
-    let witnessed_log = read_witness(&witness_path).inspect_err(log_error).ok().flatten();
+    let mut witnessed_log = read_witness(&witness_path).inspect_err(log_error).ok().flatten();
     let mut is_rolled_back = false;
-    if let Some(witnessed) = &witnessed_log {
+    if let Some(witnessed) = &mut witnessed_log {
         state.accept_change_time(witnessed.marker_change_time);
         let durable_sequence = log.get_handle().get_durable_sequence();
         let witnessed_sequence = witnessed.get_expected_sequence(state.branch_id);
-        let is_unreplicated = witnessed.is_unreplicated || !options.is_replicated;
+        let (last_branch, is_branch_known) =
+            (witnessed.current_branch, witnessed.find_branch(state.branch_id).is_some());
         is_rolled_back =
-            durable_sequence < witnessed_sequence || (is_unreplicated && state.lacks_branch(witnessed.branch_id));
+            durable_sequence < witnessed_sequence || (!is_branch_known && state.lacks_branch(last_branch.id));
         if is_rolled_back {
             tracing::warn!(%durable_sequence, %witnessed_sequence, ?witness_path, "the log lacks synced records");
-            log.get_handle().set_witness_suspended(is_unreplicated);
         } else if state.is_branch_unknown {
             // The new boot record must pass this witness, which stays unchanged until the log's next sync.
-            state.branch_id = witnessed.branch_id;
+            state.branch_id = last_branch.id;
+        }
+        if is_rolled_back || is_branch_known {
+            witnessed.inactive_branches.push(last_branch);
+        } else {
+            // The log has run beside another witness, and may have continued the replicas of any branch there.
+            witnessed.inactive_branches.clear();
         }
     }
-    if is_rolled_back || witnessed_log.is_none() {
+    if is_rolled_back || state.is_copy || witnessed_log.is_none() {
         state.begin_branch(generate_id(path)?);
     }
-    log.witness = LogWitness::open(&witness_path, state.branch_id, witnessed_log.as_ref()).inspect_err(log_error).ok();
+    log.witness =
+        LogWitness::open(&witness_path, state.branch_id, witnessed_log.unwrap_or_default()).inspect_err(log_error).ok();
     Ok(is_rolled_back)
 }
 

@@ -21,15 +21,10 @@ impl LogHandle {
         self.pool.get_durable_sequence()
     }
 
-    /// Sets whether the log has the only replica of a timeline. Its witness notes that from the next sync on.
-    pub fn set_unreplicated(&self, is_unreplicated: bool) {
-        self.pool.set_unreplicated(is_unreplicated);
-    }
-
-    /// Stops or resumes the updates of the log's witness. An unreplicated log that was rolled back starts with them stopped,
-    /// so that the current data directory still passes the witness until the rollback is accepted.
-    pub fn set_witness_suspended(&self, is_suspended: bool) {
-        self.pool.is_witness_suspended.store(is_suspended, std::sync::atomic::Ordering::Release);
+    /// Declares that this copy of the log continues the replicas of its original. From the next sync on, the witness reports
+    /// every other copy as rolled back.
+    pub fn abandon_other_copies(&self) {
+        self.pool.request_abandonment();
     }
 
     /// Returns the sequence of the oldest record that can be read.

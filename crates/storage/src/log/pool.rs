@@ -38,8 +38,8 @@ pub(super) struct SegmentPool {
     pub disk: Arc<dyn Disk>,
     pub options: LogOptions,
     durable_sequence: AtomicU64,
-    is_unreplicated: AtomicBool,
-    pub is_witness_suspended: AtomicBool,
+    /// See [`super::LogHandle::abandon_other_copies`].
+    is_abandonment_requested: AtomicBool,
     state: Mutex<PoolState>,
     state_changed: Condvar,
     task_finished: Condvar,
@@ -76,13 +76,12 @@ impl SegmentPool {
         let mut state = PoolState { used, spares, truncation_point, recent_bytes: 0, error: None, is_closed: false };
         state.recent_bytes = state.get_spare_bytes();
         let durable_sequence = AtomicU64::new(durable_sequence.0);
-        let (is_unreplicated, is_witness_suspended, state_changed, task_finished) = Default::default();
+        let (is_abandonment_requested, state_changed, task_finished) = Default::default();
         Self {
             disk,
             options,
             durable_sequence,
-            is_unreplicated,
-            is_witness_suspended,
+            is_abandonment_requested,
             state: Mutex::new(state),
             state_changed,
             task_finished,
@@ -101,12 +100,12 @@ impl SegmentPool {
         self.durable_sequence.store(sequence.0, Ordering::Release);
     }
 
-    pub(super) fn is_unreplicated(&self) -> bool {
-        self.is_unreplicated.load(Ordering::Acquire)
+    pub(super) fn request_abandonment(&self) {
+        self.is_abandonment_requested.store(true, Ordering::Release);
     }
 
-    pub(super) fn set_unreplicated(&self, is_unreplicated: bool) {
-        self.is_unreplicated.store(is_unreplicated, Ordering::Release);
+    pub(super) fn take_abandonment_request(&self) -> bool {
+        self.is_abandonment_requested.swap(false, Ordering::AcqRel)
     }
 
     /// Blocks until `spare_count` spares exist, which is at most [`MIN_SPARE_COUNT`].

@@ -88,12 +88,11 @@ impl LogWriter {
         }
         if self.pool.get_durable_sequence() < self.written_sequence {
             self.segment.sync_data().inspect_err(|_| self.has_failed = true)?;
-            if let Some(witness) = self
-                .witness
-                .as_mut()
-                .filter(|_| !self.pool.is_witness_suspended.load(std::sync::atomic::Ordering::Acquire))
-            {
-                witness.write_sequence(self.written_sequence, self.pool.is_unreplicated());
+            if let Some(witness) = &mut self.witness {
+                if self.pool.take_abandonment_request() {
+                    witness.abandon_inactive_branches();
+                }
+                witness.write_sequence(self.written_sequence);
             }
             self.pool.set_durable_sequence(self.written_sequence);
         }
