@@ -78,6 +78,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Message handlers have failed. Run `vatline dead-letters list`.
+      - alert: VatlineBackfillFailing
+        expr: vatline_directory_backfill_failed_object_count > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Some objects cannot be upgraded, so their calls abort. Run `vatline migration status`.
       - alert: VatlineStuckExecution
         expr: increase(vatline_server_stuck_executions_total[15m]) > 0
         labels: { severity: ticket }

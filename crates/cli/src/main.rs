@@ -43,6 +43,9 @@ enum Command {
     Node(commands::node::Arguments),
     /// Compile an application and install it on a cluster.
     Deploy(commands::deploy::Arguments),
+    /// Show, pause or resume the upgrade of the stored objects after a deploy.
+    #[command(subcommand)]
+    Migration(commands::migration::Command),
     /// Run a method as one transaction.
     Call(commands::request::CallArguments),
     /// Run a method without writes, on one consistent snapshot.
@@ -87,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => block_on(commands::cluster::run(command)),
         Command::Node(arguments) => commands::node::run(arguments),
         Command::Deploy(arguments) => block_on(commands::deploy::run(arguments)),
+        Command::Migration(command) => block_on(commands::migration::run(command)),
         Command::Call(arguments) => block_on(commands::request::run_call(arguments)),
         Command::Query(arguments) => block_on(commands::request::run_query(arguments)),
         Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),

@@ -1,27 +1,20 @@
 //! Operator requests and deploys. They need the operator's credential, and all are safe to repeat.
 
 mod dead_letters;
+mod deploy;
 mod membership;
-
-use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, NodeId, TimelineId,
-    admin::{
-        AdminRequest,
-        directory::{Application, DeployDescription, DeployReply, DirectoryRequest},
-        transaction::TransactionRequest,
-    },
-    client::{CallKind, RequestBody, ResponseBody},
+    ErrorCode, Failure, NodeId, TimelineId,
+    admin::{AdminRequest, transaction::TransactionRequest},
+    client::{RequestBody, ResponseBody},
 };
 
-pub use self::membership::MemberList;
-use crate::{CallOptions, Client, Error, Seed, client::check_request_size, delivery::send_to_node};
+pub use self::{deploy::Deployer, membership::MemberList};
+use crate::{Client, Error, Seed, client::check_request_size, delivery::send_to_node};
 
-const DEPLOY_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 
 /// The node that receives an operator request.
@@ -101,69 +94,4 @@ impl Client {
             response => Err(Error::from_response(response)),
         }
     }
-
-    /// Installs `application` on every reachable node, and creates the root object unless it exists. An unavailable
-    /// timeline, as in a cluster that has just started, is retried until the client's timeout.
-    ///
-    /// After [`Error::Unresolved`] the code is installed or may be, as its message says. [`Error::Aborted`] is from the
-    /// creation of the root, which follows the installation.
-    pub async fn deploy(&self, application: Application) -> Result<DeployReply, Error> {
-        let id = getrandom::u64().expect("the operating system provides random bytes");
-        let start_time = Instant::now();
-        let is_retried = |error: &Error| error.is_retryable() && start_time.elapsed() < self.timeout;
-        let mut may_be_sent = false;
-        let reply: DeployReply = loop {
-            match self.replace_latest_deploy(id, application.clone(), &mut may_be_sent).await {
-                Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
-                // It describes only the last copy of the request, and a rotation can retire the credential of an earlier one.
-                Err(error) if error.is_retryable() || (may_be_sent && error.code() == ErrorCode::PermissionDenied) => {
-                    return Err(qualify_deploy_error("the deploy may still take effect", error));
-                }
-                result => break result?,
-            }
-        };
-        if let Some(error) = &reply.installation_error {
-            let message = format!("version={} is stored, but {error}", reply.version);
-            return Err(Error::Unresolved(Failure::new(ErrorCode::ApplicationError, message)));
-        }
-        loop {
-            let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
-            match self.prepare_call(reply.root, "", &[], options)?.send().await {
-                Ok(Some(vatline_value::Value::Token(root))) => return Ok(DeployReply { root, ..reply }),
-                Ok(_) => return Ok(reply),
-                Err(error) if is_retried(&error) => sleep(DEPLOY_RETRY_DELAY).await,
-                Err(error @ Error::Aborted(_)) => return Err(error),
-                Err(error) => {
-                    let effect =
-                        format!("version={} is installed, but the root object is not confirmed", reply.version);
-                    return Err(qualify_deploy_error(&effect, error));
-                }
-            }
-        }
-    }
-
-    /// Fails as [`Self::deploy`] would, or else returns the number that the deploy would get. It changes nothing.
-    pub async fn check_deploy(&self, application: Application) -> Result<DeployNumber, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::CheckDeploy { application });
-        self.send_admin_request(Destination::AnyNode, &request).await
-    }
-
-    async fn replace_latest_deploy(
-        &self,
-        id: u64,
-        application: Application,
-        may_be_sent: &mut bool,
-    ) -> Result<DeployReply, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::DescribeDeploy);
-        let latest: Option<DeployDescription> = self.send_admin_request(Destination::AnyNode, &request).await?;
-        let previous = Some(latest.map_or(DeployNumber(0), |latest| latest.version));
-        let request = AdminRequest::Directory(DirectoryRequest::Deploy { id, previous, application });
-        *may_be_sent = true;
-        self.send_admin_request(Destination::AnyNode, &request).await
-    }
-}
-
-fn qualify_deploy_error(effect: &str, error: Error) -> Error {
-    let cause = if let Error::Refused(failure) = &error { failure.message.clone() } else { error.to_string() };
-    Error::Unresolved(Failure::new(error.code(), format!("{effect}: {cause}")))
 }

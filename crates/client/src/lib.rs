@@ -36,7 +36,7 @@ mod retry_budget;
 mod router;
 mod session;
 
-pub use admin::{Destination, MemberList};
+pub use admin::{Deployer, Destination, MemberList};
 pub use call::{CallOptions, PreparedCall};
 pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
 pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};

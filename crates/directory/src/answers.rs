@@ -6,6 +6,7 @@ use vatline_model::{
     DeployNumber, Failure, Key, KeySpace, LeaderStatus, NodeId, TimelineId, Timelines,
     admin::{record::RecordReport, transaction::TransactionReport},
     decode_counter,
+    migration::MigrationReports,
 };
 
 use vatline_replication::Replicator;
@@ -16,6 +17,7 @@ use crate::{
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
     message_search::{MessageDecoder, MessageSearches},
+    migration::{LocalBackfill, describe_migration, renew_dry_run, start_dry_run},
     retirement::Retirement,
 };
 
@@ -31,6 +33,7 @@ pub struct Answerer {
     pub is_installing: bool,
     pub retirement: Retirement,
     pub message_searches: MessageSearches,
+    pub backfill: LocalBackfill,
     pub record: RecordReport,
 }
 
@@ -52,6 +55,7 @@ impl Answerer {
         hosting: &Hosting,
         get_transaction_report: impl FnOnce() -> TransactionReport,
         decode_message: MessageDecoder,
+        migration_reports: &dyn MigrationReports,
     ) {
         // An installation is confirmed only after the node has taken the event.
         if !context.events.is_empty() && !self.questions.is_empty() {
@@ -76,24 +80,30 @@ impl Answerer {
                     status: replicator.get_leader_status(timeline),
                     is_serving: context.led_timelines.contains(&timeline),
                 },
-                Question::StoredClasses(classes) => find_stored_classes(replicator, list_led_vats(context), &classes),
+                Question::StoredClasses(classes) => find_stored_classes(replicator, context.list_led_vats(), &classes),
                 Question::ReinstateClasses { requester, classes } => {
                     self.retirement.reinstate_classes(context, replicator, requester, &classes);
                     find_stored_classes(replicator, Vec::new(), &[])
                 }
                 Question::RetireClasses { requester, classes } => {
                     self.retirement.retire_classes(context, requester, &classes);
-                    let mut vats = list_led_vats(context);
+                    let mut vats = context.list_led_vats();
                     vats.retain(|&vat| self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)
                 }
                 Question::StoredMessages { search_id, filters } => {
-                    self.message_searches.poll_search(context, search_id, filters, list_led_vats(context))
+                    self.message_searches.poll_search(context, search_id, filters, context.list_led_vats())
                 }
                 Question::Installation(deploy) => Answer::Installation(match &self.install_failure {
                     Some((failed_deploy, failure)) if *failed_deploy == deploy => Err(failure.clone()),
                     _ => Ok(()),
                 }),
+                Question::RunBackfill(deploy) => {
+                    self.backfill.advance_backfill(context, replicator, &mut self.retirement, migration_reports, deploy)
+                }
+                Question::Migration => describe_migration(context, replicator, migration_reports),
+                Question::StartDryRun(plan) => start_dry_run(context, replicator, plan),
+                Question::RenewDryRun(id) => renew_dry_run(context, migration_reports, id),
                 Question::Load => Answer::Load(hosting.get_load()),
             };
             context
@@ -129,10 +139,6 @@ fn describe_node(
         transactions,
         record,
     }
-}
-
-fn list_led_vats(context: &Context) -> Vec<TimelineId> {
-    context.led_timelines.range(TimelineId(1)..).copied().collect()
 }
 
 fn find_stored_classes(replicator: &mut Replicator, led_timelines: Vec<TimelineId>, classes: &[String]) -> Answer {

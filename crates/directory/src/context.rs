@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::rngs::SmallRng;
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{NodeId, TimelineId, admin::deploy::MigrationState};
 
 use crate::{Event, Message, Settings, map::ClusterMap, message::Body};
 
@@ -24,6 +24,8 @@ pub struct Context {
     pub map: ClusterMap,
     /// The timelines that this node serves as leader.
     pub led_timelines: BTreeSet<TimelineId>,
+    /// When the lease of the last dry run ends.
+    pub dry_run_expiry_time: Duration,
     pub rng: SmallRng,
     pub messages: VecDeque<(NodeId, Message)>,
     pub events: VecDeque<Event>,
@@ -34,6 +36,17 @@ pub struct Context {
 impl Context {
     pub fn send(&mut self, recipient: NodeId, body: Body) {
         self.messages.push_back((recipient, Message(Box::new(body))));
+    }
+
+    pub fn list_led_vats(&self) -> Vec<TimelineId> {
+        self.led_timelines.range(TimelineId(1)..).copied().collect()
+    }
+
+    pub fn get_migration_state(&self) -> MigrationState {
+        match self.map.get_migration_state() {
+            MigrationState::Stable if self.now < self.dry_run_expiry_time => MigrationState::Checking,
+            state => state,
+        }
     }
 
     pub fn wake_at(&mut self, time: Duration) {

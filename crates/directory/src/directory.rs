@@ -12,6 +12,7 @@ use vatline_model::{
         transaction::TransactionReport,
     },
     client::{Response, Topology},
+    migration::{MigrationCommand, MigrationReports},
 };
 use vatline_replication::Replicator;
 
@@ -25,6 +26,7 @@ use crate::{
     leader::Leader,
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
     message::{Body, CheckPurpose, Command, CredentialId, ExchangeId},
+    migration::end_dry_run,
     operations::Operations,
     planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats, get_host},
     pool::Pool,
@@ -49,6 +51,8 @@ pub enum Event {
     DeployChecked { deploy: DeployNumber },
     /// The members, their profiles or [`Directory::get_peers`] have changed. Also raised at startup.
     MembersChanged,
+    /// For the leaders of this node's vats.
+    Migration(MigrationCommand),
 }
 
 /// The directory's part of a node report.
@@ -60,6 +64,11 @@ pub struct DirectoryReport {
     pub moving_timeline_count: u64,
     pub spare_vat_count: u64,
     pub deploy: u64,
+    pub has_backfill: bool,
+    pub is_backfill_paused: bool,
+    /// Both are of the vats that the node leads.
+    pub backfill_remaining_object_count: u64,
+    pub backfill_failed_object_count: u64,
 }
 
 enum DeployCheck {
@@ -103,6 +112,7 @@ impl Directory {
             now: now.monotonic,
             map: ClusterMap::default(),
             led_timelines: Default::default(),
+            dry_run_expiry_time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
             messages: Default::default(),
             events: Default::default(),
@@ -175,6 +185,7 @@ impl Directory {
             Body::CheckClaims(purpose, timelines) => {
                 return check_claims(context, replicator, sender, purpose, timelines);
             }
+            Body::EndDryRun(id) => end_dry_run(context, id),
             Body::Update { delta, subtree } => {
                 let is_suspected = |node| replicator.get_failure_detector().is_suspected(node);
                 if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected) {
@@ -333,6 +344,7 @@ impl Directory {
         replicator: &mut Replicator,
         get_transaction_report: impl FnOnce() -> TransactionReport,
         decode_message: crate::MessageDecoder,
+        migration_reports: &dyn MigrationReports,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.discard_revoked_map(replicator);
@@ -345,7 +357,14 @@ impl Directory {
         self.run_deploy_check();
         let Self { context, exchanges, .. } = self;
         self.answerer.retirement.tick(context, exchanges, replicator);
-        self.answerer.tick(context, replicator, &self.hosting, get_transaction_report, decode_message);
+        self.answerer.tick(
+            context,
+            replicator,
+            &self.hosting,
+            get_transaction_report,
+            decode_message,
+            migration_reports,
+        );
         self.operations.tick(context, exchanges, replicator);
         self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
         self.unknown_vats.tick(context, exchanges);
@@ -434,6 +453,7 @@ impl Directory {
 
     pub fn get_report(&self) -> DirectoryReport {
         let map = &self.context.map;
+        let backfill = map.get_backfill().map(|_| &self.answerer.backfill);
         DirectoryReport {
             map_version: map.version().0,
             member_count: self.get_members().count() as u64,
@@ -441,6 +461,10 @@ impl Directory {
             moving_timeline_count: map.moving_timelines().len() as u64,
             spare_vat_count: self.pools.iter().map(Pool::get_spare_count).sum::<usize>() as u64,
             deploy: map.deploy_number().0.into(),
+            has_backfill: map.get_migration_state().has_backfill(),
+            is_backfill_paused: map.get_migration_state().is_paused(),
+            backfill_remaining_object_count: backfill.map_or(0, |backfill| backfill.remaining_count),
+            backfill_failed_object_count: backfill.map_or(0, |backfill| backfill.failed_count),
         }
     }
 
@@ -452,7 +476,7 @@ impl Directory {
             self.context.led_timelines.remove(&timeline);
         }
         if timeline == TimelineId::DIRECTORY {
-            self.leader = None;
+            self.unload_leader();
         }
         if timeline == TimelineId::DIRECTORY || self.context.map.moving_timelines().contains(&timeline) {
             self.context.wake_now();
@@ -481,7 +505,7 @@ impl Directory {
         self.context.messages.clear();
         self.gossip = Gossip::new(self.context.now, self.seed_members.iter().map(|member| member.id).collect());
         self.pools = [DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT].map(Pool::new);
-        self.leader = None;
+        self.unload_leader();
         self.hosting.handle_map_discarded();
         self.context.wake_now();
     }
@@ -512,6 +536,12 @@ impl Directory {
         }
     }
 
+    fn unload_leader(&mut self) {
+        if let Some(mut leader) = self.leader.take() {
+            leader.backfill.cancel_survey(&mut self.exchanges);
+        }
+    }
+
     fn run_leader(&mut self, replicator: &mut Replicator) {
         self.load_leader(replicator);
         if let Some(delta) = self.leader.as_ref().and_then(Leader::get_committed_delta) {
@@ -519,7 +549,7 @@ impl Directory {
             self.hosting.handle_map_verified(&self.context, replicator);
         }
         if let Some(leader) = &mut self.leader {
-            leader.tick(&mut self.context, replicator);
+            leader.tick(&mut self.context, &mut self.exchanges, replicator);
         }
     }
 
@@ -574,6 +604,11 @@ impl Placement for Directory {
         if !self.has_timeline(timeline) {
             self.required_vats.add_vat(&mut self.context, timeline);
         }
+    }
+
+    #[inline]
+    fn is_cluster_closed(&self) -> Option<bool> {
+        self.context.map.is_closed()
     }
 
     fn is_message_retired(&self, message: &vatline_model::Message) -> bool {

@@ -273,6 +273,7 @@ mod tests {
             now: Duration::ZERO,
             map: Default::default(),
             led_timelines: Default::default(),
+            dry_run_expiry_time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(1),
             messages: Default::default(),
             events: Default::default(),

@@ -2,7 +2,7 @@
 //!
 //! Every message can be lost, duplicated or late. Senders repeat them, and handlers are idempotent.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
@@ -11,12 +11,13 @@ use vatline_model::{
         directory::{Application, Member, Progress},
         transaction::TransactionReport,
     },
+    migration::{BackfillReport, DryRunPlan, DryRunReport},
 };
 use vatline_replication::Incarnation;
 
 use crate::{
     NodeProfile,
-    map::{Delta, Generation, Version},
+    map::{Delta, Generation, Migration, Version},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +77,8 @@ pub enum Body {
     /// To the hosts of spare vats. Each answers for those that it leads.
     CheckClaims(CheckPurpose, Vec<TimelineId>),
     Claims(CheckPurpose, Claims),
+    /// Ends the lease of the dry run with this id early.
+    EndDryRun(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -104,14 +107,11 @@ pub enum Command {
         requested_replica_count: u8,
         count: u32,
     },
-    /// Takes effect only if `previous` is still the latest deploy, and the result of the search still holds.
-    Deploy {
-        previous: DeployNumber,
-        /// `None` if the new code can read all objects and messages.
-        search: Option<DeploySearch>,
-        nonce: u64,
-        root_object: ObjectId,
-        application: Application,
+    Deploy(Box<PlannedDeploy>),
+    /// Has no effect unless `id` is the highest so far.
+    SetBackfillPause {
+        id: u64,
+        is_paused: bool,
     },
     MoveTimeline {
         timeline: TimelineId,
@@ -172,6 +172,31 @@ pub enum Command {
         id: u64,
         member: Member,
     },
+    OpenCluster,
+}
+
+/// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlannedDeploy {
+    pub previous: DeployNumber,
+    /// `None` if the new code can read all objects and messages.
+    pub search: Option<DeploySearch>,
+    pub nonce: u64,
+    pub root_object: ObjectId,
+    pub application: Application,
+    pub migration: Migration,
+    pub kind: DeployKind,
+}
+
+/// The relation of a deploy to the backfill of the previous one.
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum DeployKind {
+    /// It relies on the end of that backfill.
+    Ordinary,
+    /// A hotfix or a revert, which replaces that backfill and keeps its pause.
+    Repair,
+    /// It starts the backfill of the objects that a release up to 0.3.0 has stored.
+    Confirmation,
 }
 
 /// A search that found nothing that the code of a deploy cannot read.
@@ -220,6 +245,11 @@ pub enum Question {
         search_id: u64,
         filters: Vec<vatline_bundle::MessageFilter>,
     },
+    /// From the directory's leader. Renews the lease of this deploy's backfill, unless the receiver's map pauses it.
+    RunBackfill(DeployNumber),
+    Migration,
+    StartDryRun(DryRunPlan),
+    RenewDryRun(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -242,6 +272,25 @@ pub enum Answer {
         matched_indexes: Vec<usize>,
         is_searching: bool,
     },
+    /// The vats that have no object of a source generation, and can get none.
+    FinishedVats(Vec<TimelineId>),
+    Migration(Box<MigrationAnswer>),
+    DryRunStarted {
+        object_count: u64,
+    },
+    DryRun {
+        led_vats: Vec<TimelineId>,
+        /// `None` if the sender needs [`Question::StartDryRun`].
+        report: Option<Box<DryRunReport>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MigrationAnswer {
+    pub led_vats: Vec<TimelineId>,
+    /// During a backfill, the sum of each count column over `led_vats`.
+    pub object_counts: BTreeMap<Vec<u8>, u64>,
+    pub report: BackfillReport,
 }
 
 /// Row writes per second.

@@ -1,6 +1,7 @@
 //! What a backup keeps of the map, and the first map of a cluster that is restored from it.
 
 use bytes::Bytes;
+use vatline_bundle::has_legacy_format;
 use vatline_model::{
     Key, NodeId, Row, TimelineId,
     admin::directory::{Catalog, CatalogTimeline, DeployedCode, Member},
@@ -8,7 +9,7 @@ use vatline_model::{
 
 use crate::{
     leader::encode_free_spare,
-    map::{ClusterMap, Deploy, Version},
+    map::{ClusterMap, Deploy, Migration, Version},
     planning::{DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, build_founding_map},
 };
 
@@ -23,11 +24,17 @@ pub(crate) fn build_catalog(map: &ClusterMap, first_timeline: TimelineId) -> Cat
         is_abandoned: assignment.is_abandoned,
     });
     let deploy = map.deploy().filter(|_| first_timeline == TimelineId::DIRECTORY).cloned();
+    let migration_state = Some(map.get_migration_state());
     Catalog {
         timeline_count: map.timeline_count(),
         timelines: timelines.collect(),
         deploy_number: map.deploy_number(),
-        code: deploy.map(|Deploy { number, root, application, .. }| DeployedCode { number, root, application }),
+        code: deploy.map(|Deploy { number, root, application, .. }| DeployedCode {
+            number,
+            root,
+            application,
+            migration_state,
+        }),
     }
 }
 
@@ -51,11 +58,20 @@ impl RestoredMap {
         for (timeline, assignment) in placement.assignments() {
             map.set_assignment(timeline, assignment.with_move_finished());
         }
-        if let Some(DeployedCode { number, root, application }) = code {
-            map.set_deploy(Deploy { number, nonce: 0, root, application });
+        if let Some(DeployedCode { number, root, application, migration_state }) = code {
+            // The rows of a backup can precede the end of a backfill that its catalog shows. So the counts decide again.
+            let migration = (!has_legacy_format(&application))
+                .then(|| Migration::new(&application).inherit_pause(migration_state.unwrap_or_default()));
+            map.set_deploy(Deploy { number, nonce: 0, root, application }, migration);
         }
         map.seal_edits();
         Self(map)
+    }
+
+    /// Makes the cluster wait for `vatline cluster open`, in the next version.
+    pub fn close_cluster(&mut self) {
+        self.0.set_closed(true);
+        self.0.seal_edits();
     }
 
     pub fn get_timeline_count(&self) -> u32 {

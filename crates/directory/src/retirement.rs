@@ -6,6 +6,8 @@
 //! create them. A leader answers for a timeline only when the attempts that it had prepared before are decided, and the
 //! retirement is committed as a row of that timeline. Every later leader reads the row, also after a restart.
 //!
+//! The source generations of a backfill are retired as soon as a node's map has them, and the same search shows its end.
+//!
 //! # Invariants
 //! - A retirement ends only if no deploy that relies on it can be stored: each requester has failed, or the directory
 //!   has executed [`Command::AdvanceSearchEpoch`].
@@ -88,6 +90,7 @@ impl Retirement {
             self.expiry_time = context.now;
             context.wake_now();
         }
+        self.retire_sources(context);
         self.rewrite_rows(timelines);
     }
 
@@ -167,18 +170,33 @@ impl Retirement {
             self.is_call_outdated = false;
             self.epoch_call = Some(exchanges.start_call(context, Command::AdvanceSearchEpoch, CALL_TIMEOUT));
         }
+        let is_uncompared = std::mem::replace(&mut self.compared_deploy, deploy_number) != deploy_number;
         if let Some(deploy) = context.map.deploy()
-            && std::mem::replace(&mut self.compared_deploy, deploy_number) != deploy_number
+            && is_uncompared
             && self.classes.values().any(|&last_deploy| last_deploy < deploy_number)
         {
-            let columns = list_current_count_columns(&deploy.application);
+            let columns = match context.map.migration() {
+                Some(migration) => migration.target_columns.values().cloned().collect(),
+                None => list_current_count_columns(&deploy.application),
+            };
             self.classes.retain(|class, last_deploy| {
                 *last_deploy >= deploy_number || columns.iter().all(|column| column.as_bytes() != class)
             });
             self.requesters.retain(|class, _| self.classes.get(class) >= Some(&deploy_number));
         }
-        if self.classes.len() < class_count {
+        let has_ended_retirement = self.classes.len() < class_count;
+        if is_uncompared || has_ended_retirement {
+            self.retire_sources(context);
+        }
+        if has_ended_retirement {
             self.rewrite_rows(timelines);
+        }
+    }
+
+    fn retire_sources(&mut self, context: &Context) {
+        for source in context.map.migration().iter().flat_map(|migration| &migration.sources) {
+            let last_deploy = DeployNumber(context.map.deploy_number().0 - 1);
+            self.add_class(context, source.count_column.as_bytes(), last_deploy, None);
         }
     }
 

@@ -24,6 +24,12 @@ pub trait Placement {
     /// cluster was restored, the directory adds it as an empty spare. Never call it with an id that a request chose freely.
     fn require_timeline(&mut self, _timeline: TimelineId) {}
 
+    /// Returns whether the cluster was restored and awaits `vatline cluster open`, or `None` if this node cannot tell yet.
+    /// `Some(false)` is final.
+    fn is_cluster_closed(&self) -> Option<bool> {
+        Some(false)
+    }
+
     /// Reports work of the leader of `timeline` that its row writes do not show, as a number of writes of equal cost.
     fn record_load(&mut self, timeline: TimelineId, write_count: u64);
 

@@ -7,7 +7,7 @@ use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest}
 use vatline_model::{
     ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, Placement,
     ProcessorScore, TimelineEvent, TimelineId, Timelines, Timestamp,
-    admin::{backup::BackupRequest, record::Leadership},
+    admin::{backup::BackupRequest, directory::CLOSED_CLUSTER_MESSAGE, record::Leadership},
     client::{Request, Response, ResponseBody},
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
@@ -165,7 +165,15 @@ impl Node {
         let root = self.directory.get_root().map(|root| root.object);
         let (authorized, key_id) =
             self.keys.verify_request(root, |verifier| authorize_request(verifier, is_operator, body));
+        let is_closed = self.directory.is_cluster_closed();
         let body = match authorized {
+            Ok(_) if is_closed != Some(false) && claimed_vat.is_some() && !is_operator => match is_closed {
+                Some(_) => ResponseBody::Refused(Failure::new(ErrorCode::TimelineUnavailable, CLOSED_CLUSTER_MESSAGE)),
+                None => {
+                    self.directory.request_refresh();
+                    ResponseBody::NotLeader { leader: None }
+                }
+            },
             // No token precedes the first deploy. So this node is behind, or its cluster was founded a second time.
             Ok(AuthorizedRequest::Transaction(ClientRequest::Outcome { .. }))
                 if self.directory.get_report().deploy == 0 =>
@@ -291,6 +299,12 @@ impl Node {
         })
     }
 
+    /// Returns true if this node knows that the cluster accepts tokens only with the operator's credential.
+    #[inline]
+    pub fn is_cluster_closed(&self) -> bool {
+        self.directory.is_cluster_closed() == Some(true)
+    }
+
     /// Replaces the keys of tokens.
     pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
         self.keys.set_keys(key_ring);
@@ -373,6 +387,7 @@ impl Node {
             &mut self.replicator,
             || self.transactions.get_report(now),
             vatline_transaction::decode_stored_message,
+            &self.transactions,
             is_busy,
         );
         self.drain_directory(now, &mut perform);
@@ -609,6 +624,7 @@ impl Node {
                     self.deploy_check_tickets.drain(..).for_each(|ticket| self.transactions.handle_deploy_check(ticket))
                 }
             },
+            Event::Migration(command) => self.transactions.handle_migration_command(now, command),
             Event::MembersChanged => {
                 let members = self.directory.get_members().cloned().collect();
                 perform(Effect::UpdateMembers { members, peers: self.directory.get_peers().to_vec() });

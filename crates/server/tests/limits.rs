@@ -157,7 +157,7 @@ async fn a_stored_deploy_that_a_node_cannot_install_is_not_reported_as_refused()
     let result = client.deploy(bundle.to_application()).await;
     let Err(Error::Unresolved(failure)) = result else { panic!("{result:?}") };
     assert!(failure.message.contains("version=2 is stored, but node=1 cannot install"), "{failure}");
-    assert_eq!(client.check_deploy(bundle.to_application()).await.unwrap().0, 3);
+    assert_eq!(client.check_deploy(bundle.to_application()).await.unwrap().version.0, 3);
     deploy_classes(&client, &["Root", "Item"]).await;
     client.call(root, "createItem", &[]).await.unwrap();
 }

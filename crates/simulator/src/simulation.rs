@@ -213,5 +213,10 @@ pub fn get_deploy_request(revision: u32) -> AdminRequest {
         classes: vec![Class { name: "Program".into(), id: ClassId(1), version: 1 }],
         root_class: "Program".into(),
     };
-    AdminRequest::Directory(DirectoryRequest::Deploy { id: revision.into(), previous: None, application })
+    AdminRequest::Directory(DirectoryRequest::Deploy {
+        id: revision.into(),
+        previous: None,
+        application,
+        options: Default::default(),
+    })
 }

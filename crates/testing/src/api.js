@@ -181,7 +181,7 @@ function createCluster(rootToken, timeMs) {
     locate: async (target) => sendCommand({ type: "locate", token: requireToken(target) }),
     crashNode: (nodeId) => run("crashNode", { nodeId }),
     restartNode: (nodeId) => run("restartNode", { nodeId }),
-    deploy: (entryPath) => run("deploy", { entryPath }),
+    deploy: (entryPath, { acceptChanges = [] } = {}) => run("deploy", { entryPath, acceptedChanges: acceptChanges }),
   };
 }
 

@@ -101,7 +101,7 @@ impl TestFile {
         let entry_path = declaration.entry_path.as_ref().map(|path| self.directory.join(path));
         let result = Cluster::start(declaration.node_count, seed, START_TIME, Rc::clone(&output)).and_then(|cluster| {
             let mut session = Session::new(cluster, Rc::clone(&output), &self.directory, load_application);
-            let root = session.deploy_application(entry_path.as_deref().unwrap_or(default_entry_path))?;
+            let root = session.deploy_application(entry_path.as_deref().unwrap_or(default_entry_path), Vec::new())?;
             self.call_driver::<(), _>("startTest", (index, format_token(&root), START_TIME.as_millis() as f64))?;
             self.drive_test(&mut session)?;
             session.check_ignored_failures()

@@ -14,6 +14,7 @@ use vatline_model::{
     ErrorCode, Failure, NodeId, SessionId, TimelineId, Token, TransactionId,
     admin::{
         AdminRequest,
+        deploy::{DeployOptions, DeployResponse, PendingDeploy},
         directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, Location},
         transaction::{DeadLetter, NodeDeadLetters, TransactionRequest},
     },
@@ -45,7 +46,7 @@ pub(crate) enum Command {
     Locate { token: String },
     CrashNode { node_id: NodeId },
     RestartNode { node_id: NodeId },
-    Deploy { entry_path: PathBuf },
+    Deploy { entry_path: PathBuf, accepted_changes: Vec<String> },
     Print { text: String },
 }
 
@@ -84,13 +85,20 @@ impl<'a, 'b> Session<'a, 'b> {
     }
 
     /// Deploys the application at `entry_path`, and returns its root.
-    pub fn deploy_application(&mut self, entry_path: &Path) -> anyhow::Result<Token> {
+    pub fn deploy_application(&mut self, entry_path: &Path, accepted_changes: Vec<String>) -> anyhow::Result<Token> {
         let application: Application = (self.load_application)(entry_path)?;
         // Each deploy needs a new id, also after a refusal.
         self.deploy_count += 1;
-        let id = self.deploy_count;
-        let DeployReply { root, installation_error, .. } =
-            self.ask_directory(DirectoryRequest::Deploy { id, previous: None, application })?;
+        let (id, options) = (self.deploy_count, DeployOptions { accepted_changes, ..DeployOptions::default() });
+        let mut response = self.ask_directory(DirectoryRequest::Deploy { id, previous: None, application, options })?;
+        let DeployReply { root, installation_error, .. } = loop {
+            let PendingDeploy { node, operation_id, .. } = match response {
+                DeployResponse::Pending(pending) => pending,
+                DeployResponse::Done(reply) => break reply,
+            };
+            let request = AdminRequest::Directory(DirectoryRequest::ContinueDeploy { operation_id });
+            response = self.ask_node(Some(node), &request)?;
+        };
         if let Some(error) = installation_error {
             anyhow::bail!("the deploy is stored, but {error}");
         }
@@ -134,7 +142,9 @@ impl<'a, 'b> Session<'a, 'b> {
                 self.requests.crash_node(node_id)?;
             }
             Command::RestartNode { node_id } => self.requests.cluster.start_node(node_id)?,
-            Command::Deploy { entry_path } => _ = self.deploy_application(&self.test_directory.join(entry_path))?,
+            Command::Deploy { entry_path, accepted_changes } => {
+                self.deploy_application(&self.test_directory.join(entry_path), accepted_changes)?;
+            }
             Command::Print { text } => self.output.borrow_mut().push(text),
         }
         Ok(Some(Json::Null))

@@ -30,8 +30,11 @@ export interface TestCluster {
 
   restartNode(nodeId: number): Promise<void>;
 
-  /** Deploys another version. `entryPath` is relative to the test file. */
-  deploy(entryPath: string): Promise<void>;
+  /**
+   * Deploys another version as `vatline deploy` does, with its dry run. `entryPath` is relative to the test file.
+   * `acceptChanges` has the arguments of `--accept-change`.
+   */
+  deploy(entryPath: string, options?: { acceptChanges?: string[] }): Promise<void>;
 }
 
 export interface DeadLetter extends CallFailure {

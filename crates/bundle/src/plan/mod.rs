@@ -11,7 +11,7 @@ mod versions;
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+pub use vatline_model::admin::deploy::DeployMode;
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 
 use self::classes::{ClassView, list_classes};
@@ -19,18 +19,6 @@ use crate::{
     Backfill, Bundle, ClassGenerations, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision, Schema,
     UnreadableMessages, legacy,
 };
-
-/// How a deploy treats an unfinished backfill. Without one, every deploy is ordinary.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DeployMode {
-    /// It waits for the end of the backfill.
-    #[default]
-    Ordinary,
-    /// It replaces the code that converts the remaining objects.
-    Hotfix,
-    /// It converts the migrated objects back, and keeps the others.
-    Revert,
-}
 
 #[derive(Clone, Copy)]
 pub struct DeployRequest<'a> {

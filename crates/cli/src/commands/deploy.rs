@@ -1,5 +1,7 @@
 //! `vatline deploy`.
 
+pub mod dry_run;
+
 use std::{
     fs::File,
     path::{Path, PathBuf},
@@ -8,52 +10,79 @@ use std::{
 
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
-use vatline_client::{Client, Error, Token, format_token};
+use vatline_client::{Client, Deployer, Error, Token, format_token};
 use vatline_compiler::Bundle;
 use vatline_model::{
     DeployNumber, Engine, Lane,
-    admin::directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
+    admin::{
+        deploy::{CheckReply, DeployMode, DeployOptions, DryRunSummary},
+        directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, MAX_BUNDLE_BYTES},
+    },
 };
 use vatline_script::{ScriptEngine, add_load_time};
 use vatline_server::{ClusterDirectory, read_text_file, replace_secret_file};
 
+use self::dry_run::{DryRunArguments, create_progress_display, describe_dry_run, encode_dry_run};
 use crate::{
     options::{ClusterOptions, ROOT_TOKEN_FILE, ask_directory, explain_error},
     output::{format_list, print_json, print_line},
 };
 
-const DEPLOY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const DEPLOY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The TypeScript module whose default export is the root class.
     #[arg(value_name = "APP.ts")]
     entry_path: PathBuf,
-    /// Only report whether the cluster would accept the deploy.
+    /// Only report whether the cluster would accept the deploy, and show sample objects before and after their upgrade.
     #[arg(long = "check")]
     is_check: bool,
     /// Print the root's token, as the first deploy does.
     #[arg(long = "print-token", conflicts_with = "is_check")]
     is_token_printed: bool,
+    /// During a backfill, replace the code that upgrades the remaining objects.
+    #[arg(long = "hotfix")]
+    is_hotfix: bool,
+    /// During a backfill, return to the earlier fields. Only the objects that were upgraded run `migrate`.
+    #[arg(long = "revert", conflicts_with = "is_hotfix")]
+    is_revert: bool,
+    /// Confirm a change that the cluster cannot verify, by the name in its refusal. It can be repeated.
+    #[arg(long = "accept-change", value_name = "NAME")]
+    accepted_changes: Vec<String>,
+    #[command(flatten)]
+    dry_run: DryRunArguments,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { entry_path, is_check, is_token_printed, cluster }: Arguments) -> anyhow::Result<()> {
-    let client = cluster.create_operator_client()?;
-    let bundle = compile_with_warnings(&entry_path).result?;
-    let application = build_application(&bundle)?;
-    if is_check {
-        let version = client.with_timeout(DEPLOY_TIMEOUT).check_deploy(application).await.map_err(explain_error)?;
-        if cluster.is_json {
-            return print_json(&json!({"version": version}));
-        }
-        return print_line(format!("The cluster would accept this as version {version}. Nothing was deployed."));
+impl Arguments {
+    fn build_options(&self) -> DeployOptions {
+        let mode = match self {
+            Self { is_hotfix: true, .. } => DeployMode::Hotfix,
+            Self { is_revert: true, .. } => DeployMode::Revert,
+            _ => DeployMode::Ordinary,
+        };
+        DeployOptions { mode, accepted_changes: self.accepted_changes.clone(), ..self.dry_run.build_options() }
     }
-    let reply = deploy_application(&client, application, &cluster.directory).await?;
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let options = arguments.build_options();
+    let Arguments { entry_path, is_check, is_token_printed, cluster, .. } = arguments;
+    let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
+    let application = build_application(&compile_with_warnings(&entry_path).result?)?;
+    if is_check {
+        let result = Deployer::new(&client, options, &create_progress_display()).check_deploy(application).await;
+        return print_check(result.map_err(explain_error)?, cluster.is_json);
+    }
+    let reply = deploy_application(&client, application, options, &cluster.directory).await?;
     let root = format_token(&reply.root);
     if cluster.is_json {
-        return print_json(&json!({"root": root, "version": reply.version}));
+        return print_json(&json!({"root": root, "version": reply.version, "migration_state": reply.migration_state}));
+    }
+    if reply.migration_state.has_backfill() && !reply.migration_state.is_paused() {
+        eprintln!("A backfill is upgrading the stored objects; `vatline migration status` shows its progress.");
     }
     if reply.version != DeployNumber(1) && !is_token_printed {
         eprintln!(
@@ -64,6 +93,21 @@ pub async fn run(Arguments { entry_path, is_check, is_token_printed, cluster }: 
     }
     eprintln!("Deployed version {}. The root's token follows; commands also accept `root` for it.", reply.version);
     print_line(root)
+}
+
+fn print_check(CheckReply { version, dry_run }: CheckReply, is_json: bool) -> anyhow::Result<()> {
+    dry_run.iter().for_each(warn_of_unchecked_vats);
+    if is_json {
+        return print_json(&json!({"version": version, "dry_run": dry_run.as_ref().map(encode_dry_run)}));
+    }
+    dry_run.iter().map(describe_dry_run).try_for_each(print_line)?;
+    print_line(format!("The cluster would accept this as version {version}. Nothing was deployed."))
+}
+
+fn warn_of_unchecked_vats(DryRunSummary { unchecked_vats, .. }: &DryRunSummary) {
+    if !unchecked_vats.is_empty() {
+        eprintln!("warning: a vat is unavailable, so the dry run omitted these: {}", format_list(unchecked_vats, 20));
+    }
 }
 
 /// Compiles an application, and prints the compiler's warnings.
@@ -96,11 +140,14 @@ pub fn build_application_at(bundle: &Bundle, load_time: Duration) -> anyhow::Res
 pub async fn deploy_application(
     client: &Client,
     application: Application,
+    options: DeployOptions,
     cluster_directory: &Path,
 ) -> anyhow::Result<DeployReply> {
     check_earlier_deploy_exists(client, &application, cluster_directory).await?;
     let earlier_token = read_root_token(cluster_directory);
-    let reply = client.with_timeout(DEPLOY_TIMEOUT).deploy(application).await.map_err(|error| match error {
+    let client = client.with_timeout(DEPLOY_TIMEOUT);
+    let result = Deployer::new(&client, options, &create_progress_display()).deploy(application).await;
+    let reply = result.map_err(|error| match error {
         Error::Unresolved(failure) => anyhow!(
             "{failure}\nRun `vatline status`, and then deploy again. `vatline cluster start` restarts the stopped nodes of a \
              local cluster."
@@ -116,11 +163,9 @@ pub async fn deploy_application(
             "warning: objects of removed or changed classes were created meanwhile; deploy code that reads them: {classes}"
         );
     }
-    for (class_name, version) in &reply.rollbacks {
-        eprintln!(
-            "{class_name} is rolled back to version {version}: its new objects get that version, and migrate later. If this \
-             code only drops a finished migration, raise its `static version` and deploy again."
-        );
+    reply.dry_run.iter().for_each(warn_of_unchecked_vats);
+    if reply.migration_state.is_paused() {
+        eprintln!("The backfill stays paused until `vatline migration resume`.");
     }
     // The deploy has succeeded, and the next one can print the token.
     update_root_token(cluster_directory, earlier_token, &reply.root)
@@ -141,7 +186,7 @@ async fn check_earlier_deploy_exists(
     // The status is cheaper than the check, but can come from a node that is behind.
     let is_deploy_lost = token_path.exists()
         && ask_directory::<ClusterStatus>(&client, DirectoryRequest::GetStatus).await?.deploy == DeployNumber(0)
-        && client.check_deploy(application.clone()).await.map_err(explain_error)? == DeployNumber(1);
+        && client.check_deploy(application.clone()).await.map_err(explain_error)?.version == DeployNumber(1);
     ensure!(
         !is_deploy_lost,
         "the cluster is empty, but {} is from an earlier deploy: its nodes have started without their data and with their \

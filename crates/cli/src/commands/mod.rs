@@ -11,6 +11,7 @@ pub mod init;
 pub mod inspect;
 pub mod locate;
 pub mod logs;
+pub mod migration;
 pub mod node;
 pub mod node_membership;
 mod node_salvage;

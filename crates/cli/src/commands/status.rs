@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use vatline_model::admin::{
-    directory::{ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus},
+    directory::{
+        CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
+    },
     replication::UNTRUSTED_DISK_REMEDY,
 };
 
@@ -38,7 +40,8 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
          Under-replicated  {}\n\
          Prepared          {}, the oldest for {} ms\n\
          Record            {}\n\
-         Deploy            {}",
+         Deploy            {}\n\
+         Migration         {}",
         status.nodes.iter().filter(|node| node.is_reachable).count(),
         status.nodes.len(),
         format_list(&Vec::from_iter(versions), 12),
@@ -51,8 +54,12 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         status.oldest_prepare_age_ms,
         describe_record(status.record),
         status.deploy,
+        super::migration::describe_state(status.migration_state),
     ))?;
 
+    if status.is_closed {
+        print_line(format!("\nwarning: {CLOSED_CLUSTER_MESSAGE}"))?;
+    }
     let is_complete = is_complete || status.nodes.len() <= MAX_LISTED_NODES;
     let is_listed = |node: &&NodeStatus| {
         is_complete || !node.is_reachable || node.degradation.is_some() || node.state != MemberState::Active

@@ -19,6 +19,7 @@ mod lifecycle;
 mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
+mod migrations;
 mod old_client;
 mod record;
 mod record_rollback;

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, Key, NodeId, ObjectId, Reference, Row, TimelineId, Timelines,
-    admin::directory::{Application, Member, MemberState, Membership, Progress},
+    DeployNumber, ErrorCode, Failure, Key, NodeId, Reference, Row, TimelineId, Timelines,
+    admin::{
+        deploy::MigrationState,
+        directory::{Member, MemberState, Membership, Progress},
+    },
     decode_counter, encode_counter,
 };
 
@@ -17,7 +20,7 @@ use crate::{
     config::check_node_id,
     context::Context,
     map::Deploy,
-    message::{Command, DeploySearch, Reply},
+    message::{Command, DeployKind, PlannedDeploy, Reply},
     operations::{check_application, refuse_request},
     planning::{
         Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, can_have_majority,
@@ -58,15 +61,18 @@ impl Leader {
         sender: NodeId,
         command: Command,
     ) -> Result<Reply, Failure> {
-        if let Command::GetSearchEpoch { nonce: Some(nonce) }
-        | Command::Deploy { nonce, .. }
-        | Command::RefuseDeploy(nonce) = command
-            && let Some(result) = find_deploy_result(timelines, nonce)
-        {
+        let nonce = match &command {
+            Command::GetSearchEpoch { nonce } => *nonce,
+            Command::Deploy(deploy) => Some(deploy.nonce),
+            Command::RefuseDeploy(nonce) => Some(*nonce),
+            _ => None,
+        };
+        if let Some(result) = nonce.and_then(|nonce| find_deploy_result(timelines, nonce)) {
             return result;
         }
         match command {
             Command::Synchronize => {}
+            Command::OpenCluster => self.map.set_closed(false),
             Command::RegisterDisk { incarnation, stored_first_covered_vat, has_kept_replicas } => {
                 register_disk(
                     &mut self.map,
@@ -87,15 +93,16 @@ impl Leader {
                 let row = Row::from_value(&encode_counter(read_search_epoch(timelines) + 1));
                 timelines.write_row(TimelineId::DIRECTORY, SEARCH_EPOCH_KEY.into(), row);
             }
-            Command::Deploy { search: Some(search), .. } if search.epoch != read_search_epoch(timelines) => {
-                return Ok(Reply::DeployConflict);
-            }
-            Command::Deploy { previous, search, nonce, root_object, application } => {
-                let reply = self.store_deploy(context, previous, search, nonce, root_object, application)?;
-                if let Reply::DeployStored(number) = reply {
-                    write_deploy_result(timelines, nonce, Some(number));
+            Command::Deploy(deploy) => return self.store_deploy(context, timelines, *deploy),
+            Command::SetBackfillPause { id, is_paused } => {
+                if id > Subject::BackfillPause.read_last_request(timelines).0 {
+                    Subject::BackfillPause.write_last_request(timelines, id, None);
+                    match (self.map.get_migration_state(), is_paused) {
+                        (MigrationState::Backfilling, true) => self.map.set_migration_state(MigrationState::Paused),
+                        (MigrationState::Paused, false) => self.map.set_migration_state(MigrationState::Backfilling),
+                        _ => {}
+                    }
                 }
-                return Ok(reply);
             }
             Command::RefuseDeploy(nonce) => write_deploy_result(timelines, nonce, None),
             Command::StartMove { id, timeline, replicas } => {
@@ -213,13 +220,14 @@ impl Leader {
     fn store_deploy(
         &mut self,
         context: &Context,
-        previous: DeployNumber,
-        search: Option<DeploySearch>,
-        nonce: u64,
-        root_object: ObjectId,
-        application: Application,
+        timelines: &mut impl Timelines,
+        PlannedDeploy { previous, search, nonce, root_object, application, migration, kind }: PlannedDeploy,
     ) -> Result<Reply, Failure> {
-        if self.map.deploy_number() != previous {
+        let state = self.map.get_migration_state();
+        if self.map.deploy_number() != previous
+            || search.is_some_and(|search| search.epoch != read_search_epoch(timelines))
+            || (kind == DeployKind::Ordinary && state.has_backfill())
+        {
             return Ok(Reply::DeployConflict);
         }
         if search.is_some_and(|search| search.timeline_count < self.map.timeline_count()) {
@@ -231,7 +239,9 @@ impl Leader {
         let first_root = Reference { timeline: ROOT_TIMELINE, object: root_object, class, facet: None };
         let root = self.map.deploy().map_or(first_root, |deploy| deploy.root);
         let number = DeployNumber(previous.0 + 1);
-        self.map.set_deploy(Deploy { number, nonce, root, application });
+        let migration = if kind == DeployKind::Repair { migration.inherit_pause(state) } else { migration };
+        self.map.set_deploy(Deploy { number, nonce, root, application }, Some(migration));
+        write_deploy_result(timelines, nonce, Some(number));
         Ok(Reply::DeployStored(number))
     }
 

@@ -9,6 +9,7 @@
 //! - Every reply, a refusal too, waits for an entry that was proposed after its command arrived. So it reflects every
 //!   earlier command, and a deposed leader never answers.
 
+mod backfill;
 mod commands;
 mod disks;
 mod health;
@@ -18,6 +19,7 @@ mod spares;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use backfill::BackfillMonitor;
 use health::Health;
 use spares::Spares;
 pub use spares::encode_free_spare;
@@ -28,6 +30,7 @@ use vatline_model::{
 
 use crate::{
     context::Context,
+    exchanges::Exchanges,
     gossip::{broadcast_delta, send_missing_records},
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
@@ -52,6 +55,7 @@ pub struct Leader {
     map: ClusterMap,
     spares: Spares,
     health: Health,
+    pub backfill: BackfillMonitor,
     /// Replies to the commands that arrived since the last proposal.
     replies: Replies,
     proposal: Option<Proposal>,
@@ -96,6 +100,7 @@ impl Leader {
             map,
             spares,
             health,
+            backfill: BackfillMonitor::default(),
             replies: Replies::new(),
             proposal: None,
             next_version_time: context.now,
@@ -119,7 +124,8 @@ impl Leader {
         if !is_proposed && !is_paused && !self.replies.contains_key(&(sender, id)) {
             let writes_rows = matches!(
                 command,
-                Command::Deploy { .. }
+                Command::Deploy(_)
+                    | Command::SetBackfillPause { .. }
                     | Command::StartMove { .. }
                     | Command::MoveTimeline { .. }
                     | Command::StartDrain { .. }
@@ -151,10 +157,11 @@ impl Leader {
         self.proposal.as_ref().filter(|proposal| proposal.is_committed).map(|proposal| &proposal.delta)
     }
 
-    pub fn tick(&mut self, context: &mut Context, timelines: &mut impl Timelines) {
+    pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &mut impl Timelines) {
         if let Some(proposal) = self.proposal.take_if(|proposal| proposal.is_committed) {
             self.publish_proposal(context, timelines, proposal);
         }
+        self.backfill.tick(context, exchanges, timelines, &mut self.map);
         let dead_nodes = self.health.tick(context, &self.map);
         if !dead_nodes.is_empty() {
             tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");

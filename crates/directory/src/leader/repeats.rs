@@ -10,6 +10,7 @@ use crate::{message::Reply, operations::refuse_request};
 const DEPLOY_KEY_PREFIX: u8 = b'n';
 const MOVE_KEY_PREFIX: u8 = b'v';
 const DRAIN_KEY_PREFIX: u8 = b'x';
+const PAUSE_KEY_PREFIX: u8 = b'b';
 const LAST_ID_KEY: &[u8] = b"i";
 
 fn encode_key(prefix: u8, id: u64) -> Key {
@@ -42,6 +43,7 @@ pub fn allocate_request_id(timelines: &mut impl Timelines) -> u64 {
 pub enum Subject {
     Move(TimelineId),
     Drain(NodeId),
+    BackfillPause,
 }
 
 impl Subject {
@@ -59,6 +61,7 @@ impl Subject {
     fn encode_key(self) -> Key {
         match self {
             Self::Move(timeline) => encode_key(MOVE_KEY_PREFIX, timeline.0.into()),
+            Self::BackfillPause => encode_key(PAUSE_KEY_PREFIX, 0),
             Self::Drain(node) => encode_key(DRAIN_KEY_PREFIX, node.0.into()),
         }
     }

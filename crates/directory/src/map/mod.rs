@@ -1,4 +1,4 @@
-//! The cluster map: members, their disks, copysets, the assignment of each timeline, and the deployed code.
+//! The cluster map: members, their disks, copysets, the assignment of each timeline, the deployed code and its migration.
 //!
 //! The map is a set of records, each stamped with the version in which it last changed. Records are never deleted, so
 //! any node can compute the delta from any older version without a change log.
@@ -9,6 +9,7 @@
 
 mod assignment;
 mod disks;
+mod migration;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use std::{
 pub use assignment::*;
 use bytes::Bytes;
 pub use disks::NodeDisks;
+pub use migration::Migration;
 pub use record::*;
 use rustc_hash::FxHashSet;
 use vatline_model::{
@@ -42,11 +44,14 @@ pub struct ClusterMap {
     purged_assignment_count: usize,
     moving_timelines: BTreeSet<TimelineId>,
     deploy: Option<Deploy>,
+    migration: Option<Migration>,
     /// The nodes that are reserved for the leadership of one hot timeline.
     dedications: BTreeMap<NodeId, TimelineId>,
     /// See [`crate::NodeProfile::archive`].
     archives: BTreeMap<NodeId, String>,
     disks: BTreeMap<NodeId, NodeDisks>,
+    /// Set by a restore, until the operator opens the cluster. It never becomes true again.
+    is_closed: bool,
     /// Records that were edited since the last [`Self::seal_edits`].
     edited_records: BTreeSet<RecordKey>,
 }
@@ -117,6 +122,11 @@ impl ClusterMap {
     /// Leaves out abandoned spares.
     pub fn live_assignments(&self) -> impl Iterator<Item = (TimelineId, &Assignment)> {
         self.assignments().filter(|(_, assignment)| !assignment.is_abandoned)
+    }
+
+    /// Leaves out the directory and abandoned spares.
+    pub fn iter_vats(&self) -> impl Iterator<Item = TimelineId> {
+        self.live_assignments().skip(1).map(|(timeline, _)| timeline)
     }
 
     pub fn count_hosted_timelines(&self, node: NodeId) -> u32 {
@@ -196,9 +206,22 @@ impl ClusterMap {
         timeline
     }
 
-    pub fn set_deploy(&mut self, deploy: Deploy) {
+    pub fn set_deploy(&mut self, deploy: Deploy, migration: Option<Migration>) {
         self.edited_records.insert(RecordKey::Deploy);
-        self.deploy = Some(deploy);
+        self.edited_records.extend(migration.is_some().then_some(RecordKey::Migration));
+        (self.deploy, self.migration) = (Some(deploy), migration);
+    }
+
+    /// Returns `None` before version 2, because a node with an empty disk cannot tell whether its cluster was restored.
+    #[inline]
+    pub fn is_closed(&self) -> Option<bool> {
+        (self.version > Version(1)).then_some(self.is_closed)
+    }
+
+    pub fn set_closed(&mut self, is_closed: bool) {
+        if std::mem::replace(&mut self.is_closed, is_closed) != is_closed {
+            self.edited_records.insert(RecordKey::Closed);
+        }
     }
 
     pub fn has_edits(&self) -> bool {
@@ -252,8 +275,10 @@ impl ClusterMap {
                 }
                 Record::Copysets(copysets) => self.copysets = copysets,
                 Record::Deploy(deploy) => self.deploy = Some(deploy),
+                Record::Migration(migration) => self.migration = Some(migration),
                 Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Archives(archives) => self.archives = archives,
+                Record::Closed(is_closed) => self.is_closed = is_closed,
                 Record::Disks { disks, .. } => self.disks.extend(disks),
                 Record::Timelines { page, assignments } => {
                     for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
@@ -309,8 +334,10 @@ impl ClusterMap {
                 Record::Timelines { page, assignments }
             }
             RecordKey::Deploy => Record::Deploy(self.deploy.clone().expect("a deploy record implies a deploy")),
+            RecordKey::Migration => Record::Migration(self.migration.clone().expect("its record implies a migration")),
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
             RecordKey::Archives => Record::Archives(self.archives.clone()),
+            RecordKey::Closed => Record::Closed(self.is_closed),
             RecordKey::Disks(page) => {
                 let disks = self.disks.range(get_ids(page)).map(|(&node, disks)| (node, disks.clone())).collect();
                 Record::Disks { page, disks }

@@ -10,7 +10,7 @@ use vatline_model::{
     admin::directory::{Application, Membership},
 };
 
-use super::{Assignment, NodeDisks, Nodes};
+use super::{Assignment, Migration, NodeDisks, Nodes};
 
 /// The first byte of every record. A node refuses any other.
 const FORMAT_VERSION: u8 = 1;
@@ -42,6 +42,8 @@ pub enum Record {
     Dedications(BTreeMap<NodeId, TimelineId>),
     Archives(BTreeMap<NodeId, String>),
     Disks { page: u32, disks: BTreeMap<NodeId, NodeDisks> },
+    Migration(Migration),
+    Closed(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +55,8 @@ pub enum RecordKey {
     Dedications,
     Archives,
     Disks(u32),
+    Migration,
+    Closed,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +88,8 @@ impl RecordKey {
             Self::Dedications => (4, 0),
             Self::Archives => (5, 0),
             Self::Disks(page) => (6, page),
+            Self::Migration => (7, 0),
+            Self::Closed => (8, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -99,6 +105,8 @@ impl Record {
             Self::Dedications(_) => RecordKey::Dedications,
             Self::Archives(_) => RecordKey::Archives,
             Self::Disks { page, .. } => RecordKey::Disks(page),
+            Self::Closed(_) => RecordKey::Closed,
+            Self::Migration(_) => RecordKey::Migration,
         }
     }
 

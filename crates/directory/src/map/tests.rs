@@ -33,7 +33,17 @@ fn format_hex(bytes: &[u8]) -> String {
 fn the_record_format_is_stable() {
     let mut map = build_founding_map(&build_members(1));
     map.set_assignment(TimelineId(4), map.get_assignment(TimelineId(4)).unwrap().with_goal(&[NodeId(300)]));
-    map.set_deploy(Deploy {
+    let migration = Migration {
+        state: vatline_model::admin::deploy::MigrationState::Paused,
+        sources: vec![vatline_model::migration::ClassGeneration {
+            class: ClassId(7),
+            class_name: "R".into(),
+            generation: 0,
+            count_column: "R".into(),
+        }],
+        target_columns: [("R".into(), "R@2".into())].into(),
+    };
+    let deploy = Deploy {
         number: DeployNumber(2),
         nonce: 9,
         root: Reference { timeline: TimelineId(1), object: ObjectId([0xaa; 12]), class: ClassId(7), facet: None },
@@ -42,7 +52,8 @@ fn the_record_format_is_stable() {
             classes: vec![Class { name: "R".into(), id: ClassId(7), version: 4 }],
             root_class: "R".into(),
         },
-    });
+    };
+    map.set_deploy(deploy, Some(migration));
     map.set_dedication(NodeId(1), Some(TimelineId(3)));
     map.seal_edits();
     let format_record = |(key, record): (RecordKey, Bytes)| (format_hex(&key.encode()), format_hex(&record));
@@ -56,6 +67,7 @@ fn the_record_format_is_stable() {
         ),
         ("6d0300000000", "010203020901aaaaaaaaaaaaaaaaaaaaaaaa0700026a7301015207040152"),
         ("6d0400000000", "010204010103"),
+        ("6d0700000000", "010207030107015200015201015203524032"),
     ];
     assert_eq!(records, expected.map(|(key, record)| (key.to_owned(), record.to_owned())));
 }

@@ -3,22 +3,30 @@
 //! A [`DeployPlan`] lists the generations of objects that the new code cannot read. The deploy proceeds only if no
 //! timeline stores such an object, or a message that the code cannot handle. The plan is stored only on top of the
 //! deploy that it was made for.
+//!
+//! An ordinary deploy is planned only after the backfill of that one has ended, so no class gets a third generation. A
+//! deploy that has a backfill of its own passes a [`DryRun`] first.
 
-use std::{collections::BTreeSet, sync::mpsc, time::Duration};
+use std::{collections::BTreeSet, hash::BuildHasher, sync::mpsc, time::Duration};
 
 use rand::Rng;
-use vatline_bundle::{DeployMode, DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
+use rustc_hash::FxBuildHasher;
+use vatline_bundle::{DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
 use vatline_model::{
     ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
-    admin::directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
+    admin::{
+        deploy::{CheckReply, DeployMode, DeployOptions, DeployProgress, DryRunSummary, MigrationState},
+        directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
+    },
+    migration::DryRunPlan,
 };
 
-use super::refuse_request;
+use super::{dry_run::DryRun, migration_status::BackfillWait, refuse_request};
 use crate::{
     context::Context,
     exchanges::{Answers, CALL_TIMEOUT, Exchanges},
-    map::Deploy,
-    message::{Answer, Command, DeploySearch, ExchangeId, Question, Reply},
+    map::{Deploy, Migration},
+    message::{Answer, Command, DeployKind, DeploySearch, ExchangeId, PlannedDeploy, Question, Reply},
     retirement::format_message_name,
 };
 
@@ -34,8 +42,9 @@ const PLAN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 enum Step {
     Synchronize(ExchangeId),
+    WaitForBackfill(Box<BackfillWait>),
     /// Another thread decodes and compares the bundles.
-    Plan(mpsc::Receiver<Result<DeployPlan, PlanError>>),
+    Plan(mpsc::Receiver<Result<(DeployPlan, Migration), PlanError>>),
     /// `survey` is `None` between two rounds. The first pass disturbs no transaction of a deploy that is refused. The
     /// second retires the classes, so that its result stays true.
     CheckClasses {
@@ -52,6 +61,8 @@ enum Step {
         next_round: Duration,
         deadline: Duration,
     },
+    /// Follows the first pass.
+    DryRun(Box<DryRun>),
     /// A check has found no reason to refuse the deploy.
     Accepted,
     Store(ExchangeId),
@@ -73,8 +84,18 @@ enum Step {
     },
 }
 
+/// The code that a deploy stores.
+pub enum Candidate {
+    New(Application),
+    /// The active application again, which starts the backfill of the objects that a release up to 0.3.0 has stored.
+    Legacy {
+        is_confirmed: bool,
+    },
+}
+
 pub struct Deployment {
-    application: Application,
+    candidate: Candidate,
+    options: DeployOptions,
     root_object: ObjectId,
     /// `None` for a check, which ends before it changes anything.
     nonce: Option<u64>,
@@ -84,6 +105,10 @@ pub struct Deployment {
     previous: DeployNumber,
     /// For replacing `previous`.
     plan: DeployPlan,
+    migration: Migration,
+    kind: DeployKind,
+    /// The last dry run that has passed, with its id.
+    dry_run: Option<(u64, DryRunSummary)>,
     /// Identifies this operation in retirements. A repeat of the request on another node has the same nonce.
     requester: ExchangeId,
     search_epoch: i64,
@@ -121,18 +146,23 @@ impl Deployment {
         exchanges: &mut Exchanges,
         nonce: Option<u64>,
         expected_previous: Option<DeployNumber>,
-        application: Application,
+        candidate: Candidate,
+        options: DeployOptions,
         root_object: ObjectId,
     ) -> Self {
         let call = exchanges.start_call(context, Command::GetSearchEpoch { nonce }, CALL_TIMEOUT);
         Self {
             plan: DeployPlan {
-                application: application.clone(),
+                application: Application::default(),
                 unreadable_generations: Vec::new(),
                 unreadable_messages: Vec::new(),
                 backfills: Vec::new(),
             },
-            application,
+            migration: Migration::default(),
+            kind: DeployKind::Ordinary,
+            dry_run: None,
+            candidate,
+            options,
             root_object,
             nonce,
             expected_previous,
@@ -176,9 +206,15 @@ impl Deployment {
             }
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
-        let rollbacks = Vec::new();
-        let (version, installation_error) = (self.get_number(), self.installation_error.take());
-        Some(Ok(DeployReply { root, version, unreachable_nodes, orphaned_classes, rollbacks, installation_error }))
+        Some(Ok(DeployReply {
+            root,
+            version: self.get_number(),
+            unreachable_nodes,
+            orphaned_classes,
+            migration_state: context.map.get_migration_state(),
+            dry_run: self.take_dry_run_summary(),
+            installation_error: self.installation_error.take(),
+        }))
     }
 
     pub fn poll_check(
@@ -186,16 +222,44 @@ impl Deployment {
         context: &mut Context,
         exchanges: &mut Exchanges,
         timelines: &impl Timelines,
-    ) -> Option<Result<DeployNumber, Failure>> {
-        Some(self.advance(context, exchanges, timelines).transpose()?.map(|_| self.get_number()))
+    ) -> Option<Result<CheckReply, Failure>> {
+        let result = self.advance(context, exchanges, timelines).transpose()?;
+        Some(result.map(|_| CheckReply { version: self.get_number(), dry_run: self.take_dry_run_summary() }))
+    }
+
+    /// Returns `None` unless the current step can last for any time. The deploy can be dropped in such a step, after
+    /// [`Self::cancel_surveys`].
+    pub fn get_progress(&self) -> Option<DeployProgress> {
+        match &self.step {
+            Step::WaitForBackfill(wait) => Some(DeployProgress::Waiting(wait.status.clone())),
+            Step::DryRun(dry_run) => Some(dry_run.get_progress()),
+            _ => None,
+        }
+    }
+
+    pub fn cancel_surveys(&mut self, exchanges: &mut Exchanges) {
+        match &mut self.step {
+            Step::WaitForBackfill(wait) => wait.cancel_survey(exchanges),
+            Step::DryRun(dry_run) => dry_run.cancel_surveys(exchanges),
+            _ => {}
+        }
     }
 
     fn get_number(&self) -> DeployNumber {
         DeployNumber(self.previous.0 + 1)
     }
 
-    fn get_transfer_time(&self) -> Duration {
-        TIMEOUT_PER_MIB * (self.application.bundle.len() >> 20) as u32
+    fn get_progress_timeout(&self) -> Duration {
+        Duration::from_millis(self.options.progress_timeout_ms)
+    }
+
+    /// Copies of the request share a dry run if they have the same plan.
+    fn compute_dry_run_id(&self) -> u64 {
+        FxBuildHasher.hash_one((self.nonce.unwrap_or(self.requester.0), self.previous.0, self.kind))
+    }
+
+    fn take_dry_run_summary(&mut self) -> Option<DryRunSummary> {
+        self.dry_run.take().filter(|(id, _)| *id == self.compute_dry_run_id()).map(|(_, summary)| summary)
     }
 
     /// Returns the unreachable nodes and the orphaned classes when the last step has ended.
@@ -215,9 +279,22 @@ impl Deployment {
                 Some(Reply::DeployStored(number)) => self.start_installation(context, exchanges, number),
                 _ => {}
             },
+            Step::WaitForBackfill(_) | Step::DryRun(_) if context.map.deploy_number() != self.previous => {
+                self.restart_comparison(context, exchanges);
+            }
+            Step::WaitForBackfill(_) if context.map.get_backfill().is_none() => {
+                self.restart_comparison(context, exchanges);
+            }
+            Step::WaitForBackfill(wait) => wait.check_progress(context, exchanges, timelines)?,
+            Step::DryRun(dry_run) => {
+                if let Some(result) = dry_run.poll_result(context, exchanges, timelines) {
+                    self.dry_run = Some((self.compute_dry_run_id(), self.check_confirmation(result)?));
+                    self.finish_pass(context, exchanges);
+                }
+            }
             Step::Plan(receiver) => match receiver.try_recv() {
-                Ok(plan) => {
-                    self.plan = plan.or_else(|error| refuse_request(error.to_string()))?;
+                Ok(result) => {
+                    (self.plan, self.migration) = result.or_else(|error| refuse_request(error.to_string()))?;
                     self.start_planned_deploy(context, exchanges)?;
                 }
                 Err(_) => context.wake_at(context.now + PLAN_POLL_INTERVAL),
@@ -243,7 +320,7 @@ impl Deployment {
                 match unchecked.first() {
                     None if self.plan.unreadable_messages.is_empty() => self.finish_pass(context, exchanges),
                     None => {
-                        let (search_id, unchecked) = (context.rng.random(), list_vats(context));
+                        let (search_id, unchecked) = (context.rng.random(), context.map.iter_vats().collect());
                         let deadline = context.now + CLASS_CHECK_TIMEOUT;
                         self.step = Step::CheckMessages {
                             search_id,
@@ -292,10 +369,7 @@ impl Deployment {
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
                 Some(Ok(Reply::DeployStored(number))) => self.start_installation(context, exchanges, number),
-                Some(Ok(Reply::DeployConflict)) => {
-                    let command = Command::GetSearchEpoch { nonce: self.nonce };
-                    self.step = Step::Synchronize(exchanges.start_call(context, command, CALL_TIMEOUT));
-                }
+                Some(Ok(Reply::DeployConflict)) => self.restart_comparison(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
                     return Err(Failure::new(ErrorCode::Timeout, message));
@@ -334,23 +408,56 @@ impl Deployment {
         Ok(None)
     }
 
+    fn restart_comparison(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        self.cancel_surveys(exchanges);
+        let command = Command::GetSearchEpoch { nonce: self.nonce };
+        self.step = Step::Synchronize(exchanges.start_call(context, command, CALL_TIMEOUT));
+    }
+
     fn compare_with_previous(&mut self, context: &mut Context) -> Result<(), Failure> {
         self.previous = context.map.deploy_number();
         if let Some(expected) = self.expected_previous.filter(|&expected| expected != self.previous) {
             let message = format!("another deploy has replaced version={expected} with version={}", self.previous);
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
-        let deployed = context.map.deploy().map(|deploy| deploy.application.clone());
-        let (application, number, (sender, receiver)) = (self.application.clone(), self.get_number(), mpsc::channel());
+        let active = context.map.deploy().map(|deploy| deploy.application.clone());
+        let state = context.map.get_migration_state();
+        let (candidate, mode);
+        (candidate, mode, self.kind) = match (&self.candidate, self.options.mode, state) {
+            (Candidate::Legacy { .. }, _, MigrationState::Unconfirmed) => {
+                (active.clone().expect("a backfill has a deploy"), DeployMode::Hotfix, DeployKind::Confirmation)
+            }
+            (Candidate::Legacy { .. }, ..) => {
+                return Err(Failure::new(ErrorCode::Overloaded, "the backfill no longer needs a confirmation"));
+            }
+            (_, DeployMode::Ordinary, MigrationState::Unconfirmed) => {
+                return refuse_request(PlanError::LegacyBackfillPaused.to_string());
+            }
+            (_, DeployMode::Ordinary, MigrationState::Backfilling | MigrationState::Paused) => {
+                self.step = Step::WaitForBackfill(Box::new(BackfillWait::start(context, self.get_progress_timeout())));
+                return Ok(());
+            }
+            (Candidate::New(application), mode, state) => (
+                application.clone(),
+                mode,
+                if state.has_backfill() { DeployKind::Repair } else { DeployKind::Ordinary },
+            ),
+        };
+        let (accepted_changes, number) = (self.options.accepted_changes.clone(), self.get_number());
+        let (sender, receiver) = mpsc::channel();
         vatline_model::run_in_background(move || {
-            drop(sender.send(DeployPlan::new(&DeployRequest {
-                candidate: &application,
-                active: deployed.as_ref(),
+            let plan = DeployPlan::new(&DeployRequest {
+                candidate: &candidate,
+                active: active.as_ref(),
                 number,
-                mode: DeployMode::Ordinary,
-                accepted_changes: &[],
-                is_backfill_finished: true,
-            })))
+                mode,
+                accepted_changes: &accepted_changes,
+                is_backfill_finished: !state.has_backfill(),
+            });
+            drop(sender.send(plan.map(|plan| {
+                let migration = Migration::new(&plan.application);
+                (plan, migration)
+            })));
         });
         self.step = Step::Plan(receiver);
         context.wake_now();
@@ -359,17 +466,49 @@ impl Deployment {
 
     fn start_planned_deploy(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> Result<(), Failure> {
         check_application(&self.plan.application, context.map.deploy())?;
-        if self.plan.unreadable_generations.is_empty() && self.plan.unreadable_messages.is_empty() {
-            self.search = None;
-            self.start_storing(context, exchanges);
-        } else {
+        if self.needs_search() {
             self.start_class_check(context);
+        } else {
+            self.search = None;
+            self.finish_pass(context, exchanges);
         }
         Ok(())
     }
 
+    fn needs_search(&self) -> bool {
+        !self.plan.unreadable_generations.is_empty() || !self.plan.unreadable_messages.is_empty()
+    }
+
+    /// Returns `None` if the deploy needs no dry run, or has passed it.
+    fn plan_dry_run(&self) -> Option<DryRunPlan> {
+        // Only a check of all objects can replace a confirmation.
+        let is_unconfirmed = matches!(self.candidate, Candidate::Legacy { is_confirmed: false });
+        let (id, check_limit) = (self.compute_dry_run_id(), self.options.check_limit.filter(|_| !is_unconfirmed));
+        let has_passed = self.dry_run.as_ref().is_some_and(|(passed_id, _)| *passed_id == id);
+        (!has_passed && check_limit != Some(0) && !self.migration.sources.is_empty()).then(|| DryRunPlan {
+            id,
+            deploy: self.get_number(),
+            bundle: self.plan.application.bundle.clone(),
+            sources: self.migration.sources.clone(),
+            check_limit,
+        })
+    }
+
+    /// Refuses an unconfirmed backfill unless `result` shows that it changes no object.
+    fn check_confirmation(&self, result: Result<DryRunSummary, Failure>) -> Result<DryRunSummary, Failure> {
+        let Candidate::Legacy { is_confirmed } = self.candidate else { return result };
+        match result {
+            Ok(summary) if is_confirmed || summary.changed_count == 0 => Ok(summary),
+            Ok(DryRunSummary { changed_count, .. }) => refuse_request(format!(
+                "nothing was deployed, because an earlier release has left object_count={changed_count} behind the active \
+                 code; review and start their backfill with `vatline migration resume`, and then deploy again"
+            )),
+            Err(failure) => refuse_request(format!("{}\n{}", failure.message, PlanError::LegacyBackfillPaused)),
+        }
+    }
+
     fn start_class_check(&mut self, context: &mut Context) {
-        let unchecked = list_vats(context);
+        let unchecked = context.map.iter_vats().collect();
         self.search = Some(DeploySearch { epoch: self.search_epoch, timeline_count: context.map.timeline_count() });
         let deadline = context.now + CLASS_CHECK_TIMEOUT;
         self.step = Step::CheckClasses { survey: None, unchecked, next_round: context.now, deadline };
@@ -377,7 +516,10 @@ impl Deployment {
     }
 
     fn finish_pass(&mut self, context: &mut Context, exchanges: &mut Exchanges) {
-        if self.is_retiring || self.nonce.is_none() {
+        if let Some(plan) = self.plan_dry_run() {
+            let dry_run = DryRun::start(context, plan, self.kind == DeployKind::Repair, self.get_progress_timeout());
+            self.step = Step::DryRun(Box::new(dry_run));
+        } else if self.is_retiring || self.nonce.is_none() || !self.needs_search() {
             self.start_storing(context, exchanges);
         } else {
             self.is_retiring = true;
@@ -389,7 +531,9 @@ impl Deployment {
         // A copy of this request on another node may have been the one that was stored.
         self.previous = DeployNumber(number.0 - 1);
         let nodes = context.map.get_nodes();
-        let timeout = SURVEY_TIMEOUT + self.get_transfer_time() + TIMEOUT_PER_NODE * nodes.len() as u32;
+        let transfer_time =
+            context.map.deploy().map_or(Duration::ZERO, |deploy| get_transfer_time(&deploy.application.bundle));
+        let timeout = SURVEY_TIMEOUT + transfer_time + TIMEOUT_PER_NODE * nodes.len() as u32;
         self.step =
             Step::Install(exchanges.start_survey(context, nodes, Question::Installation(self.get_number()), timeout));
     }
@@ -399,19 +543,20 @@ impl Deployment {
             self.step = Step::Accepted;
             return context.wake_now();
         };
-        let Self { previous, search, root_object, .. } = *self;
-        let command =
-            Command::Deploy { previous, search, nonce, root_object, application: self.plan.application.clone() };
-        self.step = Step::Store(exchanges.start_call(context, command, CALL_TIMEOUT + self.get_transfer_time()));
+        let Self { previous, search, root_object, kind, .. } = *self;
+        let (application, migration) = (self.plan.application.clone(), self.migration.clone());
+        let timeout = CALL_TIMEOUT + get_transfer_time(&application.bundle);
+        let deploy = PlannedDeploy { previous, search, nonce, root_object, application, migration, kind };
+        self.step = Step::Store(exchanges.start_call(context, Command::Deploy(Box::new(deploy)), timeout));
     }
+}
+
+pub(super) fn get_transfer_time(bundle: &[u8]) -> Duration {
+    TIMEOUT_PER_MIB * (bundle.len() >> 20) as u32
 }
 
 fn start_class_survey(context: &Context, exchanges: &mut Exchanges, question: Question) -> ExchangeId {
     exchanges.start_survey(context, context.map.get_nodes(), question, SURVEY_TIMEOUT)
-}
-
-fn list_vats(context: &Context) -> BTreeSet<TimelineId> {
-    context.map.live_assignments().skip(1).map(|(timeline, _)| timeline).collect()
 }
 
 /// Includes the names of the unreadable messages, which are retired, and have no count.
@@ -429,7 +574,7 @@ fn describe_missing_leader(plan: &DeployPlan, timeline: TimelineId) -> Failure {
     };
     let message = format!(
         "the deploy drops or changes {change}, and timeline={timeline} has no leader that can tell whether it stores \
-         {contents}"
+         {contents}; keep it unchanged until that vat is available"
     );
     Failure::new(ErrorCode::TimelineUnavailable, message)
 }

@@ -1,19 +1,27 @@
 //! Operators' requests, on the node that received them. Only those that change the map need the directory's leader.
 
 mod deploy;
+mod dry_run;
 mod locate;
+mod migration_status;
 pub(crate) mod status;
 
 use std::time::Duration;
 
-use deploy::Deployment;
 pub use deploy::check_application;
+use deploy::{Candidate, Deployment};
 use locate::Locator;
+use migration_status::build_migration_status;
+use rand::Rng;
 use serde::Serialize;
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
-    admin::directory::{DeployDescription, DirectoryRequest, MapDescription, MemberState},
+    ConnectionId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
+    admin::{
+        deploy::{DeployOptions, PendingDeploy},
+        directory::{ClusterStatus, DeployDescription, DirectoryRequest, MapDescription, MemberState},
+    },
     client::{Response, ResponseBody},
+    migration::MIGRATION_LEASE_DURATION,
 };
 
 use crate::{
@@ -30,6 +38,8 @@ const MAX_RUNNING_OPERATIONS: usize = 64;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// The wait for the directory's confirmation of the map, after which the client can still try another node.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time after which a deploy in a long step answers with its progress.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A JSON document, or the reason for a refusal.
 type Outcome = Result<String, Failure>;
@@ -45,10 +55,48 @@ enum Operation {
     Catalog(ExchangeId, TimelineId),
     /// Likewise.
     Members(ExchangeId),
+    /// A command that continues as `Status` or `MigrationStatus`. A node answers their question only when it has its effect.
+    CommandWithStatus(ExchangeId, Question, fn(ExchangeId) -> Operation),
+    MigrationStatus(ExchangeId),
+}
+
+struct RunningOperation {
+    /// The connection and the id of the request to answer. `None` suspends a deploy until its client continues it.
+    requester: Option<(ConnectionId, u64)>,
+    /// When `requester` last changed.
+    request_time: Duration,
+    /// See [`PendingDeploy::operation_id`].
+    id: Option<u64>,
+    credential: Option<CredentialId>,
+    operation: Operation,
+}
+
+impl RunningOperation {
+    /// Answers a deploy with its progress when that is due. Returns false if its client has not continued it in time.
+    fn check_lease(&mut self, context: &mut Context, exchanges: &mut Exchanges) -> bool {
+        let (Operation::Deploy(deployment) | Operation::DeployCheck(deployment)) = &mut self.operation else {
+            return true;
+        };
+        let elapsed_time = context.now - self.request_time;
+        if self.requester.is_none() && elapsed_time >= MIGRATION_LEASE_DURATION {
+            deployment.cancel_surveys(exchanges);
+            return false;
+        }
+        if elapsed_time >= PROGRESS_INTERVAL
+            && let Some(progress) = deployment.get_progress()
+            && let Some((connection, request_id)) = self.requester.take()
+        {
+            self.request_time = context.now;
+            let operation_id = *self.id.get_or_insert_with(|| context.rng.random());
+            let pending = PendingDeploy { node: context.node_id, operation_id, progress };
+            respond(context, connection, request_id, Ok(encode_json(&pending)));
+        }
+        true
+    }
 }
 
 pub struct Operations {
-    running: Vec<(ConnectionId, u64, Option<CredentialId>, Operation)>,
+    running: Vec<RunningOperation>,
     /// The nodes to ask while this node has no map.
     seeds: Vec<NodeId>,
     root_object: ObjectId,
@@ -71,105 +119,174 @@ impl Operations {
         (connection, request_id): (ConnectionId, u64),
         request: DirectoryRequest,
     ) {
-        if self.running.len() >= MAX_RUNNING_OPERATIONS {
+        let is_continuation = matches!(request, DirectoryRequest::ContinueDeploy { .. });
+        if !is_continuation && self.running.len() >= MAX_RUNNING_OPERATIONS {
             let message = format!("node={} is running {MAX_RUNNING_OPERATIONS} operator requests", context.node_id);
             return respond(context, connection, request_id, Err(Failure::new(ErrorCode::Overloaded, message)));
         }
         let mut start_command = |command| Operation::Command(exchanges.start_call(context, command, CALL_TIMEOUT));
-        let operation =
-            match request {
-                DirectoryRequest::MoveTimeline { timeline, replicas } => {
-                    start_command(Command::MoveTimeline { timeline, replicas })
-                }
-                DirectoryRequest::StartMove { id, timeline, replicas } => {
-                    start_command(Command::StartMove { id, timeline, replicas })
-                }
-                DirectoryRequest::CheckMove { timeline, replicas } => {
-                    start_command(Command::CheckMove { timeline, replicas })
-                }
-                DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
-                DirectoryRequest::AnnounceNode { id, member } => start_command(Command::AnnounceNode { id, member }),
-                DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
-                DirectoryRequest::StartDrain { id, node } => start_command(Command::StartDrain { id, node }),
-                DirectoryRequest::AllocateRequestId => start_command(Command::AllocateRequestId),
-                DirectoryRequest::Locate { timeline } => {
-                    Operation::Locate(Locator::start(context, exchanges, timeline))
-                }
-                DirectoryRequest::GetStatus => {
-                    let nodes =
-                        if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
-                    Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
-                }
-                DirectoryRequest::Deploy { id, previous, application } => Operation::Deploy(Box::new(
-                    Deployment::start(context, exchanges, Some(id), previous, application, self.root_object),
-                )),
-                DirectoryRequest::CheckDeploy { application } => Operation::DeployCheck(Box::new(Deployment::start(
-                    context,
-                    exchanges,
-                    None,
-                    None,
-                    application,
-                    self.root_object,
-                ))),
-                DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => Operation::Catalog(
-                    exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT),
-                    first_timeline,
-                ),
-                DirectoryRequest::ReadCatalog { first_timeline, is_cached: true } => {
-                    let catalog = encode_json(&build_catalog(&context.map, first_timeline));
-                    return respond(context, connection, request_id, Ok(catalog));
-                }
-                DirectoryRequest::ListMembers => {
-                    let members = encode_json(&context.map.members().collect::<Vec<_>>());
-                    return respond(context, connection, request_id, Ok(members));
-                }
-                DirectoryRequest::ConfirmMembers => {
-                    Operation::Members(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT))
-                }
-                DirectoryRequest::DescribeMap => {
-                    let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
-                    let members = members.map(|membership| membership.member.clone()).collect();
-                    let description = MapDescription { version: context.map.version().0, members };
-                    return respond(context, connection, request_id, Ok(encode_json(&description)));
-                }
-                DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
-                    let has_majority = |replicas: &[NodeId]| {
-                        replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
-                    };
-                    // During a move, either configuration can be the one in force.
-                    let found = context.map.live_assignments().find(|(timeline, assignment)| {
-                        *timeline != TimelineId::DIRECTORY
-                            && timelines.as_ref().is_none_or(|listed| listed.contains(timeline))
-                            && !(has_majority(assignment.replicas()) && has_majority(assignment.goal()))
-                    });
-                    let timeline = found.map(|(timeline, _)| timeline);
-                    // A node without a map cannot exclude any vat.
-                    let result = if context.map.timeline_count() == 0 {
-                        Err(Failure::new(ErrorCode::TimelineUnavailable, "the node has no map of the cluster yet"))
-                    } else {
-                        Ok(encode_json(&timeline))
-                    };
-                    return respond(context, connection, request_id, result);
-                }
-                DirectoryRequest::DescribeDeploy => {
-                    let description = context.map.deploy().map(|deploy| DeployDescription {
-                        version: deploy.number,
-                        root: deploy.root,
-                        classes: deploy.application.classes.clone(),
-                    });
-                    return respond(context, connection, request_id, Ok(encode_json(&description)));
-                }
-            };
-        self.running.push((connection, request_id, exchanges.credential, operation));
+        let operation = match request {
+            DirectoryRequest::MoveTimeline { timeline, replicas } => {
+                start_command(Command::MoveTimeline { timeline, replicas })
+            }
+            DirectoryRequest::StartMove { id, timeline, replicas } => {
+                start_command(Command::StartMove { id, timeline, replicas })
+            }
+            DirectoryRequest::CheckMove { timeline, replicas } => {
+                start_command(Command::CheckMove { timeline, replicas })
+            }
+            DirectoryRequest::AddNode(member) => start_command(Command::AddNode(member)),
+            DirectoryRequest::AnnounceNode { id, member } => start_command(Command::AnnounceNode { id, member }),
+            DirectoryRequest::DrainNode { node } => start_command(Command::DrainNode(node)),
+            DirectoryRequest::StartDrain { id, node } => start_command(Command::StartDrain { id, node }),
+            DirectoryRequest::AllocateRequestId => start_command(Command::AllocateRequestId),
+            DirectoryRequest::OpenCluster => {
+                let call = exchanges.start_call(context, Command::OpenCluster, CALL_TIMEOUT);
+                Operation::CommandWithStatus(call, Question::Status, Operation::Status)
+            }
+            DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
+            DirectoryRequest::GetStatus => {
+                let nodes =
+                    if context.map.timeline_count() == 0 { self.seeds.clone() } else { context.map.get_nodes() };
+                Operation::Status(exchanges.start_survey(context, nodes, Question::Status, STATUS_TIMEOUT))
+            }
+            DirectoryRequest::Deploy { id, previous, application, options } => {
+                self.start_deploy(context, exchanges, Some(id), previous, Candidate::New(application), options)
+            }
+            DirectoryRequest::CheckDeploy { application, options } => {
+                self.start_deploy(context, exchanges, None, None, Candidate::New(application), options)
+            }
+            DirectoryRequest::StartLegacyBackfill { id, previous, is_confirmed, options } => {
+                let candidate = Candidate::Legacy { is_confirmed };
+                self.start_deploy(context, exchanges, Some(id), Some(previous), candidate, options)
+            }
+            DirectoryRequest::CheckLegacyBackfill { options } => {
+                self.start_deploy(context, exchanges, None, None, Candidate::Legacy { is_confirmed: true }, options)
+            }
+            DirectoryRequest::ContinueDeploy { operation_id } => {
+                return self.continue_deploy(context, exchanges, (connection, request_id), operation_id);
+            }
+            DirectoryRequest::GetMigrationStatus => {
+                let call = exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT);
+                Operation::CommandWithStatus(call, Question::Migration, Operation::MigrationStatus)
+            }
+            DirectoryRequest::SetBackfillPause { id, is_paused } => {
+                let call = exchanges.start_call(context, Command::SetBackfillPause { id, is_paused }, CALL_TIMEOUT);
+                Operation::CommandWithStatus(call, Question::Migration, Operation::MigrationStatus)
+            }
+            DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => {
+                Operation::Catalog(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT), first_timeline)
+            }
+            DirectoryRequest::ReadCatalog { first_timeline, is_cached: true } => {
+                let catalog = encode_json(&build_catalog(&context.map, first_timeline));
+                return respond(context, connection, request_id, Ok(catalog));
+            }
+            DirectoryRequest::ListMembers => {
+                let members = encode_json(&context.map.members().collect::<Vec<_>>());
+                return respond(context, connection, request_id, Ok(members));
+            }
+            DirectoryRequest::ConfirmMembers => {
+                Operation::Members(exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT))
+            }
+            DirectoryRequest::DescribeMap => {
+                let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
+                let members = members.map(|membership| membership.member.clone()).collect();
+                let description = MapDescription { version: context.map.version().0, members };
+                return respond(context, connection, request_id, Ok(encode_json(&description)));
+            }
+            DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
+                let has_majority = |replicas: &[NodeId]| {
+                    replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
+                };
+                // During a move, either configuration can be the one in force.
+                let found = context.map.live_assignments().find(|(timeline, assignment)| {
+                    *timeline != TimelineId::DIRECTORY
+                        && timelines.as_ref().is_none_or(|listed| listed.contains(timeline))
+                        && !(has_majority(assignment.replicas()) && has_majority(assignment.goal()))
+                });
+                let timeline = found.map(|(timeline, _)| timeline);
+                // A node without a map cannot exclude any vat.
+                let result = if context.map.timeline_count() == 0 {
+                    Err(Failure::new(ErrorCode::TimelineUnavailable, "the node has no map of the cluster yet"))
+                } else {
+                    Ok(encode_json(&timeline))
+                };
+                return respond(context, connection, request_id, result);
+            }
+            DirectoryRequest::DescribeDeploy => {
+                let description = context.map.deploy().map(|deploy| DeployDescription {
+                    version: deploy.number,
+                    root: deploy.root,
+                    classes: deploy.application.classes.clone(),
+                    migration_state: context.get_migration_state(),
+                });
+                return respond(context, connection, request_id, Ok(encode_json(&description)));
+            }
+        };
+        let (requester, credential) = (Some((connection, request_id)), exchanges.credential);
+        self.running.push(RunningOperation { requester, request_time: context.now, id: None, credential, operation });
+    }
+
+    /// Only checks the deploy if `nonce` is `None`.
+    fn start_deploy(
+        &self,
+        context: &Context,
+        exchanges: &mut Exchanges,
+        nonce: Option<u64>,
+        previous: Option<DeployNumber>,
+        candidate: Candidate,
+        options: DeployOptions,
+    ) -> Operation {
+        let deployment = Deployment::start(context, exchanges, nonce, previous, candidate, options, self.root_object);
+        if nonce.is_some() { Operation::Deploy(deployment.into()) } else { Operation::DeployCheck(deployment.into()) }
+    }
+
+    fn continue_deploy(
+        &mut self,
+        context: &mut Context,
+        exchanges: &Exchanges,
+        requester: (ConnectionId, u64),
+        id: u64,
+    ) {
+        let is_continued = |running: &&mut RunningOperation| {
+            running.id == Some(id)
+                && (running.requester.is_some() || context.now < running.request_time + MIGRATION_LEASE_DURATION)
+        };
+        if let Some(running) = self.running.iter_mut().find(is_continued) {
+            (running.requester, running.request_time) = (Some(requester), context.now);
+            running.credential = exchanges.credential;
+        } else {
+            let message = format!("node={} has no deploy with operation_id={id}; repeat the deploy", context.node_id);
+            respond(context, requester.0, requester.1, Err(Failure::new(ErrorCode::Overloaded, message)));
+        }
     }
 
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, timelines: &impl Timelines) {
-        self.running.retain_mut(|(connection, request_id, credential, operation)| {
-            exchanges.credential = *credential;
-            let outcome = match operation {
-                Operation::Status(id) => exchanges
+        self.running.retain_mut(|running| {
+            let Some((connection, request_id)) = running.requester else {
+                return running.check_lease(context, exchanges);
+            };
+            exchanges.credential = running.credential;
+            let outcome = match &mut running.operation {
+                Operation::Status(id) => exchanges.take_answers(context, timelines, *id).map(|answers| {
+                    let status = status::build_status(&context.map, &self.seeds, answers);
+                    Ok(encode_json(&ClusterStatus { migration_state: context.get_migration_state(), ..status }))
+                }),
+                Operation::CommandWithStatus(id, question, create_operation) => {
+                    match exchanges.take_reply(context, *id) {
+                        Some(Ok(_)) => {
+                            let nodes = context.map.get_nodes();
+                            let survey = exchanges.start_survey(context, nodes, question.clone(), STATUS_TIMEOUT);
+                            running.operation = create_operation(survey);
+                            None
+                        }
+                        Some(Err(failure)) => Some(Err(failure)),
+                        None => None,
+                    }
+                }
+                Operation::MigrationStatus(id) => exchanges
                     .take_answers(context, timelines, *id)
-                    .map(|answers| Ok(encode_json(&status::build_status(&context.map, &self.seeds, answers)))),
+                    .map(|answers| Ok(encode_json(&build_migration_status(context, &answers)))),
                 Operation::Locate(locator) => locator.poll(context, exchanges, timelines).map(encode_result),
                 Operation::Deploy(deployment) => {
                     deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)
@@ -190,7 +307,8 @@ impl Operations {
                 }),
             };
             exchanges.credential = None;
-            outcome.map(|outcome| respond(context, *connection, *request_id, outcome)).is_none()
+            outcome.map(|outcome| respond(context, connection, request_id, outcome)).is_none()
+                && running.check_lease(context, exchanges)
         });
     }
 }

@@ -105,6 +105,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         }
     });
     ClusterStatus {
+        is_closed: map.is_closed() == Some(true),
         nodes: nodes.collect(),
         timeline_count: map.timeline_count(),
         unavailable_timelines,
@@ -116,6 +117,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         moving_timeline_count: map.moving_timelines().len() as u32,
         blocked_moves,
         deploy: map.deploy_number(),
+        migration_state: map.get_migration_state(),
         contended_cells,
         record: vatline_model::admin::record::RecordReport::combine(
             &answers.values().map(|answer| answer.record).collect::<Vec<_>>(),

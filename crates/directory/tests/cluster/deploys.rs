@@ -14,7 +14,7 @@ fn build_request(id: u64, bundle: &'static str, class_names: &[&str]) -> Directo
         .map(|&name| Class { name: name.into(), id: ClassId(name.len() as u32), version: 1 })
         .collect();
     let application = Application { bundle: bundle.into(), classes, root_class: class_names[0].into() };
-    DirectoryRequest::Deploy { id, previous: None, application }
+    DirectoryRequest::Deploy { id, previous: None, application, options: Default::default() }
 }
 
 fn deploy(cluster: &mut Cluster, bundle: &'static str, class_names: &[&str]) -> Result<DeployReply, Failure> {
@@ -28,12 +28,12 @@ fn assert_installed(cluster: &mut Cluster, number: u32, bundle: &'static str) {
     }
 }
 
-fn write_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
+pub fn write_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
     let row = Row::default().with_changes([(class.as_bytes(), Some(&encode_counter(count)[..]))]);
     assert!(cluster.write_row(vat, Key::new(KeySpace::ClassCount), row));
 }
 
-fn set_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
+pub fn set_class_count(cluster: &mut Cluster, vat: TimelineId, class: &str, count: i64) {
     write_class_count(cluster, vat, class, count);
     cluster.run_for(SECOND);
 }
@@ -158,7 +158,12 @@ fn a_deploy_cannot_lower_the_version_of_a_class() {
         let classes = vec![Class { name: "Root".into(), id: ClassId(4), version }];
         let application = Application { bundle: "code".into(), classes, root_class: "Root".into() };
         cluster
-            .ask::<DeployReply>(DirectoryRequest::Deploy { id, previous: None, application })
+            .ask::<DeployReply>(DirectoryRequest::Deploy {
+                id,
+                previous: None,
+                application,
+                options: Default::default(),
+            })
             .map(|reply| reply.version)
     };
     assert_eq!(deploy_version(1, 2), Ok(DeployNumber(1)));
@@ -168,7 +173,7 @@ fn a_deploy_cannot_lower_the_version_of_a_class() {
     assert_eq!(deploy_version(4, 3), Ok(DeployNumber(3)));
 }
 
-fn count_retirements(cluster: &mut Cluster, class: &str) -> usize {
+pub fn count_retirements(cluster: &mut Cluster, class: &str) -> usize {
     let nodes = cluster.get_running_nodes().into_iter();
     nodes.filter(|&node| cluster.get_process(node).directory.is_class_retired(class.as_bytes())).count()
 }
@@ -198,8 +203,13 @@ fn a_dropped_class_is_retired_before_the_deploy_and_its_prepared_objects_are_fou
     assert_eq!(count_retirements(&mut cluster, "Account"), 0);
 }
 
-/// Returns a deploy of code that sends messages, and whose root class has only `method_name`.
 fn build_sender_request(id: u64, method_name: &str) -> DirectoryRequest {
+    let application = build_sender_application(method_name);
+    DirectoryRequest::Deploy { id, previous: None, application, options: Default::default() }
+}
+
+/// Returns code that sends messages, and whose root class has only `method_name`.
+pub fn build_sender_application(method_name: &str) -> Application {
     let class = vatline_bundle::Class {
         name: "Root".into(),
         id: ClassId(4),
@@ -221,7 +231,7 @@ fn build_sender_request(id: u64, method_name: &str) -> DirectoryRequest {
         schema: Schema { declarations: vec![Declaration::default()], ..Schema::default() },
         has_library_state: false,
     };
-    DirectoryRequest::Deploy { id, previous: None, application: bundle.to_application() }
+    bundle.to_application()
 }
 
 #[test]
@@ -481,7 +491,10 @@ fn a_deploy_that_outlives_its_sender_does_not_replace_a_later_one() {
         let DirectoryRequest::Deploy { id, application, .. } = build_request(1, "one", &["Root"]) else {
             unreachable!()
         };
-        cluster.send_request(NodeId(5), DirectoryRequest::Deploy { id, previous: Some(DeployNumber(0)), application });
+        cluster.send_request(
+            NodeId(5),
+            DirectoryRequest::Deploy { id, previous: Some(DeployNumber(0)), application, options: Default::default() },
+        );
         cluster.run_for(SECOND / 1000 * delay_ms);
         cluster.get_process(NodeId(5)).is_paused = true;
         let version = deploy(&mut cluster, "two", &["Root"]).unwrap().version;
@@ -499,7 +512,12 @@ fn a_deploy_with_an_outdated_previous_version_can_be_repeated() {
         let DirectoryRequest::Deploy { id, application, .. } = build_request(1, "two", &["Root"]) else {
             unreachable!()
         };
-        let request = DirectoryRequest::Deploy { id, previous: Some(DeployNumber(previous)), application };
+        let request = DirectoryRequest::Deploy {
+            id,
+            previous: Some(DeployNumber(previous)),
+            application,
+            options: Default::default(),
+        };
         let result = cluster.ask::<DeployReply>(request);
         assert_eq!(result.map(|reply| reply.version.0).map_err(|failure| failure.code), expected);
     }

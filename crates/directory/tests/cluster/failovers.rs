@@ -12,7 +12,10 @@ fn a_successful_deploy_is_installed_whenever_a_busy_directory_transfers_its_lead
         let gateway = NodeId(leader.0 % 3 + 1);
         let classes = vec![Class { name: "Root".into(), id: ClassId(1), version: 1 }];
         let application = Application { bundle: "code".into(), classes, root_class: "Root".into() };
-        let request_id = cluster.send_request(gateway, DirectoryRequest::Deploy { id: 1, previous: None, application });
+        let request_id = cluster.send_request(
+            gateway,
+            DirectoryRequest::Deploy { id: 1, previous: None, application, options: Default::default() },
+        );
         for step in 0..step_count {
             // The requests keep a proposal in flight, and the pauses make the deploy's commands arrive between two commits.
             cluster.send_request(leader, DirectoryRequest::ConfirmMembers);

@@ -14,6 +14,8 @@ use vatline_model::{
 use vatline_replication::Replicator;
 use vatline_storage::{DiskCondition, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log};
 
+use crate::vat_leaders::VatLeaders;
+
 pub const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -30,6 +32,7 @@ pub struct Process {
     pub bundle: Option<(DeployNumber, Bytes)>,
     pub checked_deploys: Vec<DeployNumber>,
     pub report: TransactionReport,
+    pub leaders: VatLeaders,
     pub is_paused: bool,
     /// Only the directory layer runs, so the node does not notice that it is deposed.
     pub is_replication_paused: bool,
@@ -146,6 +149,7 @@ impl Cluster {
             bundle: None,
             checked_deploys: Vec::new(),
             report: TransactionReport::default(),
+            leaders: VatLeaders::default(),
             is_paused: false,
             is_replication_paused: false,
             inbox: Vec::new(),
@@ -411,7 +415,14 @@ impl Process {
             self.deliver_events(now, responses);
         }
         let decode_message: vatline_directory::MessageDecoder = |_, row| postcard::from_bytes(row.get_value()?).ok();
-        self.directory.flush(now, &mut self.replicator, || self.report.clone(), decode_message, |_| false);
+        self.directory.flush(
+            now,
+            &mut self.replicator,
+            || self.report.clone(),
+            decode_message,
+            &self.leaders,
+            |_| false,
+        );
         self.deliver_events(now, responses);
         if self.is_replication_paused {
             return;
@@ -432,6 +443,7 @@ impl Process {
 
     fn deliver_events(&mut self, now: Now, responses: &mut BTreeMap<u64, ResponseBody>) {
         while let Some(event) = self.replicator.poll_event() {
+            self.leaders.handle_timeline_event(event);
             self.directory.handle_timeline_event(now, &mut self.replicator, event);
         }
         while let Some(event) = self.directory.poll_event() {
@@ -442,6 +454,7 @@ impl Process {
                 }
                 Event::InstallDeploy { deploy, bundle } => self.bundle = Some((deploy, bundle)),
                 Event::DeployChecked { deploy } => self.checked_deploys.push(deploy),
+                Event::Migration(command) => self.leaders.handle_command(now.monotonic, command),
                 Event::MembersChanged => {}
             }
         }

@@ -1,5 +1,6 @@
 //! The directory's behavior in a simulated cluster.
 
+mod backfills;
 mod deploys;
 mod disks;
 mod failovers;
@@ -9,3 +10,4 @@ mod moves;
 mod repair;
 mod spares;
 mod status;
+mod vat_leaders;

@@ -5,11 +5,17 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::deploy::{DeployOptions, DryRunSummary, MigrationState};
 use super::transaction::{ContendedCell, TransactionReport};
 use crate::{ClassId, Degradation, DeployNumber, NodeId, Reference, TimelineId, Token};
 
 /// The maximum size of a compiled application, in bytes.
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
+
+/// Explains [`ClusterStatus::is_closed`], and names the remedy.
+pub const CLOSED_CLUSTER_MESSAGE: &str = "the cluster is closed, because its restore has undone every revocation after \
+    the backup. It refuses tokens, and holds messages and timers. Repeat those revocations with `vatline call --operator` \
+    or `vatline rotate token --revoke-stored`, and then run `vatline cluster open`";
 
 /// Explains [`ClusterStatus::lost_timelines`], and names the remedies.
 pub const LOST_TIMELINES_MESSAGE: &str = "the data directories of most replicas of a timeline are missing, damaged \
@@ -24,13 +30,36 @@ pub enum DirectoryRequest {
     Locate { timeline: TimelineId },
     /// Answered with a [`ClusterStatus`].
     GetStatus,
+    /// Ends [`ClusterStatus::is_closed`] for good. Answered with a [`ClusterStatus`], whose reachable nodes have the change.
+    OpenCluster,
     /// Answered with a [`DeployReply`] when every reachable node has the code. A request with the `id` of a stored or
     /// finally refused deploy is a repeat, and creates no version; so each deploy needs a new `id`, best a random one.
     /// It is refused as `overloaded` if `previous` is given and is not the latest version, which is 0 at first. So a copy that
     /// outlives its sender replaces no later deploy.
-    Deploy { id: u64, previous: Option<DeployNumber>, application: Application },
-    /// Refused as `Deploy` would be, or else answered with the [`DeployNumber`] that it would get. It changes nothing.
-    CheckDeploy { application: Application },
+    ///
+    /// The reply to this and to each of the next four requests is wrapped in a [`super::deploy::DeployResponse`].
+    Deploy {
+        id: u64,
+        previous: Option<DeployNumber>,
+        application: Application,
+        #[serde(default)]
+        options: DeployOptions,
+    },
+    /// Refused as `Deploy` would be, or else answered with a [`super::deploy::CheckReply`]. It changes nothing.
+    CheckDeploy { application: Application, options: DeployOptions },
+    /// Leaves [`MigrationState::Unconfirmed`] by a `Deploy` of the active application. Unless `is_confirmed`, it is refused
+    /// if the dry run changes an object.
+    StartLegacyBackfill { id: u64, previous: DeployNumber, is_confirmed: bool, options: DeployOptions },
+    /// The `CheckDeploy` of a confirmed `StartLegacyBackfill`.
+    CheckLegacyBackfill { options: DeployOptions },
+    /// Answered as the request that returned this [`super::deploy::PendingDeploy`]. If it is refused as `overloaded`,
+    /// repeat that request.
+    ContinueDeploy { operation_id: u64 },
+    /// Answered with a [`super::deploy::MigrationStatus`].
+    GetMigrationStatus,
+    /// Pauses or resumes an unfinished backfill, if `id` from `AllocateRequestId` is the highest so far. Answered as
+    /// `GetMigrationStatus`.
+    SetBackfillPause { id: u64, is_paused: bool },
     /// Starts to move `timeline` to `replicas`, the first of which is its preferred leader, unless it is there or on
     /// its way. Answered with a [`Progress`]. A repetition replaces any later move, so poll with `CheckMove`.
     MoveTimeline { timeline: TimelineId, replicas: Vec<NodeId> },
@@ -105,7 +134,7 @@ pub struct Class {
     pub version: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     /// The output of the compiler. Base64 in JSON.
     #[serde(with = "super::base64_encoding")]
@@ -126,9 +155,8 @@ pub struct DeployReply {
     /// Dropped or changed classes whose first objects were created while the deploy was in progress. Those objects are intact,
     /// and unusable until code that can read them is deployed again.
     pub orphaned_classes: Vec<String>,
-    /// The classes whose code is that of an earlier version, with that version.
-    #[serde(default)]
-    pub rollbacks: Vec<(String, u32)>,
+    pub migration_state: MigrationState,
+    pub dry_run: Option<DryRunSummary>,
     /// Describes a node that cannot load the code. The deploy is stored nevertheless, so this is no refusal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub installation_error: Option<String>,
@@ -139,6 +167,8 @@ pub struct DeployDescription {
     pub version: DeployNumber,
     pub root: Reference,
     pub classes: Vec<Class>,
+    #[serde(default)]
+    pub migration_state: MigrationState,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +193,9 @@ pub struct Progress {
 /// The cluster as seen from the node that answers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// The cluster was restored with its old key. It serves only operators, and delivers no message or timer.
+    #[serde(default)]
+    pub is_closed: bool,
     /// Every member that is not removed.
     pub nodes: Vec<NodeStatus>,
     /// Includes the directory and spare vats.
@@ -183,6 +216,8 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub blocked_moves: Vec<(TimelineId, NodeId)>,
     pub deploy: DeployNumber,
+    #[serde(default)]
+    pub migration_state: MigrationState,
     /// The most contended cells of the cluster, in descending order.
     pub contended_cells: Vec<ContendedCell>,
     /// Of all reachable nodes together.
@@ -249,4 +284,7 @@ pub struct DeployedCode {
     pub number: DeployNumber,
     pub root: Reference,
     pub application: Application,
+    /// `None` in the backups of releases up to 0.3.0, whose checksums do not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub migration_state: Option<MigrationState>,
 }

@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod base64_encoding;
+pub mod deploy;
 pub mod directory;
 pub mod record;
 pub mod replication;

@@ -129,6 +129,7 @@ impl ScheduleRunner for ApplicationCluster {
             id: self.rng.random(),
             previous: None,
             application: compile_application(sources)?,
+            options: Default::default(),
         };
         let root = match self
             .send_operator_request(&RequestBody::Admin(serde_json::to_string(&AdminRequest::Directory(deploy))?))?

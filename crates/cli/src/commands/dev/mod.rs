@@ -1,5 +1,6 @@
 //! `vatline dev`: one embedded node that redeploys on save.
 
+mod deploy;
 mod engine;
 
 use std::{
@@ -20,13 +21,10 @@ use vatline_server::{
     config::{Config, LogLevel, LoggingConfig},
 };
 
-use self::engine::DevelopmentEngine;
+use self::{deploy::deploy_saved_code, engine::DevelopmentEngine};
 use crate::{
     commands::{
-        cluster::DEFAULT_BASE_PORT,
-        deploy::{build_application, deploy_application},
-        logs::format_record,
-        node::install_log_subscriber,
+        cluster::DEFAULT_BASE_PORT, deploy::build_application, logs::format_record, node::install_log_subscriber,
     },
     local_cluster::create_directory,
     options::{ClusterOptions, ROOT_TOKEN_FILE},
@@ -46,11 +44,16 @@ pub struct Arguments {
     /// Discard and repeat one in COUNT executions, as conflicts do in production. 0 turns this off.
     #[arg(long = "reexecute-every", value_name = "COUNT", default_value_t = 5)]
     reexecution_interval: u32,
+    /// Confirm this change in every deploy, as `vatline deploy --accept-change` does. It can be repeated.
+    #[arg(long = "accept-change", value_name = "NAME")]
+    accepted_changes: Vec<String>,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { entry_path, base_port, reexecution_interval, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(
+    Arguments { entry_path, base_port, reexecution_interval, accepted_changes, cluster }: Arguments,
+) -> anyhow::Result<()> {
     ensure!(entry_path.is_file(), "{} is not a file; `vatline init` writes an application", entry_path.display());
     let directory = if ClusterDirectory::exists(&cluster.directory) {
         ClusterDirectory::open(&cluster.directory)?
@@ -85,7 +88,7 @@ pub async fn run(Arguments { entry_path, base_port, reexecution_interval, cluste
     let result = tokio::select! {
         result = &mut exit => return result?,
         result = print_console(handle.console()) => result,
-        () = deploy_on_change(&cluster, &entry_path) => Ok(()),
+        () = deploy_on_change(&cluster, &entry_path, &accepted_changes) => Ok(()),
         _ = interrupts.recv() => Ok(()),
         _ = terminations.recv() => Ok(()),
     };
@@ -105,7 +108,7 @@ async fn print_console(console: &ConsoleLog) -> anyhow::Result<()> {
 }
 
 /// Deploys whenever the sources compile to another result. It never returns.
-async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path) {
+async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path, accepted_changes: &[String]) {
     let (mut previous_result, mut input_paths) = (None, Vec::new());
     loop {
         // The versions are read first, so that a save during the compilation is noticed.
@@ -118,7 +121,7 @@ async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path) {
                 let bundle = compiled.as_ref().map_err(|error| anyhow!("{error}"))?;
                 // A rotation may have replaced the credential or the authority since the last deploy.
                 let client = cluster.create_operator_client()?;
-                deploy_application(&client, build_application(bundle)?, &cluster.directory).await
+                deploy_saved_code(&client, build_application(bundle)?, accepted_changes, &cluster.directory).await
             };
             match deploy.await {
                 Ok(reply) => {

@@ -1,0 +1,53 @@
+//! Chooses the mode of each deploy of `vatline dev`, so that a save can repair a backfill that cannot finish.
+
+use std::path::Path;
+
+use anyhow::anyhow;
+use tokio::time::sleep;
+use vatline_client::Client;
+use vatline_model::admin::{
+    deploy::{DeployMode, DeployOptions, DeployProgress, MigrationState},
+    directory::{Application, DeployReply},
+};
+
+use super::POLL_INTERVAL;
+use crate::commands::{
+    deploy::{deploy_application, dry_run::create_progress_display},
+    migration::fetch_status,
+};
+
+/// Deploys `application` after the backfill. If that is paused or has failed objects, deploys it as a hotfix or a revert.
+pub async fn deploy_saved_code(
+    client: &Client,
+    application: Application,
+    accepted_changes: &[String],
+    cluster_directory: &Path,
+) -> anyhow::Result<DeployReply> {
+    let deploy_in_mode = async |mode| {
+        let options = DeployOptions { mode, accepted_changes: accepted_changes.to_vec(), ..DeployOptions::default() };
+        deploy_application(client, application.clone(), options, cluster_directory).await
+    };
+    if wait_for_backfill(client).await? {
+        return deploy_in_mode(DeployMode::Ordinary).await;
+    }
+    eprintln!("The backfill of the last deploy cannot finish, so this one must be a hotfix or a revert.");
+    match deploy_in_mode(DeployMode::Hotfix).await {
+        Ok(reply) => Ok(reply),
+        Err(hotfix_error) => (deploy_in_mode(DeployMode::Revert).await)
+            .map_err(|revert_error| anyhow!("as a hotfix: {hotfix_error:#}\nas a revert: {revert_error:#}")),
+    }
+}
+
+/// Returns false if the backfill is paused or has failed objects.
+async fn wait_for_backfill(client: &Client) -> anyhow::Result<bool> {
+    let display_progress = create_progress_display();
+    loop {
+        let status = fetch_status(client).await?;
+        match status.state {
+            MigrationState::Backfilling if status.failed_count == 0 => sleep(POLL_INTERVAL).await,
+            MigrationState::Backfilling | MigrationState::Paused => return Ok(false),
+            _ => return Ok(true),
+        }
+        display_progress(&DeployProgress::Waiting(status));
+    }
+}

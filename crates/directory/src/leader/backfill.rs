@@ -1,0 +1,62 @@
+//! Drives the backfill of the latest deploy, and records its end.
+//!
+//! Each survey renews the lease under which a node upgrades objects. So a node with an outdated map upgrades none.
+//!
+//! # Invariants
+//! - [`MigrationState::Stable`] is recorded only if every vat of the same version of the map is finished: it has no
+//!   object of a source generation, and has committed their retirement.
+//! - That state lasts until the next deploy.
+
+use std::collections::BTreeSet;
+
+use vatline_model::{DeployNumber, TimelineId, Timelines, admin::deploy::MigrationState};
+
+use crate::{
+    context::Context,
+    exchanges::Exchanges,
+    map::ClusterMap,
+    message::{Answer, Question},
+    repeated_survey::RepeatedSurvey,
+};
+
+#[derive(Default)]
+pub struct BackfillMonitor {
+    deploy: DeployNumber,
+    finished_vats: BTreeSet<TimelineId>,
+    survey: Option<RepeatedSurvey>,
+}
+
+impl BackfillMonitor {
+    /// `map` is the leader's working copy.
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        timelines: &impl Timelines,
+        map: &mut ClusterMap,
+    ) {
+        let deploy = map.deploy_number();
+        if std::mem::replace(&mut self.deploy, deploy) != deploy {
+            self.cancel_survey(exchanges);
+        }
+        if map.get_backfill().is_none() {
+            return self.cancel_survey(exchanges);
+        }
+        let survey = self.survey.get_or_insert_with(|| RepeatedSurvey::start(context, Question::RunBackfill(deploy)));
+        let Some(answers) = survey.poll_answers(context, exchanges, timelines) else { return };
+        for answer in answers.into_values() {
+            if let Answer::FinishedVats(vats) = answer {
+                self.finished_vats.extend(vats);
+            }
+        }
+        if map.iter_vats().all(|vat| self.finished_vats.contains(&vat)) {
+            tracing::info!(%deploy, "the backfill has finished");
+            map.set_migration_state(MigrationState::Stable);
+        }
+    }
+
+    pub fn cancel_survey(&mut self, exchanges: &mut Exchanges) {
+        self.survey.take().into_iter().for_each(|mut survey| survey.cancel_round(exchanges));
+        self.finished_vats.clear();
+    }
+}

@@ -1,0 +1,143 @@
+//! Answers the questions about dry runs and backfills, and passes their commands to the leaders of this node's vats.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use vatline_model::{
+    DeployNumber, Key, KeySpace, Row, TimelineId, Timelines,
+    admin::deploy::MigrationState,
+    decode_counter,
+    migration::{
+        ClassGeneration, DryRunPlan, MIGRATION_LEASE_DURATION, MigrationCommand, MigrationReports, ObjectFailure,
+    },
+};
+
+use crate::{
+    Event,
+    context::Context,
+    message::{Answer, MigrationAnswer},
+    retirement::Retirement,
+};
+
+const MAX_LISTED_ITEM_COUNT: usize = 10;
+
+/// Returns an indented line for each of the first `failures`.
+pub fn format_failures(failures: &[ObjectFailure]) -> String {
+    let format_line = |ObjectFailure { timeline, object, class_name, failure }: &ObjectFailure| {
+        format!("\n  {class_name}({timeline}/{object}): {failure}")
+    };
+    failures.iter().take(MAX_LISTED_ITEM_COUNT).map(format_line).collect()
+}
+
+pub fn format_vats(vats: &[TimelineId]) -> String {
+    let listed: Vec<_> = vats.iter().take(MAX_LISTED_ITEM_COUNT).map(ToString::to_string).collect();
+    format!("timelines=[{}{}]", listed.join(", "), if vats.len() > listed.len() { ", ..." } else { "" })
+}
+
+/// The backfill in the vats that this node leads.
+#[derive(Default)]
+pub struct LocalBackfill {
+    deploy: DeployNumber,
+    /// They have no object of a source generation, and can get none, whichever node leads them.
+    finished_vats: BTreeSet<TimelineId>,
+    /// Both are from the last [`Self::advance_backfill`].
+    pub remaining_count: u64,
+    pub failed_count: u64,
+}
+
+impl LocalBackfill {
+    /// Answers [`crate::message::Question::RunBackfill`]. `retirement` has the sources of the map's deploy.
+    pub fn advance_backfill(
+        &mut self,
+        context: &mut Context,
+        timelines: &mut impl Timelines,
+        retirement: &mut Retirement,
+        reports: &dyn MigrationReports,
+        deploy: DeployNumber,
+    ) -> Answer {
+        let Some(migration) = context.map.get_backfill().filter(|_| context.map.deploy_number() == deploy) else {
+            return Answer::FinishedVats(Vec::new());
+        };
+        if std::mem::replace(&mut self.deploy, deploy) != deploy {
+            self.finished_vats.clear();
+        }
+        (self.remaining_count, self.failed_count) = (0, reports.get_backfill_report(deploy).failed_count);
+        for vat in context.list_led_vats() {
+            if !self.finished_vats.contains(&vat) {
+                let object_count = count_objects(timelines, vat, &migration.sources, u64::MAX);
+                self.remaining_count += object_count;
+                if object_count == 0 && retirement.poll_search(timelines, vat) {
+                    self.finished_vats.insert(vat);
+                }
+            }
+        }
+        context.events.push_back(Event::Migration(match migration.state {
+            MigrationState::Backfilling => MigrationCommand::RunBackfill { deploy, sources: migration.sources.clone() },
+            _ => MigrationCommand::PauseBackfill,
+        }));
+        Answer::FinishedVats(self.finished_vats.iter().copied().collect())
+    }
+}
+
+/// Answers [`crate::message::Question::Migration`].
+pub fn describe_migration(
+    context: &mut Context,
+    timelines: &mut impl Timelines,
+    reports: &dyn MigrationReports,
+) -> Answer {
+    // The reply to a pause follows this answer, so the backfill has stopped by then.
+    if context.map.get_migration_state().is_paused() {
+        context.events.push_back(Event::Migration(MigrationCommand::PauseBackfill));
+    }
+    let mut answer = MigrationAnswer {
+        led_vats: context.list_led_vats(),
+        object_counts: Default::default(),
+        report: reports.get_backfill_report(context.map.deploy_number()),
+    };
+    for &vat in answer.led_vats.iter().take_while(|_| context.map.get_backfill().is_some()) {
+        for (column, cell) in read_counts(timelines, vat).columns() {
+            *answer.object_counts.entry(column.to_vec()).or_default() += decode_count(Some(cell));
+        }
+    }
+    Answer::Migration(Box::new(answer))
+}
+
+/// Answers [`crate::message::Question::StartDryRun`].
+pub fn start_dry_run(context: &mut Context, timelines: &mut impl Timelines, plan: DryRunPlan) -> Answer {
+    let max_count = plan.check_limit.unwrap_or(u64::MAX);
+    let vats = context.list_led_vats().into_iter();
+    let object_count = vats.map(|vat| count_objects(timelines, vat, &plan.sources, max_count)).sum();
+    context.events.push_back(Event::Migration(MigrationCommand::StartDryRun(plan)));
+    Answer::DryRunStarted { object_count }
+}
+
+/// Answers [`crate::message::Question::RenewDryRun`].
+pub fn renew_dry_run(context: &mut Context, reports: &dyn MigrationReports, id: u64) -> Answer {
+    context.dry_run_expiry_time = context.now + MIGRATION_LEASE_DURATION;
+    context.events.push_back(Event::Migration(MigrationCommand::RenewDryRun { id }));
+    Answer::DryRun { led_vats: context.list_led_vats(), report: reports.get_dry_run_report(id).map(Box::new) }
+}
+
+pub fn end_dry_run(context: &mut Context, id: u64) {
+    context.dry_run_expiry_time = Duration::ZERO;
+    context.events.push_back(Event::Migration(MigrationCommand::EndDryRun { id }));
+}
+
+/// Counts at most `max_count` objects of each of `generations`.
+fn count_objects(
+    timelines: &mut impl Timelines,
+    vat: TimelineId,
+    generations: &[ClassGeneration],
+    max_count: u64,
+) -> u64 {
+    let counts = read_counts(timelines, vat);
+    let cells = generations.iter().map(|generation| counts.get_column(generation.count_column.as_bytes()));
+    cells.map(|cell| decode_count(cell).min(max_count)).sum()
+}
+
+fn read_counts(timelines: &mut impl Timelines, vat: TimelineId) -> Row {
+    timelines.read_row(vat, &Key::new(KeySpace::ClassCount))
+}
+
+fn decode_count(cell: Option<&[u8]>) -> u64 {
+    decode_counter(cell).max(0) as u64
+}
