@@ -35,7 +35,7 @@ async def check_product():
     shutil.rmtree(source.get_node_directory(2) / "log-witness", ignore_errors=True)
     source.start_node(2)
     await asyncio.sleep(4)
-    assert IS_CONTROL or any("lost synced records" in line for line in source.list_log_lines()), "node=1 did not refute the copy"
+    assert IS_CONTROL or any("the disk is stale" in line for line in source.list_log_lines()), "node=1 did not refute the copy"
     report = (await source.read_json("backup", WORK_DIRECTORY / "salvage", "--salvage", "--omit-missing-timelines")).get("salvage") or {}
     source.remove_cluster()
     restored = await restore_cluster(WORK_DIRECTORY / "salvage", 1, "--accept-salvage")

@@ -37,7 +37,7 @@ async def check_product():
         source.stop_nodes([2])
         source.start_node(2)
         await asyncio.sleep(4)
-    assert IS_CONTROL or any("lost synced records" in line for line in source.list_log_lines()), "node=1 did not refute the copy"
+    assert IS_CONTROL or any("the disk is stale" in line for line in source.list_log_lines()), "node=1 did not refute the copy"
     reply = await source.send_until_final(account, "getBalance", total_timeout=3)
     if not IS_CONTROL and reply.status == 200:
         return False, f"expected a refusal by the old replica; got {reply}"

@@ -32,7 +32,7 @@ async def check_product():
     reply = await source.send_until_final(account, "getBalance", total_timeout=20)
     if not IS_CONTROL and reply.status == 200:
         return False, f"expected an outage; got {reply}"
-    if not any("this replica does not vote" in line for line in source.list_log_lines()):
+    if not any("votes again when it has caught up" in line for line in source.list_log_lines()):
         return False, "expected node=2 to log why it does not vote"
     if not json.loads((await source.run_command("status"))[1])["lost_timelines"]:
         return False, "expected the status to have lost_timelines"
