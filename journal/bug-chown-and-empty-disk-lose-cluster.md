@@ -15,3 +15,5 @@ and one before it leaves a log that ends before the witness. Clearing the copy f
 `replication/current_copy_beside_empty_disk_stops_vats` shows that.
 
 **Test.** `change_of_mode_before_the_last_sync_marks_no_copy_and_hides_none` in `crates/storage/tests/rollbacks.rs` fails without the fix.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

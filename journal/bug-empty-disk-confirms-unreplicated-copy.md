@@ -21,3 +21,5 @@ The `disks10` tester, a model, found these in the fix. No fix of them was attemp
 - `replication/empty_disk_confirms_copy_before_upgrade`: a map of 0.2.0 has no registered disks, so a copy from before the upgrade is not checked, and a commit is lost.
 - `replication/unreplicated_copy_awaits_discarded_disk`, a regression: the copy awaits an empty disk that was registered briefly. Only the directory, which is on that copy, could register the
   returned original. Since fe87e60, the same steps also stop a cluster of three. The fix stays, because it prevents a silent loss. A salvage after this outage was not tried.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

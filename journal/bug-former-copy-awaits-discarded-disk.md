@@ -16,3 +16,5 @@ had committed when the original stopped. It stores that for the timeline, and fr
 
 **Tests.** `former_copy_needs_no_disk_that_became_a_voter_after_its_verification` in `crates/replication/tests/cluster/lost_witness.rs` fails without the fix. Its first version
 passed with a broken fix, which only the script showed: the former copy led, and never added the temporary disk. `copy_of_a_verified_copy_is_unverified` and `deposed_leader_and_empty_disk_do_not_verify_a_copy` guard the limits.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

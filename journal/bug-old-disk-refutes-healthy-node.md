@@ -23,3 +23,5 @@ whatever its number. An unknown lineage can, so there the boot numbers still dec
 Hosting the old replicas under the old incarnation and new ones under another would be exact, but peers would have to witness both.
 
 **Tests.** The three tests `old_disk_does_not_refute_a_node_*` in `crates/replication/tests/cluster/disks.rs` each failed before their change.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

@@ -16,3 +16,5 @@ misses no timeline. After a registration, it grants no spare until one such surv
 **Limit.** A copy that starts after the empty disk is found only by the next survey. A vat that is placed on both in that second can still be lost at the return, and then needs a salvage. That was not reproduced.
 
 **Test.** `vats_that_were_created_beside_an_unverifiable_copy_survive_the_return_of_the_missing_disk` in `crates/directory/tests/cluster/disks.rs` fails without the fix.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

@@ -12,3 +12,5 @@ One of two nodes did the same after the loss of its last log writes, if no heart
 **Not changed.** A larger cluster whose nodes all return to copies from one stop still serves them.
 
 **Test.** `unreplicated_log_that_is_rolled_back_is_refused_until_its_witness_is_deleted` in `crates/storage/tests/rollbacks.rs` fails without the refusal. The script follows both remedies.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

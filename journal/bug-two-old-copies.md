@@ -1,4 +1,4 @@
-# Open: two old copies from one stop lose commits
+# Two old copies from one stop lose commits
 
 A model found it by reading. The `emptydisk6` fixer, a model, reproduced it with `replication/two_old_copies_lose_commit`.
 
@@ -13,3 +13,5 @@ With the witnesses, both nodes know that they were rolled back, and log a warnin
 [is documented](../docs/storage.md#limits) and tested, also with a node that has been down since, and it produces the same files. Only the operator can tell the two apart.
 The remaining option is to require that consent, by the deletion of the witness, [as one or two nodes do](bug-single-node-serves-rolled-back-data.md).
 It was not built. It changes that procedure, and a node would have to store its refusal, because a single rolled-back node must still start and catch up without an operator.
+
+**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.

@@ -18,7 +18,11 @@ async def copy_data_directories(cluster: Cluster, source_name: str, destination_
     for directory in map(cluster.get_node_directory, cluster.processes):
         shutil.rmtree(directory / destination_name, ignore_errors=True)
         shutil.copytree(directory / source_name, directory / destination_name)
-    await cluster.start_nodes(3)
+    for node_id in (1, 2, 3):
+        cluster.start_node(node_id)
+    await asyncio.sleep(2)
+    await cluster.run_command("node", "accept-rollback")
+    assert await cluster.wait_until_healthy(40), "the cluster is not healthy after timeout=40 s"
 
 
 async def add_amounts(cluster: Cluster, account: dict, amounts: list[int]) -> None:

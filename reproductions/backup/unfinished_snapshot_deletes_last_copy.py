@@ -36,7 +36,7 @@ async def check_product():
     copy_directory.rename(data_directory)
     source.start_node(3)
     await asyncio.sleep(6)
-    assert IS_CONTROL or any("has lost" in line for line in source.list_log_lines()), "no peer refuted the copy"
+    assert IS_CONTROL or any("the disk is stale" in line for line in source.list_log_lines()), "no peer refuted the copy"
     source.stop_nodes([1, 2])
     await asyncio.sleep(2)
     exit_code, output, errors = await source.run_command("backup", WORK_DIRECTORY / "salvage", "--salvage", requires_success=False)

@@ -1,6 +1,6 @@
 """B1: after an accepted rollback, a single node does not serve the abandoned data, which lacks the later commits.
 
-The operator returns to an old copy and deletes the witness, as the refusal says. The node commits. At a later start, the
+The operator returns to an old copy and deletes the witness. The node commits. At a later start, the
 abandoned volume is mounted again. --control keeps the accepted volume.
 """
 import shutil

@@ -65,7 +65,7 @@ impl KnownMembers {
         // The id is added before the data directory is created or upgraded, so a file that still lacks it is not of that data.
         let is_foreign = first.is_some_and(|first| match &first.cluster_id {
             Some(stored_id) => *stored_id != cluster_id,
-            None => DataDirectory::has_current_format(
+            None => DataDirectory::has_labeled_format(
                 &config.data_directory,
                 &DataDirectoryOptions::new(&cluster_id, config.node_id),
             ),

@@ -221,7 +221,7 @@ impl Startup {
         let known_members = KnownMembers::load(&config)?;
         directory_options.is_replicated = known_members.is_replicated();
         directory_options.witness_directory = Some(config.known_members_file.with_file_name("log-witness"));
-        if DataDirectory::has_earlier_format(&config.data_directory, &directory_options) {
+        if DataDirectory::has_unlabeled_format(&config.data_directory, &directory_options) {
             vatline_backup::archive::claim_unlabeled_files(&config.data_directory, &config.cluster_id)?;
         }
         let DataDirectory { condition, log, store } = match DataDirectory::open(

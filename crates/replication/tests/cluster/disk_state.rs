@@ -184,6 +184,18 @@ fn accepted_copies_do_not_revive_a_timeline_that_has_moved() {
     verify_after_power_loss(cluster);
 }
 
+#[test]
+fn copy_that_an_earlier_release_has_not_finished_checking_is_unverified() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.kill_node(node));
+    // The encoding of `Record::DiskCopied(true)`.
+    cluster.get_machine(NODE_2).disk.append_record(&[6, 1]);
+    cluster.start_node(NODE_2);
+    assert_leaderless(&mut cluster);
+    assert_eq!(cluster.get_replicator(NODE_2).get_disk_state(), COPIED);
+    verify_after_power_loss(cluster);
+}
+
 /// A limit of the fault model: node 1 is down and node 2 has lost synced writes, so two of three replicas are faulty.
 /// Nodes 2 and 3 have the same bytes as if those writes had never happened, and must then serve.
 #[test]

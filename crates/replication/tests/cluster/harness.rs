@@ -34,6 +34,14 @@ impl Disk {
         Self { log: SimulatedDisk::new(seed), store: Arc::new(MemoryStore::new()) }
     }
 
+    pub fn append_record(&self, record: &[u8]) {
+        let mut writer =
+            open_log(self.log.share(), LogOptions::for_simulation(1), self.store.get_log_start().unwrap()).unwrap();
+        let mut batch = LogBatch::new(writer.get_handle().get_durable_sequence().next());
+        batch.append_bytes(record);
+        writer.commit_batches(&[batch]).unwrap();
+    }
+
     pub fn duplicate(&self) -> Self {
         Self { log: self.log.duplicate(), store: Arc::new(self.store.duplicate()) }
     }

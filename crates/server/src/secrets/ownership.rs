@@ -44,5 +44,5 @@ fn descends_from_config(update: &SecretsUpdate, config: &Config) -> anyhow::Resu
     });
     Ok(identity.count_cross_certificates() == MAX_CROSS_CERTIFICATE_COUNT
         && has_key
-        && !DataDirectory::has_current_format(&config.data_directory, &options))
+        && !DataDirectory::has_labeled_format(&config.data_directory, &options))
 }

@@ -130,13 +130,13 @@ impl DataDirectory {
     }
 
     /// Returns true if `path` has this node's data in a format that releases up to 0.2.0 refuse.
-    pub fn has_current_format(path: &Path, options: &DataDirectoryOptions) -> bool {
+    pub fn has_labeled_format(path: &Path, options: &DataDirectoryOptions) -> bool {
         identity::has_labeled_version(&path.join(ACTIVE_NAME), options)
     }
 
     /// Returns true if the directory at `path` is this node's, and [`Self::open`] has yet to upgrade it from the
     /// format of releases up to 0.2.0.
-    pub fn has_earlier_format(path: &Path, options: &DataDirectoryOptions) -> bool {
+    pub fn has_unlabeled_format(path: &Path, options: &DataDirectoryOptions) -> bool {
         identity::has_unlabeled_version(&path.join(ACTIVE_NAME), options)
     }
 
