@@ -72,6 +72,9 @@ enum Command {
     Backup(commands::backup::Arguments),
     /// Create a cluster of any size from a backup.
     Restore(commands::restore::Arguments),
+    /// Set up the turn archive.
+    #[command(subcommand)]
+    Archive(commands::archive::Command),
     /// Replace a token, the cluster key, the certificates or the operator's credential, without downtime.
     #[command(subcommand)]
     Rotate(commands::rotate::Command),
@@ -103,6 +106,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::DeadLetters(command) => block_on(commands::dead_letters::run(command)),
         Command::Backup(arguments) => block_on(commands::backup::run(arguments)),
         Command::Restore(arguments) => block_on(commands::restore::run(arguments)),
+        Command::Archive(command) => block_on(commands::archive::run(command)),
         Command::Rotate(command) => block_on(commands::rotate::run(command)),
         Command::Bench(command) => commands::bench::run(command),
         Command::Completions(arguments) => commands::completions::run(arguments),

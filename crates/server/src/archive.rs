@@ -6,13 +6,13 @@
 use std::{
     fs,
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Mutex, MutexGuard},
     thread::JoinHandle,
 };
 
 use anyhow::Context;
 use vatline_backup::archive::{Archiver, Options};
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::TimelineId;
 use vatline_node::HistoryRun;
 
 use crate::{
@@ -45,8 +45,6 @@ struct State {
 
 pub struct NodeArchive {
     cluster_id: String,
-    node: NodeId,
-    members: Arc<Mutex<Vec<(NodeId, String)>>>,
     data_directory: PathBuf,
     /// Holds the last [`ArchiveConfig`] until all its turns are uploaded.
     config_path: PathBuf,
@@ -58,8 +56,6 @@ impl NodeArchive {
     pub fn start(config: &Config) -> anyhow::Result<Self> {
         let archive = Self {
             cluster_id: config.cluster_id.clone(),
-            node: config.node_id,
-            members: Arc::default(),
             data_directory: config.data_directory.clone(),
             config_path: config.data_directory.join(format!("archive-{}.json", config.cluster_id)),
             has_own_config: config.archive.is_some(),
@@ -81,11 +77,6 @@ impl NodeArchive {
         let state = self.lock_state();
         let RunningArchive { archiver, phase, .. } = state.running.as_ref()?;
         (*phase == Phase::Configured || archiver.get_report().spooled_bytes > 0).then(|| archiver.clone())
-    }
-
-    /// See [`Options::members`].
-    pub fn set_members(&self, members: Vec<(NodeId, String)>) {
-        *self.members.lock().expect("no holder of the lock panics") = members;
     }
 
     pub fn get_config(&self) -> Option<ArchiveConfig> {
@@ -158,8 +149,6 @@ impl NodeArchive {
         replace_json_file(&self.config_path, &config)?;
         let options = Options {
             cluster_id: self.cluster_id.clone(),
-            node: self.node,
-            members: self.members.clone(),
             // A restored cluster has a new id, so its turns never mix with those of the original.
             location: config.location.join(&self.cluster_id),
             upload_interval: config.upload_interval,

@@ -162,7 +162,6 @@ impl ProtocolThread {
     }
 
     fn update_archive(&self) -> anyhow::Result<()> {
-        self.disk.archive.set_members(self.dispatcher.node.list_hosting_members());
         self.disk.adopt_archive(self.dispatcher.node.find_peer_archive())
     }
 
@@ -187,6 +186,9 @@ impl ProtocolThread {
             step_meter.end_iteration(now, &mut self.report);
             if let Some(score) = processor_meter.poll_score(now) {
                 self.dispatcher.node.set_processor_score(score);
+            }
+            if let Some(report) = self.record.poll_report(now, &self.disk.archive) {
+                self.dispatcher.node.set_record_report(report);
             }
             let pause = pacer.end_iteration(now);
             if !pause.is_zero() {
@@ -273,7 +275,7 @@ impl ProtocolThread {
             Input::CheckpointApplied { duration } => {
                 self.report.checkpoints_total += 1;
                 self.report.checkpoint_seconds_total += duration.as_secs_f64();
-                node.set_record_report(self.record.get_report());
+                node.set_record_report(self.record.get_report(&self.disk.archive));
                 node.handle_checkpoint_done(now);
             }
             Input::JobFetch(thread, job, needs) if self.background.record_fetch(thread) => {
@@ -360,7 +362,7 @@ impl ProtocolThread {
         if let Some(archiver) = self.disk.archive.get_archiver() {
             document["archive"] = serde_json::json!(archiver.get_report());
         }
-        document["record"] = serde_json::json!(self.record.get_report());
+        document["record"] = serde_json::json!(self.record.get_report(&self.disk.archive));
         document["server"] = serde_json::json!(ServerReport {
             is_ready: node.is_ready() && !has_lost_secrets && self.shutdown.deadline.is_none(),
             uptime_seconds: now.monotonic.as_secs_f64(),

@@ -1,7 +1,10 @@
 //! Answers the requests for this node's part of the record. The protocol thread only copies a bounded part of what is in
 //! memory, and other threads read and convert the turns.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -16,6 +19,7 @@ use vatline_node::{HistoryRun, Node, Replicator};
 use vatline_record::{CallSelector, ClassNames, PageReader, RecordStore, find_calls_in_history};
 
 use crate::{
+    archive::NodeArchive,
     inbox::{Inbox, Input},
     reply_thread::ReplyThread,
 };
@@ -24,6 +28,7 @@ use crate::{
 const MAX_COPIED_BYTES: usize = 1 << 20;
 /// What looking at a replica counts for.
 const REPLICA_COST_BYTES: usize = 512;
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct RecordService {
     cluster_id: String,
@@ -34,6 +39,7 @@ pub struct RecordService {
     node_thread: ReplyThread,
     /// A slow archive must not delay the followers of the record.
     archive_thread: ReplyThread,
+    next_report_time: Instant,
 }
 
 /// What a request needs from the rest of the node.
@@ -47,15 +53,34 @@ impl RecordService {
     pub fn new(cluster_id: String, inbox: Inbox, store: Arc<RecordStore>) -> Self {
         let [node_thread, archive_thread] = ["record", "record-archive"].map(ReplyThread::new);
         let (class_names, archive_lookup) = Default::default();
-        Self { cluster_id, inbox, store, class_names, archive_lookup, node_thread, archive_thread }
+        Self {
+            cluster_id,
+            inbox,
+            store,
+            class_names,
+            archive_lookup,
+            node_thread,
+            archive_thread,
+            next_report_time: Instant::now(),
+        }
     }
 
     pub fn set_deploy(&mut self, bundle: Bytes) {
         self.class_names = Arc::new(ClassNames::new(bundle));
     }
 
-    pub fn get_report(&self) -> RecordReport {
-        self.store.get_report()
+    /// Returns the node's report for the cluster's status, at most once in each [`REPORT_INTERVAL`].
+    pub fn poll_report(&mut self, now: Instant, archive: &NodeArchive) -> Option<RecordReport> {
+        if now < self.next_report_time {
+            return None;
+        }
+        self.next_report_time = now + REPORT_INTERVAL;
+        Some(self.get_report(archive))
+    }
+
+    pub fn get_report(&self, archive: &NodeArchive) -> RecordReport {
+        let is_archive_failing = archive.get_archiver().is_some_and(|archiver| archiver.get_report().is_failing);
+        RecordReport { is_archive_failing, ..self.store.get_report() }
     }
 
     pub fn join(self) {
@@ -124,6 +149,11 @@ impl RecordService {
                         PageReader::new(&request, calls.as_deref(), &class_names),
                     );
                     build_reply(read_archive(archiver, &mut lookup, &request, reader))
+                });
+            }
+            RecordRequest::InitializeArchive(step) => {
+                self.archive_thread.start_job(&self.inbox, connection, request_id, move || {
+                    build_reply(archiver.map(|archiver| archiver.run_id_step(step)).transpose())
                 });
             }
             RecordRequest::ListSegments => {

@@ -85,10 +85,10 @@ impl ArchiveLookup {
             return Ok(found);
         }
         let names = self.runtime.block_on(async {
-            let marker = &self.archiver.shared.marker;
-            marker.check_presence(&*self.store).await?;
+            let identity = &self.archiver.shared.identity;
+            identity.verify_id(&*self.store).await?;
             let names = list_objects(&*self.store, request.timeline, 0).await?;
-            marker.check_presence(&*self.store).await.map(|()| names)
+            identity.verify_id(&*self.store).await.map(|()| names)
         });
         self.names = names.with_context(|| format!("cannot list {}", self.archiver.get_location()))?;
         (self.timeline, self.last_object) = (request.timeline, None);

@@ -11,8 +11,8 @@
 //! - A spool file is deleted only when the archive has all of its runs. Objects are never changed, and may overlap.
 
 mod format;
+mod identity;
 mod lookup;
-mod marker;
 mod reader;
 mod spool;
 #[cfg(test)]
@@ -29,14 +29,21 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
+use identity::ArchiveIdentity;
+pub use identity::generate_archive_id;
 pub use lookup::{ArchiveLookup, ArchivedRuns};
-use marker::Marker;
 pub use reader::TurnReader;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
-use vatline_model::{NodeId, TimelineId, admin::backup::ArchiveReport};
+use vatline_model::{
+    TimelineId,
+    admin::{
+        backup::ArchiveReport,
+        record::{ArchiveIdState, ArchiveIdStep},
+    },
+};
 use vatline_replication::HistoryRun;
 
 use crate::Location;
@@ -59,9 +66,6 @@ pub enum OverflowPolicy {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub cluster_id: String,
-    pub node: NodeId,
-    /// The members that can have replicas, with their hosts. The caller keeps them current. A majority of them must share a directory.
-    pub members: Arc<Mutex<Vec<(NodeId, String)>>>,
     /// The archive of this cluster alone.
     pub location: Location,
     pub upload_interval: Duration,
@@ -72,7 +76,7 @@ pub struct Options {
 struct Shared {
     options: Options,
     spool: Spool,
-    marker: Marker,
+    identity: ArchiveIdentity,
     state: Mutex<State>,
     /// Notified when the spool has shrunk, or the archiver stops.
     spool_change: Condvar,
@@ -106,7 +110,7 @@ impl Archiver {
         let (location, max_spool_bytes) = (options.location.to_string(), options.max_spool_bytes);
         let report = ArchiveReport { location, spooled_bytes, max_spool_bytes, ..ArchiveReport::default() };
         let shared = Arc::new(Shared {
-            marker: Marker::load(data_directory, &options)?,
+            identity: ArchiveIdentity::new(data_directory, &options.location),
             options,
             spool,
             state: Mutex::new(State { report, is_stopped: false, verified_timelines: BTreeSet::new() }),
@@ -168,6 +172,14 @@ impl Archiver {
             self.request_upload();
         }
         Ok(true)
+    }
+
+    /// Blocks for the location.
+    pub fn run_id_step(&self, step: ArchiveIdStep) -> Result<ArchiveIdState> {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?
+            .block_on(self.shared.identity.run_step(step))
     }
 
     /// Starts an upload without waiting for the interval.

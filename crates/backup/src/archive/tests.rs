@@ -131,16 +131,25 @@ fn a_run_is_uploaded_after_a_transient_read_error_in_the_index() {
     check_transient_read_error(true);
 }
 
-/// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
-fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
-    upload_as_member(data_directory, cluster_id, 1, &["a"])
+fn run_id_step(data_directory: &Path, step: ArchiveIdStep) -> ArchiveIdState {
+    let identity = ArchiveIdentity::new(data_directory, &Location::Directory(data_directory.join("archive")));
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(identity.run_step(step)).unwrap()
 }
 
-fn upload_as_member(data_directory: &Path, cluster_id: &str, node: u32, hosts: &[&str]) -> Archiver {
+/// Like [`run_archiver`], after it has initialized the archive, unless the node has an id.
+fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
+    if !run_id_step(data_directory, ArchiveIdStep::Verify).has_expected_id {
+        let id = generate_archive_id();
+        run_id_step(data_directory, ArchiveIdStep::Propose(id.clone()));
+        run_id_step(data_directory, ArchiveIdStep::Commit(id));
+    }
+    run_archiver(data_directory, cluster_id)
+}
+
+/// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
+fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
     let options = Options {
         cluster_id: cluster_id.into(),
-        node: NodeId(node),
-        members: Arc::new(Mutex::new((1..).map(NodeId).zip(hosts.iter().map(|&host| host.into())).collect())),
         location: Location::Directory(data_directory.join("archive")),
         upload_interval: Duration::from_secs(60),
         max_spool_bytes: 1 << 20,
@@ -200,43 +209,42 @@ fn an_empty_mount_point_is_neither_written_nor_read() {
 
     // The remedy for a volume that is lost for good.
     std::fs::remove_dir_all(&archive_path).unwrap();
-    let message = format!("{error:#}");
-    std::fs::remove_file(message.split_once("delete ").unwrap().1.split_once(" and restart").unwrap().0).unwrap();
+    run_id_step(path, ArchiveIdStep::Forget);
     spool_turn(path, CLUSTER_ID, 3);
     assert_eq!(upload_once(path, CLUSTER_ID).get_report().spooled_bytes, 0);
 }
 
 #[test]
-fn the_first_upload_of_a_node_waits_for_the_shared_volume() {
-    let hosts = ["a", "b", "c"];
-    let [volume, first, second, third] = [(); 4].map(|()| TempDir::new().unwrap());
-    let mount_volume =
-        |directory: &TempDir| std::os::unix::fs::symlink(&volume, directory.path().join("archive")).unwrap();
-    for (node, directory) in [(1, &first), (2, &second)] {
-        mount_volume(directory);
-        spool_turn(directory.path(), CLUSTER_ID, node);
-        upload_as_member(directory.path(), CLUSTER_ID, node, &hosts);
+fn a_directory_without_an_id_is_used_only_if_it_has_the_files_of_an_archive() {
+    let object_path = ObjectName::from_extent(Extent { first_entry_index: 1, last_entry_index: 1, last_turn_index: 1 })
+        .to_path(TIMELINE);
+    // Release 0.3.0 also wrote `markers/members` to a mount point.
+    for (file_name, is_adopted) in
+        [("proposed-id", false), ("markers/members/1", false), ("markers/5f0c", true), (object_path.as_ref(), true)]
+    {
+        let directory = TempDir::new().unwrap();
+        let file_path = directory.path().join("archive").join(file_name);
+        std::fs::create_dir_all(file_path.parent().unwrap()).unwrap();
+        std::fs::write(file_path, "").unwrap();
+        let spool_path = spool_turn(directory.path(), CLUSTER_ID, 1);
+        let mut lookup = ArchiveLookup::new(&run_archiver(directory.path(), CLUSTER_ID)).unwrap();
+        let is_readable = lookup.find_runs(&PageRequest { timeline: TimelineId(1), ..PageRequest::default() }).is_ok();
+        let has_id = directory.path().join("archive/id").exists();
+        assert_eq!([!spool_path.exists(), is_readable, has_id], [is_adopted; 3], "file_name={file_name}");
     }
-    let spool_path = spool_turn(third.path(), CLUSTER_ID, 3);
-    let mut lookup = ArchiveLookup::new(&upload_as_member(third.path(), CLUSTER_ID, 3, &hosts)).unwrap();
-    assert!(spool_path.exists());
-    let request = PageRequest { timeline: TimelineId(2), from_index: 1, ..PageRequest::default() };
-    let error = lookup.find_runs(&request).err().unwrap();
-    assert!(format!("{error:#}").contains("mount the archive's volume"), "{error:#}");
-
-    std::fs::remove_dir_all(third.path().join("archive")).unwrap();
-    mount_volume(&third);
-    upload_as_member(third.path(), CLUSTER_ID, 3, &hosts);
-    assert_eq!((spool_path.exists(), volume.path().join("3").exists()), (false, true));
 }
 
+/// An upload during which the volume is unmounted leaves objects in the mount point.
 #[test]
-fn the_nodes_of_one_host_do_not_confirm_a_directory_for_each_other() {
-    let directory = TempDir::new().unwrap();
-    let spool_path = spool_turn(directory.path(), CLUSTER_ID, 1);
-    for (node, is_spooled) in [(1, true), (2, true), (3, false)] {
-        upload_as_member(directory.path(), CLUSTER_ID, node, &["a", "a", "b"]);
-        assert_eq!(spool_path.exists(), is_spooled, "node={node}");
+fn a_node_that_has_read_an_id_adopts_no_other_directory() {
+    for other_id in [None, Some("other")] {
+        let directory = TempDir::new().unwrap();
+        let (path, id_path) = (directory.path(), directory.path().join("archive/id"));
+        spool_turn(path, CLUSTER_ID, 1);
+        upload_once(path, CLUSTER_ID);
+        other_id.map_or_else(|| std::fs::remove_file(&id_path), |id| std::fs::write(&id_path, id)).unwrap();
+        let spool_path = spool_turn(path, CLUSTER_ID, 2);
+        assert!(run_archiver(path, CLUSTER_ID).get_report().is_failing && spool_path.exists(), "other_id={other_id:?}");
     }
 }
 

@@ -47,11 +47,7 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
         None => &**store.insert(shared.options.location.open_store()?),
     };
     let files = shared.spool.list_files()?;
-    let presence = shared.marker.check_presence(store).await;
-    // A node that starts before the others is not failing while it has nothing to upload.
-    if shared.marker.is_created() || !files.is_empty() {
-        presence?;
-    }
+    shared.identity.verify_id(store).await?;
     for files in files.chunks(MAX_FILES_PER_ROUND) {
         let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
         let mut damaged_paths = Vec::new();
@@ -74,7 +70,7 @@ async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>)
             .try_collect::<()>()
             .await?;
         // The volume may have been unmounted during the uploads.
-        shared.marker.check_presence(store).await?;
+        shared.identity.verify_id(store).await?;
         for (path, byte_count) in files {
             if damaged_paths.contains(&path) {
                 fs::rename(path, path.with_extension("damaged"))?;

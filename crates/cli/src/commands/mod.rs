@@ -1,5 +1,6 @@
 //! One module per subcommand, each with a clap `Arguments` type and a `run` function.
 
+pub mod archive;
 pub mod backup;
 pub mod bench;
 pub mod cluster;

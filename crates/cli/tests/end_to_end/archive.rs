@@ -15,7 +15,9 @@ const FREQUENT_CHECKPOINTS: &str = "[storage]\ncheckpoint_interval = '100ms'\n";
 
 /// Returns a cluster that checkpoints often, and the directory of its archive, whose parent is `archive`.
 fn start_archiving_cluster(node_count: u16, settings: &str) -> (TestCluster, PathBuf) {
-    configure_archive(TestCluster::start(node_count), node_count, settings)
+    let (cluster, archive_path) = configure_archive(TestCluster::start(node_count), node_count, settings);
+    cluster.run(&["archive", "init"]);
+    (cluster, archive_path)
 }
 
 /// Like [`start_archiving_cluster`] with one node, but the parent of the archive's directory is a regular file.
@@ -90,6 +92,53 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
     cluster.assert_failure(&read_archive, "does not match its checksum");
 }
 
+/// A rename stands for the mount of a volume.
+#[test]
+fn a_single_node_keeps_its_turns_until_the_mounted_archive_is_initialized() {
+    let (cluster, archive_path) = configure_archive(TestCluster::start(1), 1, "upload_interval = '100ms'");
+    let (account, timeline) = open_account(&cluster);
+    let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
+    let count_credits =
+        || String::from_utf8_lossy(&cluster.try_run(&read_archive).stdout).matches("\"credit\"").count();
+    let has_warning = || cluster.run(&["status"]).contains("vatline archive init");
+    let spool_credit = || {
+        wait_until(has_warning);
+        cluster.run(&["call", &account, "credit", "1"]);
+        wait_until(|| read_metric(&cluster, "vatline_archive_spooled_bytes") > 0.0);
+        assert!(!archive_path.exists());
+    };
+    spool_credit();
+    assert!(cluster.read_node_log(1).contains("is not initialized"));
+    for expected in [true, false] {
+        assert_eq!(cluster.run_json(&["archive", "init"])["is_created"], expected);
+    }
+    wait_until(|| count_credits() == 1 && !has_warning());
+
+    cluster.run(&["cluster", "stop"]);
+    fs::rename(&archive_path, cluster.path.join("unmounted")).unwrap();
+    cluster.run(&["cluster", "start"]);
+    cluster.assert_failure(&["archive", "init"], "vatline archive init --replace");
+    spool_credit();
+    cluster.run(&["archive", "init", "--replace"]);
+    wait_until(|| count_credits() >= 1);
+}
+
+#[test]
+fn an_archive_is_initialized_only_if_all_nodes_share_its_directory() {
+    let cluster = TestCluster::start(2);
+    cluster.assert_failure(&["archive", "init"], "add an [archive] section");
+    let (cluster, archive_path) = configure_archive(cluster, 2, "");
+    let config_path = cluster.path.join("nodes/2/node.toml");
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("../../archive", "mount")).unwrap();
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+    cluster.assert_failure(&["archive", "init"], "nodes 2 do not see the file");
+    assert!(!archive_path.join("id").exists());
+    std::os::unix::fs::symlink("../../archive", cluster.path.join("nodes/2/mount")).unwrap();
+    cluster.run(&["archive", "init"]);
+    assert!(archive_path.join("id").exists());
+}
+
 /// Fills the spool of a node whose archive cannot be written, and returns an account and its timeline.
 fn fill_spool(cluster: &TestCluster) -> (String, String) {
     let (account, timeline) = open_account(cluster);
@@ -117,6 +166,7 @@ fn an_unreachable_archive_loses_no_turn() {
     cluster.run(&["cluster", "stop"]);
     cluster.run(&["cluster", "start"]);
     fs::remove_file(blocking_file).unwrap();
+    cluster.run(&["archive", "init"]);
     drop_retained_turns(&cluster, &timeline);
     assert_eq!(cluster.run(&["timeline", "turns", &timeline, "--from", "1"]), expected);
 }
@@ -132,6 +182,7 @@ fn discarded_turns_are_counted_and_reported_as_a_gap() {
     drop_retained_turns(&cluster, &timeline);
 
     fs::remove_file(blocking_file).unwrap();
+    cluster.run(&["archive", "init"]);
     wait_until(|| read_metric(&cluster, "vatline_archive_spooled_bytes") == 0.0);
     cluster.run(&["call", &account, "credit", "1"]);
     drop_retained_turns(&cluster, &timeline);
@@ -210,6 +261,7 @@ fn a_node_without_the_section_archives_while_another_has_it() {
     let has_archive =
         || cluster.send_http(2, "GET", "/metrics", b"").unwrap().1.contains("vatline_archive_spooled_bytes");
     wait_until(has_archive);
+    cluster.run(&["archive", "init"]);
     cluster.run(&["call", &account, "credit", "1"]);
     let read_archive = ["timeline", "turns", &timeline, "--from", "2", "--archive", archive_path.to_str().unwrap()];
     wait_until(|| String::from_utf8_lossy(&cluster.try_run(&read_archive).stdout).contains("credit"));
@@ -234,6 +286,7 @@ fn turns_are_uploaded_after_the_last_section_is_removed() {
         (account, timeline)
     });
     wait_until(|| cluster.send_http(2, "GET", "/metrics", b"").unwrap().1.contains("vatline_archive_spooled_bytes"));
+    cluster.run(&["archive", "init"]);
     timelines.iter().for_each(|(account, _)| drop(cluster.run(&["call", account, "credit", "1"])));
     cluster.run(&["cluster", "stop", "--node", "1"]);
     fs::write(first_path, plain_config + FREQUENT_CHECKPOINTS).unwrap();

@@ -31,6 +31,9 @@ fn start_cluster(node_count: u16, settings: &str) -> TestCluster {
     }
     restart_cluster(&cluster);
     cluster.run(&["deploy", APPLICATION_PATH]);
+    if settings.contains("[archive]") {
+        cluster.run(&["archive", "init"]);
+    }
     cluster
 }
 
@@ -387,6 +390,7 @@ fn a_replica_without_a_majority_does_not_end_a_search() {
     for node in ["2", "3"] {
         cluster.run(&["cluster", "stop", "--node", node]);
     }
+    cluster.allow_salvage();
 
     let output = cluster.try_run(&["record", &account]);
     let [printed, message] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());

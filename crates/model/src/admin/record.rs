@@ -34,6 +34,30 @@ pub enum RecordRequest {
     ReadSegment { name: SegmentName, offset: u64 },
     /// Stores a part of another node's segment. The parts must arrive in order, and take effect with the last.
     AdoptSegment(SegmentPart),
+    /// Answered with the [`ArchiveIdState`] after the step, or with `null` if the node has no archive.
+    InitializeArchive(ArchiveIdStep),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchiveIdStep {
+    Verify,
+    /// The node no longer expects the id that it has read before.
+    Forget,
+    /// Writes an id that no node accepts yet.
+    Propose(String),
+    /// Writes the id, unless the archive has one.
+    Commit(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchiveIdState {
+    pub location: String,
+    /// Why the node does not use the location.
+    pub error: Option<String>,
+    /// Whether the node has ever read an id there.
+    pub has_expected_id: bool,
+    pub proposed_id: Option<String>,
 }
 
 /// Identifies one file of turns. Names sort by age.
@@ -299,6 +323,9 @@ pub struct RecordReport {
     pub start_time_ms: Option<u64>,
     /// Whether the node has deleted older turns.
     pub has_expired_turns: bool,
+    /// Whether the node keeps its turns in the spool, because it cannot use the archive.
+    #[serde(default)]
+    pub is_archive_failing: bool,
 }
 
 impl RecordReport {
@@ -311,6 +338,7 @@ impl RecordReport {
             max_bytes: reports.iter().map(|report| report.max_bytes).sum(),
             start_time_ms: expired().filter_map(|report| report.start_time_ms).max().or(first_time_ms),
             has_expired_turns: expired().next().is_some(),
+            is_archive_failing: reports.iter().any(|report| report.is_archive_failing),
         }
     }
 }

@@ -182,6 +182,7 @@ impl RecordStore {
         let oldest = segments.full.front().map(|full| full.0).or(segments.growing.as_ref().map(|growing| growing.0));
         drop(segments);
         *self.report.lock() = RecordReport {
+            is_archive_failing: false,
             stored_bytes,
             max_bytes: self.max_bytes,
             start_time_ms: oldest.map(|name| name.start_time_ms),
