@@ -23,7 +23,7 @@ A valid cursor that its digests cannot confirm waits while all nodes of its witn
 **Tests.** `digests_check_a_cursor_without_the_nodes_of_its_witnesses` stops such a node, replaces its disk and drains it. It failed before the fix, as did
 `a_follower_does_not_continue_its_backlog_after_a_rollback` and the two rollback tests of `record.test.ts`.
 
-## What remains
+## What remained until [epochs](cursor-epochs.md) replaced this check
 
 A rollback goes unnoticed if all nodes of the witnesses have then been drained or have lost their disks, and no digest of the cursor reveals it.
 `clients/rollback_hidden_after_drain_of_witness_nodes` shows that with 17 vats, and passes with 16.

@@ -10,7 +10,7 @@ It was the limit of [an earlier fix](bug-first-upload-to-mount-point.md). The `b
 
 **Cost.** On two hosts, the first upload waits until both have used the location.
 
-**What remains.** On a single host, a local directory is a valid archive, and an empty mount point is the same to every system call. Requiring a file that the operator creates would
+**What remained until [the archive got an id](archive-id.md).** On a single host, a local directory is a valid archive, and an empty mount point is the same to every system call. Requiring a file that the operator creates would
 stop the archives of 0.2.0, and could be done in the mount point too. After the mount the nodes report their missing markers, and the turns are still under the volume.
 The script is `clients/single_host_uploads_to_mount_point`.
 

@@ -1,4 +1,6 @@
-# Open: a stopped node without a witness blocks a valid cursor
+# A stopped node without a witness blocked a valid cursor
+
+[Epochs](cursor-epochs.md) have closed it.
 
 **Finder:** the `disks8` tester, a model. **Script:** `clients/unrelated_node_blocks_valid_cursor`. It is a regression of [the check of digests](bug-cursor-without-witness-nodes.md).
 
@@ -7,5 +9,5 @@
 
 **Cause:** the follower looks for that turn on every member, since a turn stays on former replicas.
 
-**Why it is open:** no fix was built. Nothing records that the stopped node never had the timeline, and its copy of the turn could refute the cursor. Continuing without it would
+**Why it stayed open:** no fix was built. Nothing records that the stopped node never had the timeline, and its copy of the turn could refute the cursor. Continuing without it would
 exchange this wait for skipped turns after a rollback.

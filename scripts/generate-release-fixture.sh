@@ -21,6 +21,8 @@ wait_for_spool_file() {
 printf '[storage]\ncheckpoint_interval = "3s"\n[archive]\nlocation = "../../../fixture/archive"\n' >>cluster/nodes/1/node.toml
 mkdir fixture
 "$vatline" cluster start
+# Releases up to 0.3.0 lack the command, and need none.
+if "$vatline" help archive &>/dev/null; then "$vatline" archive init; fi
 "$vatline" deploy "$application" >fixture/root.token
 for name in owner receiver relay-a relay-b payer payee; do "$vatline" call root openAccount >"fixture/$name.token"; done
 receiver=$(cat fixture/receiver.token)
@@ -39,6 +41,8 @@ receiver=$(cat fixture/receiver.token)
 wait_for_spool_file
 "$vatline" cluster stop
 "$vatline" cluster start
+# Releases up to 0.3.0 lack the command, and need none.
+if "$vatline" help archive &>/dev/null; then "$vatline" archive init; fi
 while compgen -G 'cluster/nodes/1/data/archive-spool/*.spool' >/dev/null; do sleep 0.05; done
 "$vatline" call @fixture/owner.token scheduleAmount "$receiver" 20 10000
 "$vatline" backup fixture/backup

@@ -135,6 +135,8 @@ class Cluster:
                 file.write("\n" + configuration)
             self.start_node(node_id)
         assert await self.wait_until_healthy(40), "the cluster is not healthy after timeout=40 s"
+        if self.binary == BINARY and "[archive]" in (self.get_node_directory(1) / "node.toml").read_text():
+            await self.run_command("archive", "init", requires_success=False)
 
     async def wait_until_healthy(self, timeout):
         deadline = monotonic() + timeout

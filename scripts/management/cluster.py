@@ -77,6 +77,8 @@ class Cluster:
         for path in self.path.glob("nodes/*/node.toml"):
             path.write_text(path.read_text().split(marker)[0] + marker + settings)
         self.start_nodes()
+        if "[archive]" in settings:
+            self.run("archive", "init")
 
     def read_nodes(self):
         return {node["id"]: node for node in json.loads((self.path / "cluster.json").read_text())["nodes"]}

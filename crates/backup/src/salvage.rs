@@ -14,7 +14,7 @@ use vatline_model::{
     Key, NodeId, Row, TimelineId, Timestamp,
     admin::{
         AdminRequest,
-        record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnCounts, TurnFilter},
+        record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnFilter},
     },
 };
 use vatline_replication::HistoryRun;
@@ -155,12 +155,9 @@ impl<'a> SurvivorReader<'a> {
     ) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
         let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
-        let request =
-            AdminRequest::Record(RecordRequest::CountTurns { timelines: None, includes_pending: false, witness: None });
-        let replies =
-            client.send_admin_requests::<TurnCounts>(members.iter().map(|member| (member.id, request.clone()))).await;
-        let list_timelines = |reply: TurnCounts| reply.counts.into_iter().map(|(timeline, _)| timeline).collect();
-        let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, list_timelines(reply.ok()?)))).collect();
+        let request = AdminRequest::Record(RecordRequest::ListTimelines);
+        let replies = client.send_admin_requests(members.iter().map(|member| (member.id, request.clone()))).await;
+        let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect();
         Self { salvaged_runs, describe_run, client, nodes, deadline: Instant::now() + timeout }
     }
 

@@ -41,7 +41,7 @@ pub use call::{CallOptions, PreparedCall};
 pub use client::{Client, DEFAULT_TIMEOUT, Outcome};
 pub use config::{CLIENT_CONFIG_FILE, ClientConfig, ConfigError, OPERATOR_CREDENTIAL_FILE, Seed};
 pub use error::Error;
-pub use record::{CallMatches, FoundPage, RecordCursor, RecordFollower, TimelineEnd, TimelineScan, TurnDigest};
+pub use record::{CallMatches, FoundPage, RecordCursor, RecordFollower, TimelineEnd, TimelineScan};
 /// For the simulator's client.
 #[doc(hidden)]
 pub use retry_budget::{BudgetKey, RetryBudget};

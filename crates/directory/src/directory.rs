@@ -28,7 +28,7 @@ use crate::{
     message::{Body, CheckPurpose, Command, CredentialId, ExchangeId},
     migration::end_dry_run,
     operations::Operations,
-    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats, get_host},
+    planning::{DEFAULT_REPLICA_COUNT, MAX_REPLICA_COUNT, build_founding_map, count_founding_vats},
     pool::Pool,
     profile::{NodeProfile, ProfileAnnouncer},
     silent_nodes::SilentNodes,
@@ -415,14 +415,6 @@ impl Directory {
     pub fn get_members(&self) -> impl Iterator<Item = &Member> {
         let members = self.context.map.members().filter(|membership| membership.state != MemberState::Removed);
         members.map(|membership| &membership.member).chain(&self.seed_members)
-    }
-
-    /// Returns the members of the map that are active or draining, each with the host of its address.
-    pub fn list_hosting_members(&self) -> Vec<(NodeId, String)> {
-        let members = self.context.map.members();
-        let hosting =
-            members.filter(|membership| matches!(membership.state, MemberState::Active | MemberState::Draining));
-        hosting.map(|membership| (membership.member.id, get_host(&membership.member.peer_address).into())).collect()
     }
 
     /// Keeps `profile` in the map from now on.

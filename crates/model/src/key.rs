@@ -16,6 +16,8 @@ pub const MAX_KEY_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum KeySpace {
+    /// One permanent row for each leader that has recorded a turn: by the index of its first turn, a random number.
+    TurnEpoch = 0x00,
     /// Attempts that this timeline has prepared and not decided.
     Prepared = 0x01,
     /// Paxos acceptor state.

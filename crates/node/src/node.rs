@@ -7,7 +7,11 @@ use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest}
 use vatline_model::{
     ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, Placement,
     ProcessorScore, TimelineEvent, TimelineId, Timelines, Timestamp,
-    admin::{backup::BackupRequest, directory::CLOSED_CLUSTER_MESSAGE, record::Leadership},
+    admin::{
+        backup::BackupRequest,
+        directory::CLOSED_CLUSTER_MESSAGE,
+        record::{LeaderEnd, LeaderEnds, PositionCheck, Verification},
+    },
     client::{Request, Response, ResponseBody},
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
@@ -442,11 +446,6 @@ impl Node {
         self.directory.find_peer_archive()
     }
 
-    /// See [`Directory::list_hosting_members`]. [`Effect::UpdateMembers`] follows each change.
-    pub fn list_hosting_members(&self) -> Vec<(NodeId, String)> {
-        self.directory.list_hosting_members()
-    }
-
     /// Sets what the cluster's status says of this node's record.
     pub fn set_record_report(&mut self, report: vatline_model::admin::record::RecordReport) {
         self.directory.set_record_report(report);
@@ -474,20 +473,40 @@ impl Node {
         self.replicator.is_ready() && self.directory.is_ready()
     }
 
-    pub fn describe_leadership(&self, is_listed: impl Fn(&TimelineId) -> bool, includes_prepared: bool) -> Leadership {
+    /// Returns the ends of those of `timelines`, or else of all vats, that this node leads.
+    pub fn find_leader_ends(&mut self, cluster_id: String, timelines: Option<Vec<TimelineId>>) -> LeaderEnds {
+        let timelines = timelines.map(BTreeSet::from_iter);
+        let is_listed = |timeline: &TimelineId| timelines.as_ref().is_none_or(|listed| listed.contains(timeline));
+        let leaders = self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline));
+        let ends = leaders.filter_map(|(timeline, starts)| {
+            let starts = Vec::from_iter(starts);
+            let prepared_range = starts.iter().copied().min().zip(starts.iter().copied().max());
+            Some(LeaderEnd { prepared_range, ..self.replicator.find_leader_end(timeline)? })
+        });
         let report = self.directory.get_report();
         let (map_version, timeline_count) = (report.map_version, report.timeline_count as u32);
-        let mut leadership = Leadership { map_version, timeline_count, ..Leadership::default() };
-        for (timeline, starts) in self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline)) {
-            let Some(replica) = self.replicator.get_replica_status(timeline) else { continue };
-            leadership.led_timelines.push(timeline);
-            leadership.voters.push((timeline, replica.membership.voters().collect()));
-            let starts = if includes_prepared { starts.collect() } else { Vec::new() };
-            if let Some((earliest, latest)) = starts.iter().min().zip(starts.iter().max()) {
-                leadership.prepared_ranges.push((timeline, *earliest, *latest));
-            }
-        }
-        leadership
+        LeaderEnds { cluster_id, node: self.id, map_version, timeline_count, ends: ends.collect() }
+    }
+
+    /// See [`Replicator::verify_position`].
+    pub fn verify_position(&mut self, check: PositionCheck) -> Verification {
+        self.replicator.verify_position(check)
+    }
+
+    /// Answers an operator request as [`Transactions::respond_after_confirmations`] does.
+    pub fn respond_after_confirmations(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        request_id: u64,
+        timelines: impl Iterator<Item = TimelineId>,
+        answer: &impl serde::Serialize,
+    ) {
+        // The answer has no reference, so it needs no key.
+        let requester = Requester { connection, request_id, key_id: 0 };
+        self.call_transactions(now, |transactions, host| {
+            transactions.respond_after_confirmations(host, requester, timelines, answer);
+        });
     }
 
     pub fn get_report(&self, now: Now) -> NodeReport {

@@ -64,10 +64,6 @@ impl BootHistory {
         self.0[self.0.len() - 1].boot
     }
 
-    pub fn contains_boot(&self, boot: Boot) -> bool {
-        self.0.iter().any(|start| start.boot == boot)
-    }
-
     /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.
     pub fn is_refuted_by(&self, witness: &Witness) -> bool {
         let oldest = self.0[0].boot;

@@ -38,6 +38,7 @@ mod replicator;
 mod restore;
 mod row_cache;
 mod sync_progress;
+mod turn_epochs;
 
 pub use checkpoint_job::CheckpointJob;
 pub use config::Config;

@@ -339,6 +339,7 @@ impl ProtocolThread {
                 }
                 AdminRequest::Record(request) => {
                     let sources = Sources {
+                        now: self.dispatcher.clock.read_now(),
                         node: &mut self.dispatcher.node,
                         archiver: self.disk.archive.get_archiver(),
                         resolve_id: &|text| select_calls(&self.dispatcher.id_keys, text),

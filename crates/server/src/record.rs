@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use vatline_backup::archive::{ArchiveLookup, Archiver};
 use vatline_model::{
-    ConnectionId, ErrorCode, Failure, TimelineId, Timestamp,
-    admin::record::{CallSearch, PageRequest, RecordPage, RecordReport, RecordRequest, TurnCounts, TurnPosition},
+    ConnectionId, ErrorCode, Failure, Now, TimelineId, Timestamp,
+    admin::record::{CallSearch, PageRequest, RecordPage, RecordReport, RecordRequest, TurnPosition},
     client::{Response, ResponseBody},
 };
 use vatline_node::{HistoryRun, Node, Replicator};
@@ -44,7 +44,8 @@ pub struct RecordService {
 
 /// What a request needs from the rest of the node.
 pub struct Sources<'a> {
-    pub node: &'a Node,
+    pub now: Now,
+    pub node: &'a mut Node,
     pub archiver: Option<Archiver>,
     pub resolve_id: &'a dyn Fn(&str) -> Box<dyn CallSelector>,
 }
@@ -95,30 +96,24 @@ impl RecordService {
         request: RecordRequest,
         sources: Sources,
     ) {
-        let Sources { node, archiver, resolve_id } = sources;
+        let Sources { now, node, archiver, resolve_id } = sources;
         let replicator = node.replicator();
         let (store, class_names) = (self.store.clone(), self.class_names.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
-            RecordRequest::CountTurns { mut timelines, includes_pending, witness } => {
-                timelines.iter_mut().for_each(|timelines| timelines.sort_unstable());
-                let is_listed =
-                    |timeline: &_| timelines.as_ref().is_none_or(|listed| listed.binary_search(timeline).is_ok());
-                let mut counts: Vec<_> = if includes_pending {
-                    replicator.iter_logged_turn_counts().collect()
-                } else {
-                    replicator.iter_turn_counts().collect()
-                };
-                counts.retain(|(timeline, _)| is_listed(timeline));
-                let last_terms = replicator.iter_last_terms().filter(|(timeline, _)| is_listed(timeline)).collect();
-                let leadership = node.describe_leadership(is_listed, includes_pending);
-                let (cluster_id, earlier_witness, witness) =
-                    (self.cluster_id.clone(), witness, replicator.encode_log_witness());
-                let is_rolled_back =
-                    witness.as_ref().and(earlier_witness).and_then(|earlier| replicator.is_rolled_back(&earlier));
-                let body =
-                    build_reply(Ok(TurnCounts { cluster_id, counts, last_terms, leadership, witness, is_rolled_back }));
+            RecordRequest::ListTimelines => {
+                let body = build_reply(Ok(Vec::from_iter(replicator.iter_turn_counts().map(|(timeline, _)| timeline))));
                 self.inbox.send_input(Input::Respond(connection, Box::new(Response { request_id, body })));
+            }
+            RecordRequest::FindEnds { timelines, is_confirmed } => {
+                let reply = node.find_leader_ends(self.cluster_id.clone(), timelines);
+                let timelines = reply.ends.iter().filter(|_| is_confirmed).map(|end| end.timeline);
+                node.respond_after_confirmations(now, connection, request_id, timelines, &reply);
+            }
+            RecordRequest::VerifyPositions { checks } => {
+                let reply: Vec<_> = checks.iter().map(|check| node.verify_position(*check)).collect();
+                let timelines = checks.iter().map(|check| check.timeline);
+                node.respond_after_confirmations(now, connection, request_id, timelines, &reply);
             }
             RecordRequest::Read(request) => {
                 let (since, calls) = (request.filter.get_since(), resolve_filter_id(&request));

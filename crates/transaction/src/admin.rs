@@ -12,7 +12,7 @@ use vatline_model::{
 };
 
 use crate::{
-    Requester,
+    Host, Requester, Transactions,
     context::Context,
     executor::{Executor, Target},
     leader::{Gated, JointResponse, Leader, Leaders, list_dead_letters},
@@ -97,6 +97,25 @@ pub(crate) fn handle_admin_request(
             let target = Target { kind: InvocationKind::Inspect, reference: target, method, arguments };
             executor.start_query(context, requester, target, INSPECT_TIMEOUT);
         }
+    }
+}
+
+impl Transactions {
+    /// Responds when a majority has confirmed each leadership that this node now has among `timelines`. It writes no entry.
+    pub fn respond_after_confirmations(
+        &mut self,
+        host: &mut Host,
+        requester: Requester,
+        timelines: impl Iterator<Item = TimelineId>,
+        answer: &impl Serialize,
+    ) {
+        let response = JointResponse::new(requester, encode_answer(answer));
+        for timeline in timelines {
+            if let Some(leader) = self.leaders.get_mut(&timeline) {
+                leader.respond_after_confirmation(&mut self.services, host, response.clone());
+            }
+        }
+        response.release(&mut self.services);
     }
 }
 

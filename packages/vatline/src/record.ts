@@ -1,5 +1,8 @@
 // Follows the record of past transactions from a cursor. `docs/record.md` describes it.
 //
+// A step asks the leaders for their last turns, reads pages up to those, and then has the leaders verify the cursor and those
+// last turns. Only then does it yield the pages, so no rollback before or during the step goes unnoticed.
+//
 // A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
 // last one, or else from any node, or else from the archive.
 
@@ -9,22 +12,21 @@ import { encodeAdminRequest } from "./protocol.js";
 import type { Router } from "./router.js";
 import { sleep, waitAtMost } from "./timing.js";
 
-/** Another replica reports the same turns, so a silent node must not hold up the follower for long. */
-const COUNT_TIMEOUT_MS = 1000;
+/** A silent node loses its leaderships, so it must not hold up the other timelines for long. */
+const POLL_TIMEOUT_MS = 1000;
 /** For a node that answers pings, since asking others instead would multiply the work. A silent one is disconnected earlier. */
 const READ_TIMEOUT_MS = 60_000;
 /** Covers an election. */
-const COMMIT_TIMEOUT_MS = 3000;
+const LEADER_TIMEOUT_MS = 3000;
 /** How long the search for the end waits for leaders, and for prepared transactions to become turns. */
 const DECISION_TIMEOUT_MS = 10_000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
-/** Bounds the size of a cursor and the reads of a check. */
-const MAX_DIGEST_COUNT = 16;
-/** How long the search for the end waits for the turns of its digests. */
-const LAST_TURN_TIMEOUT_MS = 5000;
-const NANOSECONDS_PER_MILLISECOND = 1e6;
+/** How often an idle follower has a majority confirm every leader. */
+const CONFIRMATION_INTERVAL_MS = 5000;
+/** Precedes the first turn of every timeline. */
+const START_TURN_ID = "0-0000000000000000";
 
 /** An application's value in the tagged JSON of the HTTP API. A reference is `{ $ref: { timeline, object, facet? } }`. */
 export type RecordedValue = null | boolean | number | string | RecordedValue[] | { [key: string]: RecordedValue };
@@ -90,22 +92,12 @@ export interface RecordCursor {
   cluster_id?: string | null;
   /** The index of the last turn that was read in each timeline. */
   positions: Record<number, number>;
-  /** The state of each node's log when the turns were counted. Nodes that return to older data use indexes again. */
-  witnesses?: Record<number, string>;
-  /** The latest turns that `positions` cover. They reveal a rollback if no node can check its witness. */
-  digests?: TurnDigest[];
+  /** The last turn that each timeline's leader has verified. It reveals a rollback, which gives its index to another turn. */
+  epochs?: Record<number, TurnId>;
 }
 
-/** Identifies a turn and all earlier ones of its timeline. */
-interface TurnDigest {
-  timeline: number;
-  index: number;
-  clock_ms: number;
-  digest: string;
-}
-
-/** It is `unknown` if the turn is in a gap of every source. */
-type DigestVerdict = "confirmed" | "refuted" | "unknown";
+/** A turn's index, a hyphen, and the random epoch of the leadership that recorded it. */
+type TurnId = string;
 
 export interface FollowOptions {
   /** The default is the start of every timeline. */
@@ -127,36 +119,38 @@ interface Member {
   state: string;
 }
 
-/** A timeline with unread turns, and the node that has reported the most. */
-interface Backlog {
+/** Where a timeline ends, according to its leader. */
+interface LeaderEnd {
   timeline: number;
-  node: number;
-  turnCount: number;
+  leader: number;
+  term: number;
+  last_turn: TurnId;
+  pending_turn_count: number;
+  prepared_range: [earliestStart: number, latestStart: number] | null;
 }
 
-interface TurnCounts {
-  node: number;
+interface LeaderEnds {
   cluster_id: string;
-  counts: [timeline: number, turnCount: number][];
-  last_terms: [timeline: number, term: number][];
-  witness: string | null;
-  is_rolled_back: boolean | null;
-  leadership: {
-    map_version: number;
-    timeline_count: number;
-    led_timelines: number[];
-    voters: [timeline: number, nodes: number[]][];
-    prepared_ranges: [timeline: number, earliestStart: number, latestStart: number][];
-  };
+  node: number;
+  map_version: number;
+  timeline_count: number;
+  ends: LeaderEnd[];
 }
 
-interface Survey {
-  backlogs: Backlog[];
-  replies: TurnCounts[];
+interface ClusterEnds {
+  ends: Map<number, LeaderEnd>;
   /** The reply of the node with the most recent map of the cluster. */
-  newest: TurnCounts;
-  /** That of a node that is not dead and has not answered. */
+  newest: LeaderEnds;
+  /** That of an active node that has not answered. */
   error: unknown;
+}
+
+type Verification = { valid: TurnId } | "diverged" | "unknown";
+
+/** A timeline whose last turn is not that of the cursor. */
+interface Backlog extends LeaderEnd {
+  /** The node that is asked first for the next page. */
+  node: number;
 }
 
 interface Page {
@@ -187,137 +181,66 @@ function describeUnknownEnd(timeline: number, cause: string): RefusedError {
   return new RefusedError({ code: "timeline_unavailable", message: `timeline=${timeline} may have further turns: ${cause}` });
 }
 
-/**
- * A leader that was paused reports its timelines until it notices its successor. Whatever that has acknowledged is in the
- * logs of a majority. So a claim needs the terms of a majority of its voters, and none may be higher than its own.
- */
-function removeDeposedLeaders(replies: TurnCounts[]): void {
-  const termsByTimeline = new Map<number, Map<number, number>>();
-  const getTerms = (timeline: number) => termsByTimeline.get(timeline) ?? new Map<number, number>();
-  for (const { node, last_terms } of replies) {
-    for (const [timeline, term] of last_terms) termsByTimeline.set(timeline, getTerms(timeline).set(node, term));
-  }
-  for (const { node, leadership } of replies) {
-    const isStale = ([timeline, voters]: [number, number[]]) => {
-      const terms = getTerms(timeline);
-      const answerCount = voters.filter((voter) => terms.has(voter)).length;
-      return 2 * answerCount <= voters.length || terms.get(node) !== Math.max(...terms.values());
-    };
-    const stale = new Map(leadership.voters.filter(isStale));
-    leadership.led_timelines = leadership.led_timelines.filter((timeline) => !stale.has(timeline));
-    leadership.prepared_ranges = leadership.prepared_ranges.filter(([timeline]) => !stale.has(timeline));
-  }
+function describeMissingLeader(timeline: number): RefusedError {
+  return describeUnknownEnd(timeline, "no majority has confirmed a leader");
 }
 
-function countVerdicts(replies: TurnCounts[], isRolledBack: boolean): number {
-  return replies.filter((reply) => reply.is_rolled_back === isRolledBack).length;
-}
-
-/** The rollback of a single node loses no replicated turn, so it counts only if no other node can confirm its witness. */
-function refuseRollback(replies: TurnCounts[], areAllDisksChecked: boolean): void {
-  const nodeCount = countVerdicts(replies, true);
-  if (nodeCount <= Math.min(countVerdicts(replies, false), 1)) return;
-  if (nodeCount === 1 && !areAllDisksChecked) {
-    const message =
-      "one node has returned to older data than the cursor has seen, and a node that may confirm the cursor is unavailable; " +
-      "start or drain it";
-    throw new RefusedError({ code: "timeline_unavailable", message });
-  }
-  throw buildRollbackError(`node_count=${nodeCount} nodes`);
-}
-
-function buildRollbackError(nodeDescription: string): RefusedError {
+function buildRollbackError(timeline: number): RefusedError {
   const message =
-    `${nodeDescription} have returned to older data than the cursor has seen, so its positions can cover ` +
-    "other turns; start from the end without the cursor, and rebuild";
+    `timeline=${timeline} has returned to older data than the cursor has seen, so its position can cover other turns; ` +
+    "start from the end without the cursor, and rebuild";
   return new RefusedError({ code: "invalid_request", message });
 }
 
-/** Keeps the last turn of the `MAX_DIGEST_COUNT` timelines with the highest clocks, since a rollback discards the latest turns. */
-function mergeDigests(digests: TurnDigest[] | undefined, turns: RecordedTurn[]): TurnDigest[] {
-  const merged = new Map<number, TurnDigest>();
-  for (const { timeline, index, clock, digest } of turns) {
-    merged.set(timeline, { timeline, index, clock_ms: Math.floor(clock / NANOSECONDS_PER_MILLISECOND), digest });
+function parseIndex(id: TurnId): number {
+  return Number.parseInt(id);
+}
+
+function copyEpochs(cursor: RecordCursor): Record<number, TurnId> {
+  const epochs = { ...cursor.epochs };
+  // Only release 0.3.0 wrote these fields, and every turn that it has read has the epoch 0.
+  if ("witnesses" in cursor || "digests" in cursor) {
+    for (const [timeline, index] of Object.entries(cursor.positions)) epochs[Number(timeline)] ??= `${index}-0000000000000000`;
   }
-  // The sort is stable, and a clock that is ahead stays within one millisecond.
-  for (const stored of digests ?? []) if (!merged.has(stored.timeline)) merged.set(stored.timeline, stored);
-  return [...merged.values()].toSorted((first, second) => second.clock_ms - first.clock_ms).slice(0, MAX_DIGEST_COUNT);
+  return epochs;
 }
 
 export class RecordFollower {
   readonly #router: Router;
-  readonly #cursor: RecordCursor;
+  readonly #cursor: Required<RecordCursor>;
   readonly #timelines: number[] | undefined;
   #members: Member[] = [];
-  /** The node that had the most recent map in the last survey. */
+  /** The node that had the most recent map in the last poll. */
   #mapNode: number | undefined;
+  #nextConfirmationTime = 0;
 
   constructor(router: Router, { cursor, timelines }: FollowOptions) {
     this.#router = router;
-    this.#cursor = {
-      cluster_id: cursor?.cluster_id,
-      positions: { ...cursor?.positions },
-      witnesses: { ...cursor?.witnesses },
-      digests: mergeDigests(cursor?.digests, []),
-    };
+    this.#cursor = { cluster_id: cursor?.cluster_id ?? null, positions: { ...cursor?.positions }, epochs: cursor ? copyEpochs(cursor) : {} };
     this.#timelines = timelines;
   }
 
-  /** Covers every acknowledged transaction. Throws unless each timeline's leader answers, and each node that is not dead. */
+  /** Covers every acknowledged transaction. Throws unless each timeline's leader answers, and each active node. */
   async findEnd(): Promise<RecordCursor> {
-    const backlogs = await this.#findFinalBacklogs();
-    const positions = { ...this.#cursor.positions };
-    for (const { timeline, turnCount } of backlogs) positions[timeline] = turnCount;
-    return { ...this.#cursor, positions, digests: mergeDigests(this.#cursor.digests, await this.#readLastTurns(backlogs)) };
-  }
-
-  /** Returns the last turn of the `MAX_DIGEST_COUNT` longest timelines of `backlogs`, except for those that cannot be read. */
-  async #readLastTurns(backlogs: Backlog[]): Promise<RecordedTurn[]> {
-    const longest = backlogs.toSorted((first, second) => second.turnCount - first.turnCount).slice(0, MAX_DIGEST_COUNT);
-    const reads = longest.map((backlog) => this.#readPage(backlog, backlog.turnCount - 1).catch(() => undefined));
-    const pages = await Promise.all(reads.map((read) => waitAtMost(LAST_TURN_TIMEOUT_MS, read)));
-    return pages.flatMap((page) => page ?? []);
-  }
-
-  /** Returns backlogs that cover every acknowledged transaction. */
-  async #findFinalBacklogs(): Promise<Backlog[]> {
-    const loggedCounts = [...(await this.#countLoggedTurns())];
-    for (const deadline = performance.now() + COMMIT_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
-      const { backlogs } = await this.#surveyTurns(false);
-      const counts = new Map(backlogs.map(({ timeline, turnCount }) => [timeline, turnCount]));
-      const pending = loggedCounts.find(([timeline, turnCount]) => (counts.get(timeline) ?? this.#getPosition(timeline)) < turnCount);
-      if (!pending) return backlogs;
-      if (performance.now() >= deadline) throw describeUnknownEnd(pending[0], "its last ones are not known to be committed");
-    }
-  }
-
-  /** Returns the turn count in the log of each timeline's leader, once the attempts that are now prepared there have ended. */
-  async #countLoggedTurns(): Promise<Map<number, number>> {
-    const [loggedCounts, latestStarts] = [new Map<number, number>(), new Map<number, number>()];
+    const waits = new Map<number, { initial: LeaderEnd; requiredIndex?: number }>();
+    const finishedTimelines = new Set<number>();
     for (const deadline = performance.now() + DECISION_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
-      const survey = await this.#surveyTurns(true);
-      if (survey.error) throw survey.error;
-      await this.#requireMajorities(survey);
-      // A leader that has not yet noticed its successor reports the timeline too.
-      const [ledCounts, undecided] = [new Map<number, number>(), new Set<number>()];
-      for (const { counts, leadership } of survey.replies) {
-        const turnCounts = new Map(counts);
-        for (const timeline of leadership.led_timelines) {
-          ledCounts.set(timeline, Math.max(turnCounts.get(timeline) ?? 0, ledCounts.get(timeline) ?? 0));
-        }
-        for (const [timeline, earliestStart, latestStart] of leadership.prepared_ranges) {
-          if (!latestStarts.has(timeline)) latestStarts.set(timeline, latestStart);
-          if (earliestStart <= latestStarts.get(timeline)!) undecided.add(timeline);
-        }
+      const found = await this.#pollEnds(true);
+      for (const [timeline, end] of found.ends) {
+        // A later leader can lack the pending turns, and have their attempts prepared.
+        if (waits.get(timeline)?.initial.term !== end.term) waits.set(timeline, { initial: end });
+        const [wait, lastIndex] = [waits.get(timeline)!, parseIndex(end.last_turn)];
+        const isDecided = (end.prepared_range?.[0] ?? Infinity) > (wait.initial.prepared_range?.[1] ?? -Infinity);
+        if (isDecided) wait.requiredIndex ??= lastIndex + end.pending_turn_count;
+        if (lastIndex < (wait.requiredIndex ?? Infinity)) continue;
+        finishedTimelines.add(timeline);
+        if (lastIndex > 0) this.#setPosition(timeline, end.last_turn);
       }
-      for (const [timeline, turnCount] of ledCounts) {
-        if (!undecided.has(timeline) && !loggedCounts.has(timeline)) loggedCounts.set(timeline, turnCount);
-      }
-      const timeline = await this.#findUncoveredVat(survey, loggedCounts);
-      if (timeline === null) return loggedCounts;
+      const timeline = await this.#findUncoveredVat(found, finishedTimelines);
+      if (timeline === null) return found.error ? Promise.reject(found.error) : this.#cursor;
       if (performance.now() < deadline) continue;
-      const cause = undecided.has(timeline) ? "its transactions have not finished" : "no leader has answered";
-      throw describeUnknownEnd(timeline, `${cause} within timeout_ms=${DECISION_TIMEOUT_MS}`);
+      if (!found.ends.has(timeline)) throw describeMissingLeader(timeline);
+      throw describeUnknownEnd(timeline, `its transactions have not finished within timeout_ms=${DECISION_TIMEOUT_MS}`);
     }
   }
 
@@ -328,141 +251,105 @@ export class RecordFollower {
     while (!signal?.aborted && !this.#router.isClosed) {
       let turns: RecordedTurn[] = [];
       try {
-        if (backlogs.length === 0) {
-          const survey = await this.#surveyTurns(false);
-          backlogs = survey.backlogs;
-          if (backlogs.length === 0) await this.#checkCoverage(survey);
-        }
+        if (backlogs.length === 0) backlogs = await this.#findBacklogs();
         turns = await this.#readPages(backlogs);
         deadline = undefined;
       } catch (error) {
         deadline ??= performance.now() + timeoutMs;
         if (!isRetryable(error) || performance.now() > deadline) throw error;
       }
-      if (turns.length > 0) yield { turns, cursor: { ...this.#cursor, positions: { ...this.#cursor.positions } } };
+      if (turns.length > 0) yield { turns, cursor: structuredClone(this.#cursor) };
       else await sleep(Math.max(POLL_INTERVAL_MS, this.#members.length));
     }
-  }
-
-  /** Checks a cursor whose witnesses no node has checked. It is confirmed only if a matching digest covers each position. */
-  async #checkDigests(replies: TurnCounts[]): Promise<void> {
-    const { digests = [], positions } = this.#cursor;
-    const results = await Promise.allSettled(digests.map((expected) => this.#checkDigest(replies, expected)));
-    if (results.some((result) => result.status === "fulfilled" && result.value === "refuted")) throw buildRollbackError("the nodes");
-    const confirmedIndexes: Record<string, number> = {};
-    for (const [index, result] of results.entries()) {
-      if (result.status === "rejected") throw result.reason;
-      if (result.value === "confirmed") confirmedIndexes[digests[index]!.timeline] = digests[index]!.index;
-    }
-    if (Object.entries(positions).every(([timeline, position]) => (confirmedIndexes[timeline] ?? 0) >= position)) return;
-    const checkedNodes = new Set(replies.filter(({ witness }) => witness).map(({ node }) => node));
-    const absent = this.#members.find(({ id }) => this.#cursor.witnesses?.[id] && !checkedNodes.has(id));
-    if (!absent) return;
-    const message = `no node that answers can confirm the cursor, and node=${absent.id}, which may, is unavailable; start or drain it`;
-    throw new RefusedError({ code: "timeline_unavailable", message });
-  }
-
-  async #checkDigest(replies: TurnCounts[], { timeline, index, digest }: TurnDigest): Promise<DigestVerdict> {
-    const replica = replies.find(({ counts }) => counts.some(([counted, turnCount]) => counted === timeline && turnCount >= index));
-    let node = replica?.node;
-    if (node === undefined) {
-      // The log of a leader that a majority follows has every committed turn.
-      const survey = await new RecordFollower(this.#router, { timelines: [timeline] }).#surveyTurns(true).catch((error) => {
-        if (error.code !== "invalid_request" || replies.some(({ leadership }) => timeline < leadership.timeline_count)) throw error;
-      });
-      // The rollback has undone the creation of the timeline.
-      if (!survey) return "refuted";
-      node = survey.backlogs.find(({ turnCount }) => turnCount >= index)?.node;
-      if (node === undefined) {
-        if (survey.replies.some(({ leadership }) => leadership.led_timelines.includes(timeline))) return "refuted";
-        throw describeUnknownEnd(timeline, "no leader has answered");
-      }
-    }
-    const { turns, error, lastMissingIndex } = await this.#findPage({ timeline, node, turnCount: index }, index - 1);
-    if (turns[0]) return turns[0].digest === digest ? "confirmed" : "refuted";
-    if (lastMissingIndex !== undefined && !error) return "unknown";
-    throw error ?? describeUnknownEnd(timeline, `no node has returned the cursor's turn index=${index}`);
-  }
-
-  /**
-   * Replaces the witnesses, because an outdated one would be confirmed after a rollback. It keeps the others if a node
-   * reports a rollback.
-   */
-  #storeWitnesses(replies: TurnCounts[]): void {
-    if (!replies.some(({ witness }) => witness)) return;
-    const witnesses = countVerdicts(replies, true) === 0 ? {} : { ...this.#cursor.witnesses };
-    for (const { node, witness, is_rolled_back } of replies) if (witness && !is_rolled_back) witnesses[node] = witness;
-    this.#cursor.witnesses = witnesses;
   }
 
   #getPosition(timeline: number): number {
     return this.#cursor.positions[timeline] ?? 0;
   }
 
-  /** Throws unless each followed timeline has a majority among the nodes that have answered, and a leader. */
-  async #checkCoverage(survey: Survey): Promise<void> {
-    await this.#requireMajorities(survey);
-    const ledTimelines = new Set(survey.replies.flatMap(({ leadership }) => leadership.led_timelines));
-    for (;;) {
-      const timeline = await this.#findUncoveredVat(survey, ledTimelines);
-      if (timeline === null) return;
-      // A leader that only this client cannot reach still sends its turns to the nodes that answer.
-      const request = { directory: { locate: { timeline } } };
-      const hasLeader = survey.error && (await this.#askAnyNode<{ leader: number | null }>(request)).leader !== null;
-      if (!hasLeader) throw describeUnknownEnd(timeline, "no leader has answered");
-      ledTimelines.add(timeline);
-    }
+  #getVerifiedTurn(timeline: number): TurnId {
+    return this.#cursor.epochs[timeline] ?? START_TURN_ID;
   }
 
-  async #requireMajorities(survey: Survey): Promise<void> {
-    if (survey.replies.length === this.#members.length) return;
-    const nodes = survey.replies.map(({ node }) => node);
-    const timeline = await this.#findVatWithoutMajority(survey, nodes, this.#timelines);
-    if (timeline !== null) throw describeUnknownEnd(timeline, "no majority of its replicas has answered");
+  #setPosition(timeline: number, id: TurnId): void {
+    [this.#cursor.positions[timeline], this.#cursor.epochs[timeline]] = [parseIndex(id), id];
+  }
+
+  #hasUnreadTurns({ timeline, last_turn }: LeaderEnd): boolean {
+    return this.#getPosition(timeline) < parseIndex(last_turn);
+  }
+
+  /** If it finds none, it throws unless each followed timeline has a leader. */
+  async #findBacklogs(isConfirmed = false): Promise<Backlog[]> {
+    const found = await this.#pollEnds(isConfirmed);
+    const isCurrent = ({ timeline, last_turn }: LeaderEnd) =>
+      this.#getPosition(timeline) === parseIndex(last_turn) && this.#getVerifiedTurn(timeline) === last_turn;
+    const backlogs = [...found.ends.values()].filter((end) => !isCurrent(end)).map((end) => ({ ...end, node: end.leader }));
+    // Those without unread turns go first, since they may have diverged.
+    const getRank = (backlog: Backlog) => (this.#hasUnreadTurns(backlog) ? backlog.timeline : 0);
+    if (backlogs.length > 0) return backlogs.toSorted((first, second) => getRank(first) - getRank(second));
+    const timeline = await this.#findUncoveredVat(found, found.ends);
+    if (timeline !== null) throw describeMissingLeader(timeline);
+    if (isConfirmed) this.#nextConfirmationTime = performance.now() + CONFIRMATION_INTERVAL_MS;
+    return performance.now() < this.#nextConfirmationTime ? [] : this.#findBacklogs(true);
   }
 
   /** Returns a followed vat that is in use and not in `covered`. */
-  async #findUncoveredVat(survey: Survey, covered: { has(timeline: number): boolean }): Promise<number | null> {
-    const timelineCount = survey.newest.leadership.timeline_count;
-    const followed = this.#timelines ?? Array.from({ length: timelineCount - 1 }, (_, index) => index + 1);
-    const uncovered = followed.filter((timeline) => !covered.has(timeline));
-    return uncovered.length === 0 && timelineCount > 0 ? null : this.#findVatWithoutMajority(survey, [], uncovered);
-  }
-
-  #findVatWithoutMajority({ newest }: Survey, nodes: number[], timelines: number[] | undefined): Promise<number | null> {
-    return this.#askNode(newest.node, { directory: { find_vat_without_majority: { nodes, timelines } } }, COMMIT_TIMEOUT_MS);
+  async #findUncoveredVat({ newest }: ClusterEnds, covered: { has(timeline: number): boolean }): Promise<number | null> {
+    const followed = this.#timelines ?? Array.from({ length: newest.timeline_count - 1 }, (_, index) => index + 1);
+    const timelines = followed.filter((timeline) => !covered.has(timeline));
+    if (timelines.length === 0 && newest.timeline_count > 0) return null;
+    const request = { directory: { find_vat_without_majority: { nodes: [], timelines } } };
+    return timelines.find((timeline) => timeline >= newest.timeline_count) ?? this.#askNode(newest.node, request, LEADER_TIMEOUT_MS);
   }
 
   /** Reads a page of each of the first `backlogs`. A timeline that is unavailable does not hold up the others. */
   async #readPages(backlogs: Backlog[]): Promise<RecordedTurn[]> {
     const current = backlogs.splice(0, MAX_CONCURRENT_TIMELINES);
-    const results = await Promise.allSettled(current.map((backlog) => this.#readPage(backlog, this.#getPosition(backlog.timeline))));
-    const pages = results.map((result) => (result.status === "fulfilled" ? result.value : []));
-    const errors = results.flatMap((result) => (result.status === "rejected" ? [result.reason] : []));
-    const turns = pages.flat();
-    const error = errors.find((error) => !isRetryable(error)) ?? (turns.length === 0 ? errors[0] : undefined);
-    if (error) throw error;
-    const advanced = current.filter((_, index) => pages[index]!.length > 0);
-    await this.#checkSourceNodes(new Set(advanced.map(({ node }) => node)));
-    for (const { timeline, index } of turns) this.#cursor.positions[timeline] = index;
-    this.#cursor.digests = mergeDigests(this.#cursor.digests, turns);
+    const readPage = (backlog: Backlog) => (this.#hasUnreadTurns(backlog) ? this.#readPage(backlog, this.#getPosition(backlog.timeline)) : []);
+    const [pages, errors] = [new Map<Backlog, RecordedTurn[]>(), new Map<Backlog, unknown>()];
+    for (const [index, result] of (await Promise.allSettled(current.map(readPage))).entries()) {
+      if (result.status === "fulfilled") pages.set(current[index]!, result.value);
+      else if (isRetryable(result.reason)) errors.set(current[index]!, result.reason);
+      else throw result.reason;
+    }
+    const verifiedTurns = await this.#verifyPages(pages);
+    for (const backlog of pages.keys()) {
+      const verifiedTurn = verifiedTurns.get(backlog.timeline);
+      if (verifiedTurn) {
+        this.#setPosition(backlog.timeline, verifiedTurn);
+        if (this.#hasUnreadTurns(backlog)) backlogs.push(backlog);
+      } else {
+        pages.delete(backlog);
+        errors.set(backlog, describeMissingLeader(backlog.timeline));
+      }
+    }
+    const turns = [...pages.values()].flat();
+    if (turns.length === 0 && errors.size > 0) throw errors.values().next().value;
     // These go first, so that busier timelines do not starve them.
-    backlogs.unshift(...current.filter((_, index) => isOverloaded((results[index] as PromiseRejectedResult).reason)));
-    backlogs.push(...advanced.filter(({ timeline, turnCount }) => this.#getPosition(timeline) < turnCount));
+    backlogs.unshift(...current.filter((backlog) => isOverloaded(errors.get(backlog))));
     return turns;
   }
 
-  /** Throws if a rollback since the last survey has invalidated the cursor, which the pages of `nodes` are about to advance. */
-  async #checkSourceNodes(nodes: Set<number>): Promise<void> {
-    const { witnesses = {} } = this.#cursor;
-    const confirmWitness = async (node: number) => {
-      const request = { record: { count_turns: { timelines: [], witness: witnesses[node] } } };
-      const reply = await this.#askNode<TurnCounts>(node, request, COUNT_TIMEOUT_MS).catch(() => undefined);
-      return reply?.is_rolled_back === false;
+  /** Returns, by timeline, the id of the turn at which each page ends, except where no leader has verified it. */
+  async #verifyPages(pages: Map<Backlog, RecordedTurn[]>): Promise<Map<number, TurnId>> {
+    const verifiedTurns = new Map<number, TurnId>();
+    const askLeader = async (node: number) => {
+      const checks = [...pages]
+        .filter(([{ leader }]) => leader === node)
+        .map(([{ timeline, last_turn }, turns]) => {
+          const index = turns.at(-1)?.index ?? this.#getPosition(timeline);
+          return { timeline, verified_turn: this.#getVerifiedTurn(timeline), last_turn, index };
+        });
+      const reply = this.#askNode<Verification[]>(node, { record: { verify_positions: { checks } } }, LEADER_TIMEOUT_MS);
+      const verifications = await reply.catch((error) => (isRetryable(error) ? [] : Promise.reject(error)));
+      for (const [index, verification] of verifications.entries()) {
+        if (verification === "diverged") throw buildRollbackError(checks[index]!.timeline);
+        if (verification !== "unknown") verifiedTurns.set(checks[index]!.timeline, verification.valid);
+      }
     };
-    if (Object.keys(witnesses).length === 0 || (await Promise.all([...nodes].map(confirmWitness))).every(Boolean)) return;
-    // The pages can precede a rollback too, so this follower must keep its witnesses.
-    await new RecordFollower(this.#router, { cursor: this.#cursor, timelines: this.#timelines }).#surveyTurns(false);
+    await Promise.all([...new Set([...pages.keys()].map(({ leader }) => leader))].map(askLeader));
+    return verifiedTurns;
   }
 
   async #readPage(backlog: Backlog, position: number): Promise<RecordedTurn[]> {
@@ -480,8 +367,8 @@ export class RecordFollower {
   async #findPage(backlog: Backlog, position: number): Promise<FoundPage> {
     const { timeline } = backlog;
     const from_index = position + 1;
-    // The cursor's witnesses cover only the turns that were counted.
-    const limit = Math.min(PAGE_TURN_COUNT, backlog.turnCount - position);
+    // The verification covers only the turns up to `last_turn`.
+    const limit = Math.min(PAGE_TURN_COUNT, parseIndex(backlog.last_turn) - position);
     const request = { timeline, from_index, limit, includes_archive: true };
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
@@ -538,13 +425,14 @@ export class RecordFollower {
     return page;
   }
 
-  async #surveyTurns(includesPending: boolean): Promise<Survey> {
+  /** Asks every node for the timelines that it leads. Unless `isConfirmed`, the ends can be those of deposed leaders. */
+  async #pollEnds(isConfirmed: boolean): Promise<ClusterEnds> {
     type Membership = { member: { id: number; client_address: string }; state: string };
     const [mapNode, listRequest] = [this.#mapNode, { directory: "list_members" }];
     const listMembers = () => this.#askAnyNode<Membership[]>(listRequest);
     const members = await (mapNode === undefined
       ? listMembers()
-      : this.#askNode<Membership[]>(mapNode, listRequest, COUNT_TIMEOUT_MS).catch(listMembers));
+      : this.#askNode<Membership[]>(mapNode, listRequest, POLL_TIMEOUT_MS).catch(listMembers));
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
     if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
     for (const { member } of members) {
@@ -553,52 +441,33 @@ export class RecordFollower {
       if (connection && !connection.isReady) connection.address = member.client_address;
     }
 
-    const backlogs = new Map<number, Backlog>();
-    const replies: TurnCounts[] = [];
-    const countTurns = async ({ id: node }: Member) => {
-      const request = { timelines: this.#timelines, includes_pending: includesPending, witness: this.#cursor.witnesses?.[node] };
-      const reply = await this.#askNode<TurnCounts>(node, { record: { count_turns: request } }, COUNT_TIMEOUT_MS);
-      const { cluster_id, counts } = reply;
-      if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
-        const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
-        throw new RefusedError({ code: "invalid_request", message });
-      }
-      replies.push({ ...reply, node });
-      for (const [timeline, turnCount] of counts) {
-        const known = backlogs.get(timeline) ?? { node, turnCount: this.#getPosition(timeline) };
-        // The second criterion spreads the reads over the replicas.
-        const preference = turnCount - known.turnCount || (node ^ timeline) - (known.node ^ timeline);
-        if (preference > 0) backlogs.set(timeline, { timeline, node, turnCount });
-      }
-    };
-    const failures = (await Promise.allSettled(this.#members.map(countTurns))).flatMap((result, index) =>
+    const request = { record: { find_ends: { timelines: this.#timelines, is_confirmed: isConfirmed } } };
+    const results = await Promise.allSettled(this.#members.map(({ id }) => this.#askNode<LeaderEnds>(id, request, POLL_TIMEOUT_MS)));
+    const replies = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
+    const failures = results.flatMap((result, index) =>
       result.status === "rejected" ? [{ reason: result.reason, state: this.#members[index]!.state }] : [],
     );
-    if (failures.length === this.#members.length) {
-      throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
-    }
-    const areAllDisksChecked = failures.length === 0 && replies.every(({ witness }) => witness);
-    refuseRollback(replies, areAllDisksChecked);
-    const hasWitnesses = Object.keys(this.#cursor.witnesses ?? {}).length > 0;
-    const isUnchecked = hasWitnesses && countVerdicts(replies, false) === 0;
-    if (isUnchecked) await this.#checkDigests(replies);
-    if (isUnchecked || backlogs.size > 0) this.#storeWitnesses(replies);
-    removeDeposedLeaders(replies);
-    const newest = replies.toSorted((first, second) => second.leadership.map_version - first.leadership.map_version)[0]!;
+    const newest = replies.toSorted((first, second) => second.map_version - first.map_version)[0];
+    if (!newest) throw (failures.find(({ reason }) => !isRetryable(reason)) ?? failures[0]!).reason;
     this.#mapNode = newest.node;
-    const unknownTimeline = this.#timelines?.find((timeline) => timeline >= newest.leadership.timeline_count);
-    if (unknownTimeline !== undefined) {
-      // The map can be stale, so only the directory can confirm the absence.
-      await this.#askNode(newest.node, { directory: { locate: { timeline: unknownTimeline } } }, COUNT_TIMEOUT_MS).catch((error) => {
-        if (!isRetryable(error)) throw error;
-      });
+    await this.#checkCluster(newest);
+    // A leader that has not yet noticed its successor reports the timeline too.
+    const ends = replies.flatMap((reply) => reply.ends).toSorted((first, second) => first.term - second.term);
+    return { ends: new Map(ends.map((end) => [end.timeline, end])), newest, error: failures.find(({ state }) => state === "active")?.reason };
+  }
+
+  /** Throws if the cursor is from another cluster, or if a followed timeline does not exist. */
+  async #checkCluster({ cluster_id, node, timeline_count }: LeaderEnds): Promise<void> {
+    if ((this.#cursor.cluster_id ??= cluster_id) !== cluster_id) {
+      const message = `the cursor belongs to cluster_id=${this.#cursor.cluster_id}, and this is cluster_id=${cluster_id}`;
+      throw new RefusedError({ code: "invalid_request", message });
     }
-    return {
-      backlogs: [...backlogs.values()].toSorted((first, second) => first.timeline - second.timeline),
-      replies,
-      newest,
-      error: failures.find(({ state }) => state !== "dead")?.reason,
-    };
+    const timeline = (this.#timelines ?? Object.keys(this.#cursor.epochs).map(Number)).find((id) => id >= timeline_count);
+    if (timeline === undefined) return;
+    // The map can be stale, so only the directory can confirm the absence.
+    await this.#askNode(node, { directory: { locate: { timeline } } }, POLL_TIMEOUT_MS).catch((error) => {
+      if (!isRetryable(error)) throw !this.#timelines && error.code === "invalid_request" ? buildRollbackError(timeline) : error;
+    });
   }
 
   /** Tries one node after another, until one answers or the router offers no further one. */
@@ -607,7 +476,7 @@ export class RecordFollower {
     for (;;) {
       const { node } = this.#router.chooseConnection();
       try {
-        return await this.#askNode<Reply>(node, request, COUNT_TIMEOUT_MS);
+        return await this.#askNode<Reply>(node, request, POLL_TIMEOUT_MS);
       } catch (error) {
         if (!isRetryable(error) || failedNodes.has(node)) throw error;
         failedNodes.add(node);

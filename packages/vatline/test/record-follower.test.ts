@@ -5,13 +5,17 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Response } from "../dist/protocol.js";
-import { RecordFollower } from "../dist/record.js";
+import { RecordFollower, type RecordCursor } from "../dist/record.js";
 import type { Router } from "../dist/router.js";
 
 const NODES = [1, 2, 3];
 const TURN = { timeline: 1, index: 1 };
 
 type Handler = (node: number, type: string) => Response | Promise<Response>;
+
+function formatTurnId(index: number): string {
+  return `${index}-0000000000000000`;
+}
 
 function createReply(document: unknown): Response {
   return { type: "admin", json: JSON.stringify(document) };
@@ -22,22 +26,21 @@ function createRefusal(code: "overloaded" | "timeline_unavailable"): Response {
 }
 
 /** Timeline 1 has one committed turn and the leader 2, unless `getState` differs. `handleRead` answers the requests for pages. */
-function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0, getState = () => ({})): RecordFollower {
+function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount = 0, getState = () => ({}), cursor?: RecordCursor): RecordFollower {
   const exchange = async (node: number, body: Buffer) => {
     const { directory, record } = JSON.parse(body.subarray(body.indexOf('{"')).toString());
     if (directory === "list_members") {
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
     }
     if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
-    if (record.count_turns) {
-      const state = { leader: 2, turnCount: 1, isPrepared: false, followerTerm: 1, ...getState() };
-      const turnCount = state.turnCount + (record.count_turns.includes_pending ? pendingTurnCount : 0);
-      const led_timelines = node === state.leader ? [1] : [];
-      const prepared_ranges = node === state.leader && state.isPrepared ? [[1, 7, 7]] : [];
-      const voters = led_timelines.map((timeline) => [timeline, NODES]);
-      const leadership = { map_version: 1, timeline_count: 2, led_timelines, voters, prepared_ranges };
-      const last_terms = [[1, node === state.leader ? 1 : state.followerTerm]].filter(([, term]) => term);
-      return createReply({ cluster_id: "mock", counts: [[1, turnCount]], last_terms, leadership });
+    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, ...getState() };
+    const isLeader = node === state.leader;
+    if (isLeader && state.isDeposed && (record.verify_positions || record.find_ends?.is_confirmed)) return createRefusal("timeline_unavailable");
+    if (record.verify_positions) return createReply([{ valid: formatTurnId(record.verify_positions.checks[0].index) }]);
+    if (record.find_ends) {
+      const progress = { pending_turn_count: pendingTurnCount, prepared_range: state.isPrepared ? [7, 7] : null };
+      const ends = isLeader ? [{ timeline: 1, leader: node, term: 1, last_turn: formatTurnId(state.turnCount), ...progress }] : [];
+      return createReply({ cluster_id: "mock", node, map_version: 1, timeline_count: 2, ends });
     }
     return handleRead(node, Object.keys(record)[0]!);
   };
@@ -48,7 +51,7 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
   let choiceCount = 0;
   const connectToNode = async ({ node }: { node: number }) => node !== deadNode;
   const router = { getConnection, connectToNode, chooseConnection: () => getConnection(NODES[choiceCount++ % NODES.length]!) };
-  return new RecordFollower(router as unknown as Router, {});
+  return new RecordFollower(router as unknown as Router, { cursor });
 }
 
 async function assertReadsTurn(handleRead: Handler): Promise<void> {
@@ -98,17 +101,20 @@ test("the end follows the turn of a prepared transaction", async () => {
 test("a follower fails if all nodes answer and none leads a timeline", async () => {
   const getState = () => ({ leader: undefined, turnCount: 0 });
   const follower = createFollower(() => assert.fail("no page is needed"), undefined, 0, getState);
-  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
+  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no majority has confirmed a leader/ });
 });
 
-test("a follower fails if only a deposed leader answers", async () => {
-  const getState = () => ({ followerTerm: 2, turnCount: 0 });
-  const follower = createFollower(() => assert.fail("no page is needed"), 3, 0, getState);
-  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
+test("a deposed leader neither ends the record nor verifies a page", async () => {
+  for (const turnCount of [0, 1]) {
+    const getState = () => ({ isDeposed: true, turnCount });
+    const follower = createFollower(() => createReply({ turns: [TURN] }), 3, 0, getState);
+    await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no majority has confirmed a leader/ });
+  }
 });
 
-test("a follower fails if only a leader and a node without its replica answer", async () => {
-  const getState = () => ({ followerTerm: undefined, turnCount: 0 });
-  const follower = createFollower(() => assert.fail("no page is needed"), 3, 0, getState);
-  await assert.rejects(follower.readBatches(0, AbortSignal.timeout(20_000)).next(), { message: /no leader has answered/ });
+test("a cursor of release 0.3.0 gets epochs, and loses its witnesses", async () => {
+  const cursor = { positions: { 1: 1 }, witnesses: { 1: "AA==" }, digests: [] };
+  const [handleRead, getState] = [() => createReply({ turns: [{ ...TURN, index: 2 }] }), () => ({ turnCount: 2 })];
+  const { value } = await createFollower(handleRead, undefined, 0, getState, cursor).readBatches(0, undefined).next();
+  assert.deepEqual(value?.cursor, { cluster_id: "mock", positions: { 1: 2 }, epochs: { 1: formatTurnId(2) } });
 });

@@ -146,22 +146,23 @@ test("a follower gets the whole of a turn that exceeds a frame, and the example 
   assert.equal(worker.exitCode, null);
 });
 
-function copyDirectories(sourceName: string, destinationName: string, startedNodes = ["1", "2", "3"]): void {
+function copyDirectories(sourceName: string, destinationName: string): void {
   runVatline("cluster", "stop");
   for (const node of ["1", "2", "3"]) {
     const getPath = (name: string) => join(clusterDirectory, "nodes", node, name);
     rmSync(getPath(destinationName), { recursive: true, force: true });
     cpSync(getPath(sourceName), getPath(destinationName), { recursive: true });
   }
-  if (startedNodes.length === 3) runVatline("cluster", "start");
-  else for (const node of startedNodes) runVatline("cluster", "start", "--node", node);
+  if (destinationName !== "data") return void runVatline("cluster", "start");
+  assert.throws(() => runVatline("cluster", "start"), /accept-rollback/);
+  runVatline("node", "accept-rollback");
 }
 
 async function waitForEndCursor(): Promise<RecordCursor> {
   for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
-    assert.ok(Date.now() < deadline, "findRecordEnd has returned no cursor with digests");
+    assert.ok(Date.now() < deadline, "findRecordEnd has returned no cursor");
     const cursor = await client.findRecordEnd().catch(() => undefined);
-    if (cursor?.digests?.length) return cursor;
+    if (cursor) return cursor;
   }
 }
 
@@ -192,36 +193,20 @@ test("a rollback of all nodes invalidates only later cursors", async () => {
   const earlyCursor = await followNewTrack("Kept");
   copyDirectories("data", "copy");
   const lateCursor = await followNewTrack("Discarded", earlyCursor);
-  // No member has this id, as after the removal of the nodes that issued the witnesses.
-  const witnesses = { 9: "AA==" };
   const endCursor = await waitForEndCursor();
   copyDirectories("copy", "data");
   const refusal = { code: "invalid_request", message: /older data/ };
-  await assert.rejects(client.followRecord({ cursor: { ...lateCursor, witnesses }, signal: AbortSignal.timeout(60_000) }).next(), refusal);
-  await assert.rejects(followNewTrack("Refused", lateCursor), refusal);
-  for (const cursor of [lateCursor, endCursor]) await assert.rejects(followNewTrack("Refuted", { ...cursor, witnesses }), refusal);
-  await followNewTrack("Confirmed", { ...earlyCursor, witnesses });
-  const acceptedCursor = await followNewTrack("Accepted", earlyCursor);
+  await assert.rejects(client.followRecord({ cursor: lateCursor, signal: AbortSignal.timeout(60_000) }).next(), refusal);
+  // Release 0.3.0 wrote witnesses, and cannot have read a turn that has an epoch.
+  const legacyCursor = { positions: earlyCursor.positions, witnesses: { 1: "AA==" } };
+  for (const cursor of [lateCursor, endCursor, legacyCursor]) await assert.rejects(followNewTrack("Refused", cursor), refusal);
+  await followNewTrack("Adopted", { positions: earlyCursor.positions });
 
-  // Node 3 misses the later turns, so only node 2 can tell whether node 1 alone has returned to older data.
-  copyDirectories("data", "copy", ["1", "2"]);
-  const cursor = await followNewTrack("Missed", acceptedCursor);
-  copyDirectories("copy", "data");
-  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8");
-  const follower = new Client(await loadClientConfig(clusterDirectory), { operatorCredential, timeoutMs: 2000 });
+  runVatline("cluster", "stop", "--node", "2");
   try {
-    await shop.addTrack("First");
-    await shop.addTrack("Second");
-    const uncoveredCursor = { ...cursor, witnesses: { 2: "AA==" }, digests: acceptedCursor.digests };
-    for (const node of ["2", "3"]) {
-      runVatline("cluster", "stop", "--node", node);
-      for (const start of [cursor, uncoveredCursor]) {
-        const batches = follower.followRecord({ cursor: start, signal: AbortSignal.timeout(30_000) });
-        await assert.rejects(batches.next(), { code: "timeline_unavailable" });
-      }
-    }
+    await followNewTrack("Accepted", earlyCursor);
+    await assert.rejects(followNewTrack("Refused", lateCursor), refusal);
   } finally {
-    await follower.close();
     runVatline("cluster", "start");
   }
 });

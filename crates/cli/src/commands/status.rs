@@ -57,6 +57,13 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         super::migration::describe_state(status.migration_state),
     ))?;
 
+    if status.record.is_archive_failing {
+        print_line(
+            "Archive           uploads fail, so turns stay in the spools; `vatline archive init` initializes a new archive \
+             or checks its volume, and the nodes' logs name the cause",
+        )?;
+    }
+
     if status.is_closed {
         print_line(format!("\nwarning: {CLOSED_CLUSTER_MESSAGE}"))?;
     }

@@ -7,6 +7,7 @@ use vatline_client::{Client, ClientConfig};
 
 use crate::{
     backup::restore_cluster,
+    disk_state::start_and_accept_rollback,
     harness::{TestCluster, wait_until},
     record::send_operator_request,
 };
@@ -31,6 +32,12 @@ fn copy_directories(cluster: &TestCluster, nodes: &[u32], source_name: &str, des
     cluster.run(&["cluster", "start"]);
 }
 
+/// Returns all `node_count` nodes to their copies.
+fn roll_back_cluster(cluster: &TestCluster, node_count: u32) {
+    stop_and_copy_directories(cluster, &Vec::from_iter(1..=node_count), "copy", "data");
+    start_and_accept_rollback(cluster);
+}
+
 fn stop_and_copy_directories(cluster: &TestCluster, nodes: &[u32], source_name: &str, destination_name: &str) {
     cluster.run(&["cluster", "stop"]);
     for node in nodes {
@@ -38,12 +45,6 @@ fn stop_and_copy_directories(cluster: &TestCluster, nodes: &[u32], source_name: 
         _ = fs::remove_dir_all(&paths[1]);
         assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
     }
-}
-
-/// Starts `node` without its peers, and waits for the end of its disk check.
-fn start_node(cluster: &TestCluster, node: u64) {
-    cluster.run(&["cluster", "start", "--node", &node.to_string()]);
-    wait_until(|| cluster.send_http(node, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
 }
 
 /// Follows the record from `cursor` up to a call with the argument `amount`, and returns the cursor after it.
@@ -71,7 +72,7 @@ fn a_rollback_of_all_nodes_invalidates_only_later_cursors() {
     copy_directories(&cluster, &[1, 2, 3], "data", "copy");
     cluster.run(&["call", &account, "deposit", "1"]);
     let late_cursors = [follow_to_deposit(&cluster, early_cursor.clone(), 1), find_end(&cluster)];
-    copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+    roll_back_cluster(&cluster, 3);
     // The timeline has fewer turns than the cursors cover, then as many, and then more.
     for amount in ["2", "3", "4"] {
         late_cursors.iter().for_each(|cursor| assert_refusal(&cluster, cursor, "older data"));
@@ -106,142 +107,119 @@ fn one_old_disk_refuses_no_cursor_while_its_peers_are_down() {
     let cluster = TestCluster::start(3);
     cluster.deploy_bank();
     copy_directories(&cluster, &[1], "data", "copy");
-    wait_until(|| find_end(&cluster)["witnesses"]["1"].is_string());
+    cluster.open_account(70);
     let request = json!({"cursor": find_end(&cluster)}).to_string();
     stop_and_copy_directories(&cluster, &[1], "copy", "data");
-    start_node(&cluster, 1);
+    cluster.run(&["cluster", "start", "--node", "1"]);
+    wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok());
     let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &request);
     assert_eq!(status, 503, "{reply}");
 }
 
 #[test]
 fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
-    for (has_empty_disk, is_simultaneous) in [(false, false), (true, false), (true, true)] {
-        let cluster = TestCluster::start(3);
-        cluster.deploy_bank();
-        let account = cluster.open_account(70);
-        let early_cursor = find_end(&cluster);
-        stop_and_copy_directories(&cluster, &[1, 2, 3], "data", "copy");
-        (1..=if has_empty_disk { 3 } else { 2 }).for_each(|node| start_node(&cluster, node));
-        wait_until(|| {
-            send_operator_request(&cluster, "POST /v1/record", &json!({"cursor": early_cursor}).to_string()).0 == 200
-        });
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    copy_directories(&cluster, &[1, 2, 3], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1"]);
+    let cursor = find_end(&cluster);
+    roll_back_cluster(&cluster, 3);
+    cluster.run(&["call", &account, "deposit", "2"]);
+    replace_disk(&cluster, 3);
+    cluster.run(&["cluster", "stop", "--node", "2"]);
+    assert_refusal(&cluster, &cursor, "older data");
+}
+
+fn replace_disk(cluster: &TestCluster, node: u32) {
+    let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
+    wait_until(is_replicated);
+    cluster.run(&["cluster", "stop", "--node", &node.to_string()]);
+    fs::remove_dir_all(cluster.path.join(format!("nodes/{node}/data"))).unwrap();
+    cluster.run(&["cluster", "start"]);
+    wait_until(is_replicated);
+}
+
+/// Nothing on the disk remains that could reveal the rollback, or vary the next epoch.
+#[test]
+fn a_rollback_of_a_whole_machine_gives_the_same_index_another_epoch() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let cursors = [["nodes", "snapshot"], ["snapshot", "nodes"]].map(|names| {
+        cluster.run(&["cluster", "stop"]);
+        let paths = names.map(|name| cluster.path.join(name));
+        _ = fs::remove_dir_all(&paths[1]);
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+        cluster.run(&["cluster", "start"]);
         cluster.run(&["call", &account, "deposit", "1"]);
-        let request = json!({"cursor": follow_to_deposit(&cluster, early_cursor, 1)}).to_string();
-        stop_and_copy_directories(&cluster, &[1, 2, 3], "copy", "data");
-        if is_simultaneous {
-            fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
-            (1..=3).for_each(|node| start_node(&cluster, node));
-        } else {
-            cluster.run(&["cluster", "start"]);
-        }
-        if has_empty_disk && !is_simultaneous {
-            // Copies that have not caught up cast no vote beside an empty disk.
-            let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
-            wait_until(is_replicated);
-            cluster.run(&["cluster", "stop", "--node", "3"]);
-            fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
-            start_node(&cluster, 3);
-            wait_until(is_replicated);
-        }
-        cluster.run(&["cluster", "stop", "--node", "2"]);
-        wait_until(|| {
-            let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &request);
-            assert_eq!(status, 503, "has_empty_disk={has_empty_disk}: {reply}");
-            reply.to_string().contains("older data")
-        });
-    }
+        find_end(&cluster)
+    });
+    assert_eq!(cursors[0]["positions"], cursors[1]["positions"]);
+    assert_refusal(&cluster, &cursors[0], "older data");
 }
 
 #[test]
-fn a_follower_of_one_vat_detects_a_rollback_that_undoes_its_move() {
+fn a_follower_of_many_vats_detects_a_rollback_after_a_drain_of_the_nodes_that_it_has_read() {
     let cluster = TestCluster::start(6);
     cluster.deploy_bank();
-    let account = cluster.open_account(70);
-    let timeline = cluster.run_json(&["locate", &account])["timeline"].take();
-    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1,2,3"]);
+    let accounts = [(); 17].map(|()| cluster.open_account(70));
+    let timelines = accounts.each_ref().map(|account| cluster.run_json(&["locate", account])["timeline"].take());
+    cluster.run(&["timeline", "move", &timelines[0].to_string(), "--to", "1,2,3"]);
     copy_directories(&cluster, &[1, 2, 3, 4, 5, 6], "data", "copy");
-    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "4,5,6"]);
-    cluster.run(&["call", &account, "deposit", "1"]);
-    let cursor = read_record(&cluster, json!({"timelines": [timeline], "wait_ms": 5000})).1["cursor"].take();
-    copy_directories(&cluster, &[1, 2, 3, 4, 5, 6], "copy", "data");
-    cluster.run(&["call", &account, "deposit", "2"]);
-    let (status, reply) = read_record(&cluster, json!({"timelines": [timeline], "cursor": cursor}));
-    assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
-}
-
-/// Returns requests with a cursor that has read `timeline` and one that has skipped it. Only `node` can check their witnesses.
-fn build_requests_with_one_witness(cluster: &TestCluster, timeline: &Json, node: &str) -> [Json; 2] {
-    let mut cursors = [Json::Null, Json::Null];
-    wait_until(|| {
-        cursors = [true, false].map(|skips| {
-            read_record(cluster, json!({"timelines": [timeline], "skip_to_end": skips})).1["cursor"].take()
-        });
-        cursors[0]["positions"] == cursors[1]["positions"]
-            && cursors.iter().all(|cursor| cursor["witnesses"][node].is_string() && cursor["digests"][0].is_object())
-    });
-    cursors.map(|mut cursor| {
-        cursor["witnesses"] = json!({node: cursor["witnesses"][node]});
-        json!({"timelines": [timeline], "cursor": cursor})
-    })
-}
-
-fn assert_next_deposit(cluster: &TestCluster, request: &Json, amount: u64) {
-    wait_until(|| {
-        let (status, reply) = read_record(cluster, request.clone());
-        assert_eq!(status, 200, "{reply}");
-        reply["turns"].get(0).inspect(|turn| assert_eq!(turn["arguments"], json!([amount]))).is_some()
-    });
+    cluster.run(&["timeline", "move", &timelines[0].to_string(), "--to", "4,5,6"]);
+    cluster.run(&["call", &accounts[0], "deposit", "1"]);
+    let cursor = find_end(&cluster);
+    roll_back_cluster(&cluster, 6);
+    (0..2).for_each(|_| drop(cluster.run(&["call", &accounts[0], "deposit", "2"])));
+    for drained_nodes in [&[][..], &["4", "5", "6"]] {
+        drained_nodes.iter().for_each(|node| drop(cluster.run(&["node", "drain", node])));
+        for timelines in [json!(timelines[..1]), json!(timelines), Json::Null] {
+            let (status, reply) = read_record(&cluster, json!({"timelines": timelines, "cursor": cursor}));
+            assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
+        }
+    }
 }
 
 #[test]
-fn digests_check_a_cursor_without_the_nodes_of_its_witnesses() {
-    let cluster = TestCluster::start(4);
+fn a_valid_cursor_needs_neither_its_last_turn_nor_an_unrelated_node() {
+    let cluster = TestCluster::start(5);
+    cluster.restart_with_setting(5, "record.max_bytes = 0\nstorage.checkpoint_interval = '100ms'");
     cluster.deploy_bank();
     let account = cluster.open_account(70);
-    let timeline = cluster.run_json(&["locate", &account])["timeline"].take();
-    cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "2,3,4"]);
-    let early_requests = build_requests_with_one_witness(&cluster, &timeline, "4");
-    copy_directories(&cluster, &[1, 2, 3, 4], "data", "copy");
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    cluster.run(&["timeline", "move", &timeline, "--to", "1,2,3"]);
     cluster.run(&["call", &account, "deposit", "1"]);
-    let mut late_requests = build_requests_with_one_witness(&cluster, &timeline, "4").to_vec();
+    let cursor = find_end(&cluster);
+    cluster.restart_until(|| cluster.run(&["timeline", "turns", &timeline]).is_empty());
+    (1..=3).for_each(|node| replace_disk(&cluster, node));
+    cluster.run(&["cluster", "stop", "--node", "5"]);
+    cluster.run(&["call", &account, "deposit", "2"]);
+    follow_to_deposit(&cluster, cursor, 2);
+}
+
+#[test]
+fn a_cursor_without_epochs_gets_them_at_its_first_use() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    let end = find_end(&cluster);
+    let cursor = json!({"positions": end["positions"]});
+    assert_eq!(read_record(&cluster, json!({"cursor": cursor})), (200, json!({"turns": [], "cursor": end})));
+    assert_refusal(&cluster, &json!({"positions": {&timeline: 9000}}), "older data");
+    // Release 0.3.0 cannot have read these turns, so it has read others with the same indexes.
+    assert_refusal(&cluster, &json!({"positions": end["positions"], "witnesses": {"1": "AA=="}}), "older data");
     // This stands for a cursor that has read a timeline whose creation is rolled back.
-    late_requests.push(late_requests[0].clone());
-    late_requests[2]["cursor"]["digests"][0]["timeline"] = json!(9000);
-    copy_directories(&cluster, &[1, 2, 3, 4], "copy", "data");
-    cluster.run(&["cluster", "stop", "--node", "4"]);
-    let assert_late_refusals = || {
-        for request in &late_requests {
-            let (status, reply) = read_record(&cluster, request.clone());
-            assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
-        }
-    };
-    // The timeline has fewer turns than the late cursors cover, then as many, and after the loop more.
-    for amount in ["2", "3"] {
-        assert_late_refusals();
-        cluster.run(&["call", &account, "deposit", amount]);
-    }
-    early_requests.iter().for_each(|request| assert_next_deposit(&cluster, request, 2));
+    assert_refusal(&cluster, &json!({"positions": {"9000": 1}, "epochs": {"9000": "1-5f"}}), "older data");
+    assert_refusal(&cluster, &json!({"epochs": {"1": "5f"}}), "must be a decimal index");
 
-    // A cursor of more than 16 timelines has positions without a digest.
-    let mut uncovered_request = early_requests[0].clone();
-    uncovered_request["cursor"]["positions"]["9000"] = json!(1);
-    wait_until(|| {
-        let (status, reply) = send_operator_request(&cluster, "POST /v1/record", &uncovered_request.to_string());
-        assert_eq!(status, 503, "{reply}");
-        reply.to_string().contains("node=4, which may, is unavailable; start or drain it")
-    });
-
-    let assert_verdicts = || {
-        assert_late_refusals();
-        early_requests.iter().chain([&uncovered_request]).for_each(|request| assert_next_deposit(&cluster, request, 2));
-    };
-    fs::remove_dir_all(cluster.path.join("nodes/4/data")).unwrap();
-    start_node(&cluster, 4);
-    assert_verdicts();
-    cluster.run(&["cluster", "stop", "--node", "4"]);
-    cluster.run(&["node", "drain", "4", "--discard-record"]);
-    assert_verdicts();
+    // An application skips a turn by changing only its position.
+    ["1", "2"].iter().for_each(|amount| drop(cluster.run(&["call", &account, "deposit", amount])));
+    let mut cursor = end;
+    cursor["positions"][&timeline] = json!(cursor["positions"][&timeline].as_u64().unwrap() + 1);
+    let (_, reply) = read_record(&cluster, json!({"cursor": cursor, "wait_ms": 60_000}));
+    assert_eq!(reply["turns"][0]["arguments"], json!([2]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -261,7 +239,7 @@ async fn a_follower_does_not_continue_its_backlog_after_a_rollback() {
     let client = Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap();
     let mut follower = client.follow_record(cursor, Some(vec![timeline]));
     assert_eq!(follower.read_turns(1, WAIT_TIME).await.unwrap().len(), 1);
-    copy_directories(&cluster, &[1, 2, 3], "copy", "data");
+    roll_back_cluster(&cluster, 3);
     commit_deposits("2");
     let error = follower.read_turns(1, WAIT_TIME).await.unwrap_err();
     assert!(!error.is_retryable() && error.to_string().contains("older data"), "{error}");

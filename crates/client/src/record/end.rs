@@ -1,32 +1,31 @@
-//! Establishes that a reader has reached the end of the record. One replica cannot show that: it may be cut off, and a
-//! transaction is acknowledged while its timelines have only prepared it.
+//! Asks leaders where their timelines end. Another replica cannot tell: it may be cut off, and a transaction is acknowledged
+//! while its timelines have only prepared it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use tokio::time::{Instant, sleep, timeout};
+use futures_util::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location},
-        record::{LogWitness, PageRequest, RecordPage, RecordRequest},
-        transaction::{PreparedRange, TransactionRequest},
+        directory::{DirectoryRequest, Location, MemberState},
+        record::{LeaderEnd, LeaderEnds, RecordRequest},
     },
 };
 
-use super::{
-    POLL_INTERVAL, build_outage_error,
-    survey::{TurnSurvey, describe_unknown_end},
-};
+use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error};
 use crate::{Client, Destination, Error};
 
 /// Covers an election.
 pub(super) const RETRY_TIME: Duration = Duration::from_secs(3);
 /// How long a reader waits for prepared transactions to become turns.
-const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A silent node loses its leaderships, so it must not hold up the other timelines for long.
+pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -35,114 +34,190 @@ pub struct TimelineEnd {
     pub last_index: u64,
 }
 
+impl From<&LeaderEnd> for TimelineEnd {
+    fn from(end: &LeaderEnd) -> Self {
+        Self { leader: end.leader, last_index: end.last_turn.index }
+    }
+}
+
+/// The combined [`LeaderEnds`] of the nodes that have answered.
+pub(super) struct ClusterEnds {
+    pub cluster_id: String,
+    /// The node with the most recent map of the cluster, which has `timeline_count` timelines.
+    pub map_node: NodeId,
+    pub timeline_count: u32,
+    pub ends: BTreeMap<TimelineId, LeaderEnd>,
+    /// An active member that has not answered. It may lead a vat that is missing in the maps of the others.
+    pub active_node_failure: Option<(NodeId, Error)>,
+}
+
+/// Waits until one leadership has committed the turns of all transactions that it had in progress at `initial`.
+struct EndWait {
+    initial: LeaderEnd,
+    /// The last recorded turn, when no attempt of `initial` was prepared any longer.
+    required_index: Option<u64>,
+}
+
+impl EndWait {
+    fn new(initial: LeaderEnd) -> Self {
+        Self { initial, required_index: None }
+    }
+
+    /// Returns true if the wait has ended.
+    fn handle_end(&mut self, end: LeaderEnd) -> bool {
+        // A later leader can lack the pending turns, and have their attempts prepared.
+        if end.term != self.initial.term {
+            *self = Self::new(end);
+        }
+        let ranges = end.prepared_range.zip(self.initial.prepared_range);
+        if ranges.is_none_or(|((earliest, _), (_, latest))| earliest > latest) {
+            self.required_index.get_or_insert(end.last_turn.index + end.pending_turn_count);
+        }
+        self.required_index.is_some_and(|index| end.last_turn.index >= index)
+    }
+}
+
+pub(super) fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
+    build_outage_error(format!("timeline={timeline} may have further turns: {cause}"))
+}
+
+pub(super) fn describe_missing_leader(timeline: TimelineId) -> Error {
+    describe_unknown_end(timeline, "no majority has confirmed a leader")
+}
+
 impl Client {
     /// Fails unless a leader that a majority follows confirms the end.
     pub async fn find_timeline_end(&self, timeline: TimelineId) -> Result<TimelineEnd, Error> {
-        let start_time = Instant::now();
+        if timeline == TimelineId::DIRECTORY {
+            return Ok(TimelineEnd { leader: self.find_confirmed_leader(timeline).await?, last_index: 0 });
+        }
+        let found = self.find_record_end(Some(&[timeline]), RETRY_TIME).await?;
+        found.ends.get(&timeline).map(TimelineEnd::from).ok_or_else(|| describe_missing_leader(timeline))
+    }
+
+    /// Returns ends that cover every transaction of `timelines`, or else of any vat, that was acknowledged before. It takes a
+    /// few requests for each node, however many vats there are.
+    pub(super) async fn find_record_end(
+        &self,
+        timelines: Option<&[TimelineId]>,
+        leader_timeout: Duration,
+    ) -> Result<ClusterEnds, Error> {
+        let (mut ends, mut waits, mut map_node, start_time) = (BTreeMap::new(), BTreeMap::new(), None, Instant::now());
         loop {
-            let cause = match timeout(DECISION_TIMEOUT, self.ask_leader_for_end(timeline)).await {
-                Ok(Err(error)) if error.is_retryable() => match error {
-                    Error::Refused(failure) => failure.message.to_string(),
-                    error => error.to_string(),
-                },
-                Ok(result) => return result,
-                Err(_) => format!("its transactions have not finished within timeout={DECISION_TIMEOUT:?}"),
+            let current = self.poll_ends(timelines, true, map_node).await?;
+            map_node = Some(current.map_node);
+            for (&timeline, &end) in &current.ends {
+                if waits.entry(timeline).or_insert_with(|| EndWait::new(end)).handle_end(end) {
+                    ends.insert(timeline, end);
+                }
+            }
+            let Some(timeline) = self.find_uncovered_vat(&current, timelines, |id| ends.contains_key(id)).await? else {
+                return Ok(ClusterEnds { ends, ..current });
             };
-            if start_time.elapsed() >= RETRY_TIME {
+            if !current.ends.contains_key(&timeline) && start_time.elapsed() >= leader_timeout {
+                return Err(describe_missing_leader(timeline));
+            } else if start_time.elapsed() >= DECISION_TIMEOUT {
+                let cause = format!("its transactions have not finished within timeout={DECISION_TIMEOUT:?}");
                 return Err(describe_unknown_end(timeline, &cause));
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Returns committed turn counts that cover every transaction of `timelines`, or else of any vat, that was acknowledged
-    /// before. It takes a few requests for each node, however many vats there are.
-    pub(super) async fn find_record_end(
+    /// Asks the nodes that can lead `timelines`, or else any vat. `map_node` is that of the previous poll, if that lacked a
+    /// timeline. It fails if no node answers, or if one of `timelines` does not exist.
+    pub(super) async fn poll_ends(
         &self,
         timelines: Option<&[TimelineId]>,
-        witnesses: &BTreeMap<NodeId, LogWitness>,
-    ) -> Result<TurnSurvey, Error> {
-        let (logged_counts, map_node) = self.count_logged_turns(timelines).await?;
-        let start_time = Instant::now();
-        loop {
-            let survey = self.survey_turns(timelines, false, Some(map_node), witnesses).await?;
-            let reached =
-                survey.iter_counts().filter(|(timeline, count, _)| Some(count) >= logged_counts.get(timeline));
-            let reached: BTreeSet<_> = reached.map(|(timeline, ..)| timeline).collect();
-            match logged_counts.iter().find(|(timeline, count)| **count > 0 && !reached.contains(timeline)) {
-                None => return Ok(survey),
-                Some((timeline, _)) if start_time.elapsed() >= RETRY_TIME => {
-                    return Err(describe_unknown_end(*timeline, "its last ones are not known to be committed"));
-                }
-                Some(_) => sleep(POLL_INTERVAL).await,
+        is_confirmed: bool,
+        map_node: Option<NodeId>,
+    ) -> Result<ClusterEnds, Error> {
+        let nodes = self.list_polled_nodes(timelines, map_node).await?;
+        let request =
+            AdminRequest::Record(RecordRequest::FindEnds { timelines: timelines.map(Vec::from), is_confirmed });
+        let requests: Vec<_> = nodes.keys().map(|node| (*node, request.clone())).collect();
+        let (mut replies, mut active_node_failure) = (Vec::new(), None);
+        for (node, reply) in self.with_timeout(POLL_TIMEOUT).send_admin_requests::<LeaderEnds>(requests).await {
+            match reply {
+                Ok(reply) => replies.push(reply),
+                Err(error) if nodes[&node] == MemberState::Active => active_node_failure = Some((node, error)),
+                Err(_) => {}
             }
         }
-    }
-
-    /// Returns the number of turns that each timeline's leader has logged, once the attempts that are now prepared there
-    /// have ended. Also returns the node with the most recent map.
-    async fn count_logged_turns(
-        &self,
-        timelines: Option<&[TimelineId]>,
-    ) -> Result<(BTreeMap<TimelineId, u64>, NodeId), Error> {
-        let (mut logged_counts, mut latest_starts, mut map_node) = (BTreeMap::new(), BTreeMap::new(), None);
-        let start_time = Instant::now();
-        loop {
-            let survey = self.survey_turns(timelines, true, map_node, &BTreeMap::new()).await?;
-            // A leader that has not yet noticed its successor reports the timeline too.
-            let (mut led_counts, mut undecided) = (BTreeMap::<_, u64>::new(), BTreeSet::new());
-            for (_, reply) in &survey.replies {
-                let counts: BTreeMap<_, _> = reply.counts.iter().copied().collect();
-                for timeline in &reply.leadership.led_timelines {
-                    let count = led_counts.entry(*timeline).or_default();
-                    *count = counts.get(timeline).copied().unwrap_or(0).max(*count);
-                }
-                for &(timeline, earliest, latest) in &reply.leadership.prepared_ranges {
-                    undecided
-                        .extend((earliest <= *latest_starts.entry(timeline).or_insert(latest)).then_some(timeline));
-                }
-            }
-            led_counts.retain(|timeline, _| !undecided.contains(timeline) && !logged_counts.contains_key(timeline));
-            let is_first_survey = map_node.replace(survey.get_map_node()).is_none();
-            match self.require_majorities(&survey, timelines).await {
-                Err(_) if is_first_survey => continue,
-                result => result?,
-            }
-            logged_counts.append(&mut led_counts);
-            match self.find_uncovered_vat(&survey, timelines, |timeline| logged_counts.contains_key(timeline)).await? {
-                None => return Ok((logged_counts, survey.get_map_node())),
-                Some(timeline) if start_time.elapsed() >= DECISION_TIMEOUT => {
-                    let is_undecided = undecided.contains(&timeline);
-                    let cause =
-                        if is_undecided { "its transactions have not finished" } else { "no leader has answered" };
-                    return Err(describe_unknown_end(
-                        timeline,
-                        &format!("{cause} within timeout={DECISION_TIMEOUT:?}"),
-                    ));
-                }
-                Some(_) => sleep(POLL_INTERVAL).await,
-            }
-        }
-    }
-
-    async fn ask_leader_for_end(&self, timeline: TimelineId) -> Result<TimelineEnd, Error> {
-        let leader = self.find_confirmed_leader(timeline).await?;
-        let epoch = self.wait_for_decisions(leader, timeline).await?.epoch;
-        let request = PageRequest { timeline, from_index: u64::MAX, ..PageRequest::default() };
-        let mut last_index = None;
-        loop {
-            let page: RecordPage = self.ask_node(leader, RecordRequest::Read(request.clone())).await?;
-            // A later leader can have replaced the pending turns.
-            let is_leading = epoch.is_some() && self.get_prepared_range(leader, timeline).await?.epoch == epoch;
-            let Some(progress) = page.replica.filter(|_| is_leading) else {
-                return Err(build_outage_error(format!("node={leader} no longer leads it")));
+        // A leader that has not yet noticed its successor reports the timeline too.
+        let mut ends: Vec<_> = replies.iter_mut().flat_map(|reply| reply.ends.drain(..)).collect();
+        ends.sort_by_key(|end| end.term);
+        let ends = ends.into_iter().map(|end| (end.timeline, end)).collect();
+        let LeaderEnds { cluster_id, node: map_node, timeline_count, .. } =
+            match replies.into_iter().max_by_key(|reply| reply.map_version) {
+                Some(newest) => newest,
+                None => self.describe_cluster().await?,
             };
-            let last_index = *last_index.get_or_insert(progress.turn_count + progress.pending_turn_count);
-            if progress.turn_count >= last_index {
-                return Ok(TimelineEnd { leader, last_index });
-            }
-            sleep(POLL_INTERVAL).await;
+        if let Some(&highest) = timelines.into_iter().flatten().max() {
+            self.require_timeline(highest, timeline_count).await?;
         }
+        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, active_node_failure })
+    }
+
+    /// Returns the reply of any node, without ends.
+    async fn describe_cluster(&self) -> Result<LeaderEnds, Error> {
+        let request =
+            AdminRequest::Record(RecordRequest::FindEnds { timelines: Some(Vec::new()), is_confirmed: false });
+        self.send_admin_request(Destination::AnyNode, &request).await
+    }
+
+    /// A map with `timeline_count` timelines can be stale, so it fails only if the directory confirms the absence.
+    pub(super) async fn require_timeline(&self, timeline: TimelineId, timeline_count: u32) -> Result<(), Error> {
+        if timeline.0 >= timeline_count
+            && let Err(error) = self.list_replica_nodes(timeline).await
+            && !error.is_retryable()
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
+    /// A first poll of few timelines asks only their likely leaders, which count as active.
+    async fn list_polled_nodes(
+        &self,
+        timelines: Option<&[TimelineId]>,
+        map_node: Option<NodeId>,
+    ) -> Result<BTreeMap<NodeId, MemberState>, Error> {
+        if let Some(listed) = timelines.filter(|listed| listed.len() <= MAX_CONCURRENT_TIMELINES && map_node.is_none())
+        {
+            let lists: Vec<_> = listed.iter().map(|timeline| self.list_replica_nodes(*timeline)).collect();
+            let leaders = try_join_all(lists).await?.into_iter().filter_map(|nodes| nodes.first().copied());
+            return Ok(leaders.map(|node| (node, MemberState::Active)).collect());
+        }
+        let members = match self.list_record_nodes(map_node).await {
+            Err(_) if map_node.is_some() => self.list_record_nodes(None).await?,
+            result => result?,
+        };
+        Ok(members.into_iter().filter(|(_, state)| *state != MemberState::Dead).collect())
+    }
+
+    /// Returns one of `timelines`, or else any vat, that is in use and fails `is_covered`.
+    pub(super) async fn find_uncovered_vat(
+        &self,
+        &ClusterEnds { map_node, timeline_count, .. }: &ClusterEnds,
+        timelines: Option<&[TimelineId]>,
+        is_covered: impl Fn(&TimelineId) -> bool,
+    ) -> Result<Option<TimelineId>, Error> {
+        let mut uncovered: BTreeSet<_> = match timelines {
+            Some(listed) => listed.iter().copied().collect(),
+            None => (1..timeline_count).map(TimelineId).collect(),
+        };
+        uncovered.retain(|timeline| !is_covered(timeline));
+        if uncovered.is_empty() && timeline_count > 0 {
+            return Ok(None);
+        } else if let Some(unknown) = uncovered.last().filter(|timeline| timeline.0 >= timeline_count) {
+            return Ok(Some(*unknown));
+        }
+        let request = AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority {
+            nodes: BTreeSet::new(),
+            timelines: Some(uncovered),
+        });
+        self.with_timeout(NODE_TIMEOUT).send_admin_request(Destination::Node(map_node), &request).await
     }
 
     /// Returns the leader that a majority follows. The first node that it asks may be cut off, so it then asks each replica.
@@ -158,21 +233,5 @@ impl Client {
         let replies = self.with_timeout(RETRY_TIME).send_admin_requests::<Location>(requests).await;
         let leader = replies.into_iter().find_map(|(_, reply)| reply.ok()?.leader);
         leader.ok_or_else(|| build_outage_error("no majority has confirmed a leader".into()))
-    }
-
-    /// Returns the attempts that were prepared at first, when none of them is any longer.
-    async fn wait_for_decisions(&self, node: NodeId, timeline: TimelineId) -> Result<PreparedRange, Error> {
-        let initial = self.get_prepared_range(node, timeline).await?;
-        let mut current = initial;
-        while current.earliest_start.is_some() && current.earliest_start <= initial.latest_start {
-            sleep(POLL_INTERVAL).await;
-            current = self.get_prepared_range(node, timeline).await?;
-        }
-        Ok(initial)
-    }
-
-    async fn get_prepared_range(&self, node: NodeId, timeline: TimelineId) -> Result<PreparedRange, Error> {
-        let request = AdminRequest::Transaction(TransactionRequest::GetPreparedRange { timeline: Some(timeline) });
-        self.send_admin_request(Destination::Node(node), &request).await
     }
 }

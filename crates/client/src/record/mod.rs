@@ -3,18 +3,17 @@
 //! A turn stays on the nodes that committed it, also when its timeline moves. So a page comes from the node that had the
 //! last one, or else from any node, or else from the archive.
 
-mod digests;
+mod cursor;
 mod end;
 mod follower;
 mod parts;
 mod search;
-mod survey;
 
 use std::{collections::BTreeSet, time::Duration};
 
-pub use digests::TurnDigest;
+pub use cursor::RecordCursor;
 pub use end::TimelineEnd;
-pub use follower::{RecordCursor, RecordFollower};
+pub use follower::RecordFollower;
 use futures_util::{StreamExt, stream};
 pub use search::{CallMatches, TimelineScan};
 use serde::de::DeserializeOwned;

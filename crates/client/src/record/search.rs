@@ -18,8 +18,8 @@ use vatline_model::{
 };
 
 use super::{
-    FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error, end::TimelineEnd,
-    survey::describe_unknown_end,
+    FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error,
+    end::{RETRY_TIME, TimelineEnd, describe_unknown_end},
 };
 use crate::{Client, Destination, Error};
 
@@ -239,23 +239,15 @@ impl Client {
 
     /// Also returns [`CallMatches::outage`].
     async fn search_all_vats(&self, id: &str, filter: &TurnFilter) -> Result<(IndexSearch, Option<Error>), Error> {
-        let end = match self.find_record_end(None, &Default::default()).await {
+        let mut end = match self.find_record_end(None, RETRY_TIME).await {
             Ok(end) => end,
             Err(error) => return Ok((self.search_nodes(id, filter, None, None).await?, Some(error))),
         };
-        let mut search = self.search_nodes(id, filter, None, Some(end.get_map_node())).await?;
-        // For each timeline, a node with the highest count, and whether it was searched.
-        let mut highest_counts = BTreeMap::new();
-        for (timeline, turn_count, node) in end.iter_counts() {
-            let candidate = (turn_count, search.answered_nodes.contains(&node), node);
-            let highest = highest_counts.entry(timeline).or_insert(candidate);
-            *highest = candidate.max(*highest);
-        }
-        let ends =
-            highest_counts.iter().map(|(&id, &(last_index, _, leader))| (id, TimelineEnd { leader, last_index }));
-        search.ends = Some(ends.collect());
-        let missed = highest_counts.into_iter().find(|(_, (_, is_searched, _))| !is_searched);
-        Ok((search, missed.map(|(timeline, _)| describe_unknown_end(timeline, "no current replica has answered"))))
+        end.ends.retain(|_, end| end.last_turn.index > 0);
+        let mut search = self.search_nodes(id, filter, None, Some(end.map_node)).await?;
+        search.ends = Some(end.ends.iter().map(|(timeline, end)| (*timeline, end.into())).collect());
+        let missed = end.ends.values().find(|end| !search.answered_nodes.contains(&end.leader));
+        Ok((search, missed.map(|end| describe_unknown_end(end.timeline, "its leader has not answered"))))
     }
 
     /// Looks up `id` in the index of every node in the map of `map_node`, or else of any node.

@@ -12,9 +12,9 @@ use vatline_model::admin::{
 
 use crate::{LED_BY_1, mock::MockCluster};
 
-/// Node 1 has led timeline 1 in term 1, with one turn. Node 3 has acknowledged a second turn in term 2, and has failed.
-/// Node 2 has logged that turn, unless it `has_empty_disk`. It commits it as the new leader once it has answered `survey_count` surveys.
-async fn start_cluster_with_deposed_leader(mut survey_count: u32, has_empty_disk: bool) -> MockCluster {
+/// Node 1 has led timeline 1 in term 1, with one turn, and no majority confirms it any longer. Node 3 has acknowledged a second
+/// turn, and has failed. Node 2 commits that as the new leader once it has answered `poll_count` polls.
+async fn start_cluster_with_deposed_leader(mut poll_count: u32) -> MockCluster {
     let cluster = MockCluster::start(LED_BY_1).await;
     let members = cluster.describe_members();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
@@ -26,22 +26,16 @@ async fn start_cluster_with_deposed_leader(mut survey_count: u32, has_empty_disk
             let is_listed = timelines.is_none_or(|listed| listed.contains(&TimelineId(1)));
             Ok(json!((is_listed && nodes.len() < 2).then_some(1)))
         }
-        AdminRequest::Record(RecordRequest::CountTurns { includes_pending, .. }) if node != 3 => {
-            let (term, turn_count, is_leader) = match (node, survey_count) {
-                (1, _) => (1, 1, true),
-                (_, 0) => (3, 2, true),
-                _ => (2, 1 + u64::from(includes_pending), false),
-            };
-            survey_count = survey_count.saturating_sub((node == 2).into());
-            let led_timelines = Vec::from_iter(is_leader.then_some(1));
-            let voters = Vec::from_iter(is_leader.then_some((1, [1, 2, 3])));
-            let leadership = json!({
-                "map_version": 1, "timeline_count": 2, "led_timelines": led_timelines, "voters": voters, "prepared_ranges": []
-            });
-            let has_replica = node == 1 || !has_empty_disk;
-            let [counts, last_terms] =
-                [turn_count, term].map(|value| Vec::from_iter(has_replica.then_some([1, value])));
-            Ok(json!({"cluster_id": "mock", "counts": counts, "last_terms": last_terms, "leadership": leadership}))
+        AdminRequest::Record(RecordRequest::FindEnds { is_confirmed, .. }) => {
+            if node == 3 || (node == 1 && is_confirmed) {
+                return Err(Failure::new(ErrorCode::TimelineUnavailable, "no majority answers"));
+            }
+            let last_turn = format!("{node}-{node}");
+            let end =
+                json!({"timeline": 1, "leader": node, "term": node, "last_turn": last_turn, "pending_turn_count": 0});
+            let ends = Vec::from_iter((node == 1 || poll_count == 0).then_some(end));
+            poll_count = poll_count.saturating_sub((node == 2).into());
+            Ok(json!({"cluster_id": "mock", "node": node, "map_version": 1, "timeline_count": 2, "ends": ends}))
         }
         _ => Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
     }));
@@ -50,7 +44,7 @@ async fn start_cluster_with_deposed_leader(mut survey_count: u32, has_empty_disk
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
-    let cluster = start_cluster_with_deposed_leader(2, false).await;
+    let cluster = start_cluster_with_deposed_leader(2).await;
     let client = cluster.create_client();
     client.warm_connections().await.unwrap();
     let mut follower = client.follow_record(RecordCursor::default(), Some(vec![TimelineId(1)]));
@@ -60,27 +54,24 @@ async fn a_deposed_leader_does_not_confirm_the_end_of_the_record() {
 
 #[tokio::test]
 async fn a_deposed_leader_does_not_tell_a_follower_that_nothing_is_new() {
-    for has_empty_disk in [false, true] {
-        let cluster = start_cluster_with_deposed_leader(u32::MAX, has_empty_disk).await;
-        let cursor = RecordCursor { positions: [(TimelineId(1), 1)].into(), ..RecordCursor::default() };
-        let error =
-            cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
-        assert!(error.is_retryable(), "{error}");
-    }
+    let cluster = start_cluster_with_deposed_leader(u32::MAX).await;
+    let cursor = serde_json::from_value(json!({"positions": {"1": 1}, "epochs": {"1": "1-1"}})).unwrap();
+    let error = cluster.create_client().follow_record(cursor, None).read_turns(1, Duration::ZERO).await.unwrap_err();
+    assert!(error.is_retryable(), "{error}");
 }
 
 /// The mock locates timeline 1 at node 1 first, whose replica is stale. No node can read the second turn.
 #[tokio::test]
 async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
-    let cluster = start_cluster_with_deposed_leader(0, false).await;
-    let mut handle_survey = cluster.state.lock().admin_handler.take().unwrap();
+    let cluster = start_cluster_with_deposed_leader(0).await;
+    let mut handle_poll = cluster.state.lock().admin_handler.take().unwrap();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
         AdminRequest::Record(RecordRequest::FindCall { .. }) => Ok(json!({"matches": [], "has_archive": true})),
         AdminRequest::Record(RecordRequest::Read(request)) => {
             let replica = Some(ReplicaProgress { turn_count: node.min(2).into(), pending_turn_count: 0 });
             Ok(json!(RecordPage { next_index: request.from_index.max(2), replica, ..RecordPage::default() }))
         }
-        request => handle_survey(node, request),
+        request => handle_poll(node, request),
     }));
     let client = cluster.create_client();
     client.warm_connections().await.unwrap();
@@ -91,7 +82,7 @@ async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
 
 #[tokio::test]
 async fn a_follower_refuses_unknown_timelines_in_a_list_of_any_length() {
-    let cluster = start_cluster_with_deposed_leader(0, false).await;
+    let cluster = start_cluster_with_deposed_leader(0).await;
     for timeline_count in [0, 1, 70] {
         let timelines = (9000..).take(timeline_count).map(TimelineId).collect();
         let mut follower = cluster.create_client().follow_record(RecordCursor::default(), Some(timelines));

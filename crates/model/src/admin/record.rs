@@ -12,16 +12,16 @@ pub type JsonText = Box<RawValue>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordRequest {
-    /// Answered with [`TurnCounts`]. `None` asks for every vat that the node hosts.
-    CountTurns {
+    /// Answered with the [`TimelineId`] of each hosted replica that has turns.
+    ListTimelines,
+    /// Answered with [`LeaderEnds`]. `None` asks for every vat that the node leads.
+    FindEnds {
         timelines: Option<Vec<TimelineId>>,
-        /// Also counts the turns of [`ReplicaProgress::pending_turn_count`].
-        #[serde(default)]
-        includes_pending: bool,
-        /// The [`TurnCounts::witness`] of an earlier reply of the same node.
-        #[serde(default)]
-        witness: Option<LogWitness>,
+        /// The reply waits until a majority has confirmed each leadership. Otherwise its ends can be outdated.
+        is_confirmed: bool,
     },
+    /// Answered with a [`Verification`] for each check, when a majority has confirmed each leadership.
+    VerifyPositions { checks: Vec<PositionCheck> },
     /// Answered with a [`RecordPage`] from the node's memory and disk.
     Read(PageRequest),
     /// Answered with a [`RecordPage`] from the archive.
@@ -128,35 +128,78 @@ pub struct TurnPosition {
     pub index: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TurnCounts {
-    pub cluster_id: String,
-    /// The number of committed turns of each replica that has any.
-    pub counts: Vec<(TimelineId, u64)>,
-    /// The term of the last log entry of each replica that votes. A leader is deposed if another has a higher one.
-    pub last_terms: Vec<(TimelineId, u64)>,
-    pub leadership: Leadership,
-    /// `None` until peers have checked the node's disk.
-    pub witness: Option<LogWitness>,
-    /// Whether the disk lacks records that the request's `witness` covers. `None` without either witness, or if it cannot tell.
-    pub is_rolled_back: Option<bool>,
+/// Identifies a turn and all earlier ones of its timeline, also after a rollback has given its index to another turn.
+/// Its text is `INDEX-EPOCH`, with the epoch in hexadecimal, because a JavaScript number does not hold 64 bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct TurnId {
+    pub index: u64,
+    /// The random number of the leadership that recorded the turn. It is 0 for index 0, and for turns of releases up to 0.3.0.
+    pub epoch: u64,
 }
 
-/// A start of a node, and the number of log records that it had synced. Only that node decodes it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogWitness(#[serde(with = "super::base64_encoding")] pub bytes::Bytes);
+impl From<TurnId> for String {
+    fn from(TurnId { index, epoch }: TurnId) -> Self {
+        format!("{index}-{epoch:016x}")
+    }
+}
 
-/// For which of the requested timelines a node's counts are current. Any other replica can be stale or empty.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Leadership {
+impl TryFrom<String> for TurnId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let parse_parts = |(index, epoch): (&str, &str)| {
+            Some(Self { index: index.parse().ok()?, epoch: u64::from_str_radix(epoch, 16).ok()? })
+        };
+        let id = text.split_once('-').and_then(parse_parts);
+        id.ok_or_else(|| format!("epoch={text:.64} must be a decimal index, a hyphen and a hexadecimal number"))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderEnds {
+    pub cluster_id: String,
+    pub node: NodeId,
     /// These two are from the node's map of the cluster.
     pub map_version: u64,
     pub timeline_count: u32,
-    pub led_timelines: Vec<TimelineId>,
-    /// The voters of each led timeline, according to its leader.
-    pub voters: Vec<(TimelineId, Vec<NodeId>)>,
-    /// Only with `includes_pending`: each led timeline that has prepared attempts, with their earliest and latest start.
-    pub prepared_ranges: Vec<(TimelineId, Timestamp, Timestamp)>,
+    pub ends: Vec<LeaderEnd>,
+}
+
+/// Where a timeline ends, according to its leader.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaderEnd {
+    pub timeline: TimelineId,
+    pub leader: NodeId,
+    pub term: u64,
+    /// The last committed turn.
+    pub last_turn: TurnId,
+    /// See [`ReplicaProgress::pending_turn_count`].
+    pub pending_turn_count: u64,
+    /// The earliest and the latest start of the prepared attempts. They have no turn yet, and may have been acknowledged.
+    pub prepared_range: Option<(Timestamp, Timestamp)>,
+}
+
+/// Asks a leader whether a cursor can move to the turn `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PositionCheck {
+    pub timeline: TimelineId,
+    /// The last turn that was verified for the cursor. The default is in every timeline.
+    pub verified_turn: TurnId,
+    /// A [`LeaderEnd::last_turn`] from before the read of the turns up to `index`. It reveals a rollback during that read.
+    pub last_turn: TurnId,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verification {
+    /// Has the id of the turn [`PositionCheck::index`].
+    Valid(TurnId),
+    /// The timeline lacks a turn that the cursor covers.
+    Diverged,
+    /// The node does not lead the timeline, or it has not committed `last_turn` or the turn `index`. Find the end again.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

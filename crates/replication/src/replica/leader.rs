@@ -8,7 +8,8 @@ use std::{collections::VecDeque, mem};
 
 use raft::{ProgressState, StateRole};
 use vatline_model::{
-    Epoch, LogEntryNumber, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, prefetch::prefetch_value,
+    Epoch, LogEntryNumber, NodeId, TimelineEvent, TimelineId, Timestamp, Urgency, admin::record::TurnId,
+    prefetch::prefetch_value,
 };
 
 use super::{
@@ -47,6 +48,9 @@ pub(crate) struct Leader {
     pub is_serving: bool,
     /// The index of the last recorded turn, which need not be in the log yet. Zero until `is_serving`.
     pub last_turn_index: u64,
+    /// The first turn of the timeline's latest epoch. `None` until it is read or written.
+    pub latest_epoch_start: Option<TurnId>,
+    pub has_recorded_turn: bool,
     pub(super) change: Change,
     pub(super) confirmation: Confirmation,
     term: u64,
@@ -177,6 +181,8 @@ impl Replica {
             write_count: 0,
             is_serving: false,
             last_turn_index: 0,
+            latest_epoch_start: None,
+            has_recorded_turn: false,
             change: Change::default(),
             confirmation: Confirmation::default(),
             term: self.raft.term,

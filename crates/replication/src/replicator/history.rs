@@ -5,14 +5,13 @@ use std::{mem, sync::Arc};
 
 use vatline_model::{
     TimelineId, Timestamp,
-    admin::record::{LogWitness, ReplicaProgress},
+    admin::record::{LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
 use super::Replicator;
 use crate::{
     HistoryRun, RecentHistory,
     entry_log::{EntryLog, EntryRun},
-    identity::Witness,
     record::ReplicaImage,
     replica::Replica,
 };
@@ -89,39 +88,38 @@ impl Replicator {
         hosted_counts.chain(self.iter_detached_runs().map(|(_, run)| run.count_turns())).sum()
     }
 
-    /// Returns `None` until peers have checked the disk, since they replace an old disk without any loss of turns.
-    pub fn encode_log_witness(&self) -> Option<LogWitness> {
-        let (boot, record_count) = (self.boot_history.get_current_boot(), self.context.outbox.durable_record_count);
-        let encoded = postcard::to_stdvec(&Witness { boot, record_count }).expect("integers are serializable");
-        self.context.is_ready.then(|| LogWitness(encoded.into()))
+    /// Returns `None` unless the node serves `timeline` as its leader. The result has no `prepared_range`.
+    pub fn find_leader_end(&mut self, timeline: TimelineId) -> Option<LeaderEnd> {
+        let replica = self.replicas.get_mut(&timeline)?;
+        let (term, turn_count) = (replica.raft.term, replica.log().applied.turn_count);
+        let pending_turn_count = count_pending_turns(replica);
+        let leader = replica.leader.as_deref_mut().filter(|leader| leader.is_serving)?;
+        let (last_turn, leader) = (leader.find_turn_id(&self.context, turn_count)?, self.context.config.node);
+        Some(LeaderEnd { timeline, leader, term, last_turn, pending_turn_count, prepared_range: None })
     }
 
-    /// Returns true if the disk lacks records that `witness` covers, or if `witness` is malformed. Returns `None` for the
-    /// witness of another disk or of a forgotten boot.
-    pub fn is_rolled_back(&self, witness: &LogWitness) -> Option<bool> {
-        let Ok(witness) = postcard::from_bytes(&witness.0) else { return Some(true) };
-        let is_refuted = self.boot_history.is_refuted_by(&witness);
-        (is_refuted || self.boot_history.contains_boot(witness.boot)).then_some(is_refuted)
+    /// The result holds only once a majority has confirmed the leadership.
+    pub fn verify_position(&mut self, check: PositionCheck) -> Verification {
+        let Some(end) = self.find_leader_end(check.timeline) else { return Verification::Unknown };
+        self.with_leader(check.timeline, |leader, context| {
+            let mut has_turn = |id: TurnId| leader.find_turn_id(context, id.index) == Some(id);
+            if !has_turn(check.verified_turn) {
+                return Verification::Diverged;
+            } else if !has_turn(check.last_turn) {
+                return Verification::Unknown;
+            }
+            match leader.find_turn_id(context, check.index) {
+                None => Verification::Diverged,
+                Some(id) if id.index <= end.last_turn.index => Verification::Valid(id),
+                Some(_) => Verification::Unknown,
+            }
+        })
     }
 
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
     pub fn iter_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
         let counts = self.replicas.iter().map(|(timeline, replica)| (*timeline, replica.log().applied.turn_count));
         counts.filter(|(_, turn_count)| *turn_count > 0)
-    }
-
-    /// Like [`Self::iter_turn_counts`], but it includes the turns that are not known to be committed.
-    pub fn iter_logged_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
-        let count_turns = |replica: &Replica| replica.log().applied.turn_count + count_pending_turns(replica);
-        let counts = self.replicas.iter().map(move |(timeline, replica)| (*timeline, count_turns(replica)));
-        counts.filter(|(_, turn_count)| *turn_count > 0)
-    }
-
-    /// Iterates over the timelines in which this node votes, with the term of their last log entry, in no particular order.
-    pub fn iter_last_terms(&self) -> impl Iterator<Item = (TimelineId, u64)> {
-        let get_last_term = |log: &EntryLog| log.get_term(log.last_index());
-        let voters = self.replicas.iter().filter(|(_, replica)| self.context.is_ready && replica.get_status().is_voter);
-        voters.filter_map(move |(timeline, replica)| Some((*timeline, get_last_term(replica.log())?)))
     }
 
     /// Returns `None` unless the node hosts `timeline`. It copies about `max_bytes`, and omits entries that have only

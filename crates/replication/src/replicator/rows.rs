@@ -27,7 +27,11 @@ const MAX_SEARCHED_ENTRY_BYTES: usize = 1 << 20;
 
 impl Replicator {
     #[inline]
-    fn with_leader<T>(&mut self, timeline: TimelineId, action: impl FnOnce(&mut Leader, &mut Context) -> T) -> T {
+    pub(crate) fn with_leader<T>(
+        &mut self,
+        timeline: TimelineId,
+        action: impl FnOnce(&mut Leader, &mut Context) -> T,
+    ) -> T {
         let context = &mut self.context;
         let leader = self.replicas.get_mut(&timeline).and_then(|replica| replica.leader.as_deref_mut());
         if let Some(leader) = leader.filter(|leader| leader.is_serving) {
@@ -119,10 +123,14 @@ impl Timelines for Replicator {
     }
 
     fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord) {
-        self.with_leader(timeline, |leader, context| {
+        let epoch_start = self.with_leader(timeline, |leader, context| {
             leader.last_turn_index += 1;
             leader.open_batch(&mut context.spare_batches).push_turn(&record);
+            leader.start_turn_epoch(context)
         });
+        if let Some((key, row)) = epoch_start {
+            self.write_row(timeline, key, row);
+        }
     }
 
     fn request_commit(&mut self, timeline: TimelineId, clock: Timestamp, urgency: Urgency) -> LogEntryNumber {

@@ -103,7 +103,9 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                     | DirectoryRequest::FindVatWithoutMajority { .. }
                     | DirectoryRequest::DescribeDeploy
             )
-            | AdminRequest::Record(RecordRequest::CountTurns { .. })
+            | AdminRequest::Record(
+                RecordRequest::ListTimelines | RecordRequest::FindEnds { .. } | RecordRequest::VerifyPositions { .. }
+            )
             | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
             | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)
     )

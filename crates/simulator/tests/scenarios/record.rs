@@ -1,9 +1,12 @@
-//! The times of recorded turns.
+//! The times and the epochs of recorded turns.
 
 use std::time::Duration;
 
-use vatline_model::{TimelineId, Timestamp, TurnView};
-use vatline_simulator::{Simulation, cluster::WALL_CLOCK_ORIGIN};
+use vatline_model::{Key, KeyRange, KeySpace, Row, TimelineId, Timelines, Timestamp, TurnView};
+use vatline_simulator::{
+    Simulation,
+    cluster::{Crash, WALL_CLOCK_ORIGIN},
+};
 
 use crate::support::*;
 
@@ -13,6 +16,40 @@ fn get_last_turn_time(simulation: &mut Simulation, timeline: TimelineId) -> Dura
     let history = replicator.copy_recent_history(timeline, 0, Timestamp(0), usize::MAX).unwrap();
     let batches = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.turn_batches());
     Duration::from_nanos(batches.flat_map(|batch| TurnView::decode_all(batch.turns)).last().unwrap().get_time().0)
+}
+
+/// Returns the epoch that starts at each of the first turns of [`A`], according to its leader.
+fn list_epoch_rows(simulation: &mut Simulation) -> Vec<(u64, Row)> {
+    let leader = simulation.find_leader(A).unwrap();
+    let replicator = simulation.cluster.get_machine(leader).get_node().unwrap().replicator();
+    let find_row = |index: u64| {
+        let range = KeyRange::from_prefix(&Key::new(KeySpace::TurnEpoch).with_suffix(&index.to_be_bytes()));
+        Some((index, replicator.find_committed_row(A, &range)?))
+    };
+    (0..100).filter_map(find_row).collect()
+}
+
+#[test]
+fn only_the_first_turn_of_a_leader_writes_an_epoch() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let mut expected = list_epoch_rows(&mut simulation);
+    for call_count in [2, 0, 0, 3, 1] {
+        let leader = simulation.find_leader(A)?;
+        simulation.cluster.crash_node(leader, Crash::PowerLoss);
+        simulation.run_for(Duration::from_secs(3))?;
+        simulation.cluster.start_node(leader);
+        simulation.run_for(Duration::from_secs(60))?;
+        assert_eq!(list_epoch_rows(&mut simulation), expected);
+        for _ in 0..call_count {
+            let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
+            expect_commit(&mut simulation, task)?;
+        }
+        let rows = list_epoch_rows(&mut simulation);
+        assert_eq!(rows.len(), expected.len() + call_count.min(1));
+        assert!(rows[expected.len()..].iter().all(|(_, epoch)| expected.iter().all(|(_, other)| other != epoch)));
+        expected = rows;
+    }
+    Ok(())
 }
 
 #[test]

@@ -1,0 +1,51 @@
+//! Tells a turn from another that gets the same index after a rollback of the nodes. See `journal/cursor-epochs.md`.
+//!
+//! The entry with a leader's first turn also writes a row of [`KeySpace::TurnEpoch`]. Its key has that turn's index in big-endian,
+//! and its value a random `u64` in little-endian. A turn's epoch is that of the last row at or before its index, or else 0.
+//!
+//! # Invariants
+//! - A leadership records each index at most once. So two histories with the same [`TurnId`] agree up to that turn.
+//! - No epoch depends on stored data, which a rollback repeats. The generator's seed is new at each start of the process.
+//! - A leadership without a turn writes no row.
+
+use std::mem;
+
+use rand::Rng;
+use vatline_model::{Key, KeyRange, KeySpace, Row, Scan, admin::record::TurnId};
+
+use crate::{context::Context, replica::Leader};
+
+fn encode_key(index: u64) -> Key {
+    Key::new(KeySpace::TurnEpoch).with_suffix(&index.to_be_bytes())
+}
+
+impl Leader {
+    /// Follows each turn. After the first one, it returns the row to write in the same entry.
+    #[inline]
+    pub(crate) fn start_turn_epoch(&mut self, context: &mut Context) -> Option<(Key, Row)> {
+        if mem::replace(&mut self.has_recorded_turn, true) {
+            return None;
+        }
+        let start = TurnId { index: self.last_turn_index, epoch: context.rng.random() };
+        self.latest_epoch_start = Some(start);
+        Some((encode_key(start.index), Row::from_value(&start.epoch.to_le_bytes())))
+    }
+
+    /// Returns `None` if the timeline ends before `index`. The turn need not be committed.
+    pub(crate) fn find_turn_id(&mut self, context: &Context, index: u64) -> Option<TurnId> {
+        let latest = self.latest_epoch_start.unwrap_or_else(|| self.read_epoch_start(context, u64::MAX));
+        self.latest_epoch_start = Some(latest);
+        let start = if latest.index <= index { latest } else { self.read_epoch_start(context, index) };
+        (index <= self.last_turn_index).then_some(TurnId { index, ..start })
+    }
+
+    fn read_epoch_start(&mut self, context: &Context, index: u64) -> TurnId {
+        let range = KeyRange { start: Key::new(KeySpace::TurnEpoch), end: encode_key(index).with_suffix(&[0]) };
+        let page = self.rows.scan_page(&*context.store, &Scan { range, limit: 1, is_reverse: true }, usize::MAX);
+        let decode_row = |(key, row): &(Key, Row)| {
+            let (index, epoch) = (key[1..].try_into().ok()?, row.get_value()?.try_into().ok()?);
+            Some(TurnId { index: u64::from_be_bytes(index), epoch: u64::from_le_bytes(epoch) })
+        };
+        page.rows.first().map(|row| decode_row(row).expect("an index and an epoch have 8 bytes")).unwrap_or_default()
+    }
+}
