@@ -140,7 +140,7 @@ async fn compare_histories(
         Ok(is_equal) => ensure!(
             is_equal,
             "the archive has another history of timeline={timeline} at entry_index={entry_index}, as after a return to old data \
-             directories; set a new archive.location on every node, and restart them"
+             directories; set a new archive.location on every node, restart them, and run `vatline archive init`"
         ),
         Err(error) => tracing::warn!(%path, "cannot compare the spool with an archived object: {error:#}"),
     }

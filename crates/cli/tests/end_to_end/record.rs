@@ -477,7 +477,7 @@ fn a_stale_replica_and_an_empty_disk_do_not_end_the_record() {
     wait_until(|| {
         let (status, reply) = read_record(&cluster, request.clone());
         assert_eq!(status, 503, "{reply}");
-        reply.to_string().contains("no leader has answered")
+        reply.to_string().contains("no majority has confirmed a leader")
     });
 }
 
