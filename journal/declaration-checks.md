@@ -14,8 +14,8 @@ same code, and there is nothing to prove. `bundle/src/plan` compares the candida
 
 | Lines | 0.3.0 | Now |
 |---|---|---|
-| `bundle/src` | 5,059 | 3,543, of which 1,084 are the frozen `legacy` module |
-| `compiler/src` | 7,911 | 6,858 |
+| `bundle/src` | 5,059 | About 3,550, of which 1,084 are the frozen `legacy` module |
+| `compiler/src` | 7,911 | About 6,860 |
 
 The alternatives below were rejected by argument, unless a test is named. None was timed.
 
@@ -70,6 +70,14 @@ A test with a merged enum and an inferred default in one parameter list showed t
 
 ## What is no longer refused
 
-- A step that is added without a higher `version`. It does not run. If a field's type depends on it, the deploy is still refused.
+- A step that is added to an existing `migrate` without a higher `version`. It does not run. A class's first `migrate` is a declaration, so that refusal of 0.3.0 was restored after the
+  first version had dropped it.
 - After `--accept-change`, a `migrate` that leaves the old value of a renumbered member.
 - A step whose own condition skips it. Every object gets the same result, and `deploy --check` prints samples.
+
+## Checked on real processes
+
+The 12 scripts on the first deploy after an upgrade ran once more, with `migration resume` added, and were then deleted with the comparison of sources. Of the eight on wrong answers, four gave the
+right value and four were refused for lack of a confirmation. The four on false refusals passed once the listed names were confirmed.
+
+The examples of each release deploy unchanged over that release's data, except that Furlong over 0.1.0 and 0.2.0 asks to confirm one labeled tuple.

@@ -7,7 +7,7 @@ use super::{
     classes::ClassView,
     fields::{Change, FieldDifferences, StoredFields, list_retyped_collections},
     format_acceptance,
-    versions::{VersionChange, VersionDifferences},
+    versions::{VersionChange, VersionDifferences, find_unreachable_migration},
 };
 use crate::{
     ClassGenerations, Conversion, FieldShape, Generation, GenerationId, Precision, Source,
@@ -104,6 +104,7 @@ impl Planner<'_> {
         let Transition { active, class, stored, stored_fields, fields, versions } = transition;
         let mut conflicts = versions.list_unconfirmed(active, class, &self.request);
         if versions.raised.is_empty() {
+            conflicts.extend(find_unreachable_migration(active, class, &self.request));
             let next_version = stored.get_version(class.name).unwrap_or(1).saturating_add(1);
             conflicts.extend(fields.changes.iter().map(|Change { description, action }| {
                 let class_name = class.name;

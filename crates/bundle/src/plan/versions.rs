@@ -122,3 +122,28 @@ impl<'a> VersionDifferences<'a> {
         Some(previous_owner.name)
     }
 }
+
+/// Describes the first `migrate` of a class, for a deploy that raises no version and so would not run it. One at version 1
+/// is no mistake unless the deploy also adds a field.
+pub(super) fn find_unreachable_migration(
+    active: &ClassView,
+    class: &ClassView,
+    request: &DeployRequest,
+) -> Option<String> {
+    let count_migrations = |class: &ClassView| class.lineage.iter().filter(|owner| owner.has_migration).count();
+    let has_new_field = class.fields.iter().any(|field| active.get_field(&field.name).is_none());
+    let owner = class.lineage.iter().find(|owner| {
+        let is_new = owner.has_migration && active.get_owner(owner.name).is_some_and(|earlier| !earlier.has_migration);
+        is_new && (owner.own_version > 1 || has_new_field) && !request.accepts_change(owner.name)
+    })?;
+    // With the same count, it has moved within the hierarchy.
+    (count_migrations(class) > count_migrations(active)).then(|| {
+        format!(
+            "{0}.migrate is new, and would not run on the stored objects; set `static version = {1}` in {0}, or confirm \
+             with `{2}` that they need none of its steps",
+            owner.name,
+            owner.own_version.saturating_add(1),
+            format_acceptance(owner.name)
+        )
+    })
+}

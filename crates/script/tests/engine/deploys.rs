@@ -31,6 +31,8 @@ fn a_change_that_would_misread_objects_is_refused_only_if_there_are_objects() {
         ("m = new Map<string, number>();", "m = new Map<number, number>();", "Item.m changes"),
         ("m = new PersistentMap<string, number>();", "m = new PersistentMap<string, bigint>();", "convert its entries"),
         ("m = new PersistentList<number>();", "m = new PersistentMap<number, number>();", "Item.m changes"),
+        ("a = 1;", "a = 1; b = 0; migrate() { this.b = this.a; }", "Item.migrate is new"),
+        ("static version = 2; a = 1;", "static version = 2; a = 1; migrate() { this.a *= 2; }", "Item.migrate is new"),
         ("a = 1; b = 2;", "a = 1;", "removes Item.b"),
         ("list = [];", "list: string[] = [];", "Item.list changes"),
     ] {

@@ -36,8 +36,7 @@ fn a_class_that_stops_declaring_its_version_keeps_it() {
     cluster.deploy(&format_hierarchy(version, ""));
     let format_source =
         |item_version| format_hierarchy(version, &format_members(item_version, "migrate() { this.price++; }"));
-    cluster.deploy(&format_source(2));
-    cluster.expect_fields(item, r#"{"price": 5}"#);
+    cluster.expect_refusal(&format_source(2), "Item.migrate is new");
     cluster.deploy(&format_source(3));
     cluster.expect_fields(item, r#"{"price": 6}"#);
 }

@@ -32,7 +32,7 @@ fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() 
 #[test]
 fn a_new_initializer_needs_a_backfill_and_no_version() {
     for old in ["a = 1;", "a = 1; b?: number;"] {
-        let deploy = Deploy::new(&format_item(old)).deploy_source(&format_version(1, "a = 1; b = this.a;"), &[]);
+        let deploy = Deploy::new(&format_item(old)).deploy_source(&format_item("a = 1; b = this.a;"), &[]);
         let conversion = deploy.get_conversion();
         assert_eq!((conversion.generation.id, deploy.get_generations().target.id), (GenerationId(0), GenerationId(2)));
         assert_eq!((conversion.initialized_fields, conversion.steps), (["b".into()].into(), Vec::new()));

@@ -82,3 +82,12 @@ fn an_inherited_migration_that_would_not_run_needs_a_confirmation() {
     active.expect_refusal(&source, &[], "Base.migrate would not run");
     assert_eq!(format_steps(&active.deploy_source(&source, &["Item"])), "");
 }
+
+#[test]
+fn a_new_migration_without_a_higher_version_needs_a_confirmation() {
+    let active = Deploy::new(&format_item(VERSION_2));
+    active.expect_refusal(&format_item(STEP_2), &[], "Item.migrate is new");
+    assert!(!active.deploy_source(&format_item(STEP_2), &["Item"]).has_backfill());
+    let backfilling = Deploy::new(&format_item("")).deploy_source(&format_item(VERSION_2), &[]);
+    assert_eq!(format_steps(&backfilling.deploy_source(&format_item(STEP_2), &["--hotfix"])), "Item(1)");
+}
