@@ -13,7 +13,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, admin::directory::Member};
 use vatline_node::Node;
-use vatline_storage::{DataDirectory, DataDirectoryOptions, LogHandle};
+use vatline_storage::{DataDirectory, DataDirectoryOptions};
 
 use crate::{
     config::Config,
@@ -136,7 +136,7 @@ impl KnownMembers {
 
     /// Stores what the next start must know before it reads the data. The members wait until the map is durable, because
     /// a file that is ahead of the map is the sign of an old disk.
-    pub fn write_changes(&mut self, node: &Node, _log: &LogHandle) -> anyhow::Result<()> {
+    pub fn write_changes(&mut self, node: &Node) -> anyhow::Result<()> {
         if node.is_map_durable()
             && mem::take(&mut self.is_write_due)
             && let Err(error) = write_known_members(&self.path, &self.cluster_id, &self.recorded)
