@@ -25,7 +25,7 @@ pub struct Generations {
     pub retyped_collections: Vec<FieldShape>,
     /// See [`ClassHistory::list_unverified_fields`].
     pub unverified_fields: Vec<FieldShape>,
-    /// The names of the fields with [`vatline_bundle::MemberDetails::is_asserted`].
+    /// The names of the fields with [`vatline_bundle::FieldShape::is_asserted`].
     pub asserted_fields: BTreeSet<String>,
 }
 
@@ -36,7 +36,7 @@ pub struct Upgrade<'a> {
     pub steps: Vec<(ClassId, u32)>,
     /// Set if the object has missed a migration of format 1.
     pub pending_migration: Option<PendingMigration>,
-    /// See [`vatline_bundle::Migration::has_unevaluated_condition`].
+    /// See [`vatline_bundle::legacy::Migration::has_unevaluated_condition`].
     pub has_unevaluated_condition: bool,
     pub stored_generation: &'a Generation,
     target: &'a Generation,
