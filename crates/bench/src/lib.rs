@@ -20,6 +20,7 @@ pub mod hot_object;
 pub mod long_timeline;
 mod metrics;
 mod options;
+mod phase_times;
 mod plot;
 mod probes;
 mod progress;

@@ -8,14 +8,15 @@ use std::{
 
 use futures_util::future::join_all;
 use rustix::time::{ClockId, clock_gettime};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value as Json;
 use tokio::time::{sleep, sleep_until};
 use vatline_client::{Client, Destination, NodeId};
-use vatline_model::admin::AdminRequest;
+use vatline_model::admin::{AdminRequest, call_times::MethodTimes, transaction::TransactionRequest};
 
 use crate::{
     driver::Observation,
+    phase_times::subtract_samples,
     progress::{finish_phase, start_phase},
     schedule::Traffic,
 };
@@ -30,6 +31,8 @@ pub struct Samples {
     pub start_unix_ms: u64,
     /// The CPU use of this process.
     pub generator_cpu_cores: f64,
+    /// Those of the calls that the nodes have answered during the measurement.
+    pub method_times: Vec<MethodTimes>,
     node_count: usize,
     first: NodeReports,
     last: NodeReports,
@@ -78,14 +81,19 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
             sleep_until((*measurement_end).into()).await;
             (get_process_cpu_seconds() - first_cpu_seconds) / duration.as_secs_f64()
         };
-        let (first, generator_cpu_cores) = tokio::join!(fetch_reports(client, &nodes), wait_for_end);
+        let request = AdminRequest::Transaction(TransactionRequest::GetCallTimes);
+        let fetch_samples =
+            async || tokio::join!(fetch_reports(client, &nodes), fetch_answers(client, &nodes, &request));
+        let ((first, first_times), generator_cpu_cores) = tokio::join!(fetch_samples(), wait_for_end);
+        let (last, last_times) = fetch_samples().await;
         let start_unix_ms = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         Samples {
             start_unix_ms,
             generator_cpu_cores,
             node_count: nodes.len(),
             first,
-            last: fetch_reports(client, &nodes).await,
+            last,
+            method_times: subtract_samples(&first_times, last_times),
         }
     };
     let show_progress = async {
@@ -120,10 +128,17 @@ fn get_process_cpu_seconds() -> f64 {
 }
 
 async fn fetch_reports(client: &Client, nodes: &[NodeId]) -> NodeReports {
-    let fetch_report = async |&node: &NodeId| {
-        Some((node, client.send_admin_request(Destination::Node(node), &AdminRequest::GetNodeReport).await.ok()?))
-    };
-    join_all(nodes.iter().map(fetch_report)).await.into_iter().flatten().collect()
+    fetch_answers(client, nodes, &AdminRequest::GetNodeReport).await
+}
+
+async fn fetch_answers<Answer: DeserializeOwned>(
+    client: &Client,
+    nodes: &[NodeId],
+    request: &AdminRequest,
+) -> BTreeMap<NodeId, Answer> {
+    let fetch_answer =
+        async |&node: &NodeId| Some((node, client.send_admin_request(Destination::Node(node), request).await.ok()?));
+    join_all(nodes.iter().map(fetch_answer)).await.into_iter().flatten().collect()
 }
 
 impl Samples {

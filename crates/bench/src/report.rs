@@ -10,6 +10,7 @@ use vatline_client::NodeId;
 use crate::{
     driver::Plan,
     metrics::{Samples, ServerFigures},
+    phase_times::{PhaseFigures, format_phase_table},
     statistics::{INFINITE_MS, Kind, Percentiles, Statistics},
     violations::Violations,
 };
@@ -23,6 +24,8 @@ pub struct Measurement {
     pub duration_seconds: f64,
     pub start_unix_ms: u64,
     pub latency_ms: BTreeMap<&'static str, Percentiles>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub phase_ms: BTreeMap<&'static str, PhaseFigures>,
     pub commit_counts: BTreeMap<&'static str, u64>,
     pub abort_counts: BTreeMap<String, u64>,
     /// Requests without a final answer. Their latency is infinite.
@@ -100,6 +103,7 @@ impl Measurement {
             duration_seconds: plan.duration.as_secs_f64(),
             start_unix_ms: samples.start_unix_ms,
             latency_ms: totals().map(|(kind, total)| (kind.name, total.latencies.compute_percentiles())).collect(),
+            phase_ms: BTreeMap::new(),
             commit_counts: totals().map(|(kind, total)| (kind.name, total.commit_count)).collect(),
             abort_counts: statistics.abort_counts.clone(),
             unanswered_count: disjoint_totals().map(|(_, total)| total.latencies.infinite_count).sum(),
@@ -196,6 +200,9 @@ impl fmt::Display for Report {
             (name.into(), vec![Some(latency.count as f64), latency.p50, latency.p99, latency.p999, latency.max])
         });
         writeln!(formatter, "\n{}", format_table(&["Latency in ms", "count", "p50", "p99", "p99.9", "max"], rows))?;
+        if !measurement.phase_ms.is_empty() {
+            writeln!(formatter, "\n{}", format_phase_table(&measurement.phase_ms))?;
+        }
         let Ok(Json::Object(figures)) = serde_json::to_value(&measurement.server) else { return Err(fmt::Error) };
         let rows = figures.into_iter().map(|(name, figure)| match name.strip_suffix("_bytes") {
             Some(name) => (format!("{name}_mib"), vec![figure.as_f64().map(|bytes| (bytes / 1048576.0).round())]),

@@ -82,6 +82,12 @@ impl Latencies {
         self.infinite_count += other.infinite_count;
     }
 
+    /// Returns the count and the milliseconds of each finite latency, in ascending order.
+    pub fn list_buckets(&self) -> Vec<(u64, f64)> {
+        let buckets = self.histogram_us.iter_recorded();
+        buckets.map(|bucket| (bucket.count_at_value().into(), bucket.value_iterated_to() as f64 / 1000.0)).collect()
+    }
+
     pub fn compute_percentiles(&self) -> Percentiles {
         let finite_count = self.histogram_us.len();
         let count = finite_count + self.infinite_count;

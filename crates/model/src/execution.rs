@@ -180,6 +180,11 @@ pub trait Engine {
         None
     }
 
+    /// Returns `None` unless the installed deploy has the class.
+    fn get_class_name(&self, _class: ClassId) -> Option<String> {
+        None
+    }
+
     /// Returns the number of the installed deploy, or 0.
     fn get_deploy(&self) -> DeployNumber;
 

@@ -117,6 +117,7 @@ pub struct NodeReport {
     pub replication: ReplicationReport,
     pub directory: DirectoryReport,
     pub transactions: TransactionReport,
+    pub methods: Vec<vatline_model::admin::call_times::MethodTimes>,
 }
 
 /// Peer traffic since the start of the process.

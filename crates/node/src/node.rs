@@ -517,6 +517,7 @@ impl Node {
             replication: self.replicator.get_report(),
             directory: self.directory.get_report(),
             transactions: self.transactions.get_report(now),
+            methods: self.transactions.list_method_times(self.engine.as_ref()),
         }
     }
 

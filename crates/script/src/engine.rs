@@ -141,6 +141,10 @@ impl Engine for ScriptEngine {
         Some((ClassId(header.class_id), header.generation.0))
     }
 
+    fn get_class_name(&self, id: ClassId) -> Option<String> {
+        self.application.as_ref()?.classes.iter().find(|class| class.id == id).map(|class| class.name.clone())
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.application.as_ref().map_or(DeployNumber(0), |application| application.deploy)
     }

@@ -5,6 +5,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 use serde::Serialize;
 use vatline_model::{
     ErrorCode, Failure, InvocationKind, Now, TimelineId, Urgency,
+    admin::call_times::NodeCallTimes,
     admin::transaction::{
         DeadLetter, DeadLetterCount, NodeDeadLetters, PreparedRange, TransactionReport, TransactionRequest,
     },
@@ -41,6 +42,11 @@ pub(crate) fn handle_admin_request(
             let epoch = timeline.and_then(|timeline| context.leaders.get(&timeline)).map(|leader| leader.epoch);
             let range = PreparedRange { epoch, earliest_start: iter_starts().min(), latest_start: iter_starts().max() };
             context.services.respond(requester, encode_answer(&range));
+        }
+        TransactionRequest::GetCallTimes => {
+            let methods = context.services.call_times.list_methods(context.host.engine, true);
+            let times = NodeCallTimes { incarnation: context.services.process.incarnation.into(), methods };
+            context.services.respond(requester, encode_answer(&times));
         }
         TransactionRequest::ListPrepared { limit } => {
             let mut attempts: Vec<_> =
@@ -85,7 +91,7 @@ pub(crate) fn handle_admin_request(
                 let message = format!("timeline {timeline} has no dead letter with id {id:?}");
                 ResponseBody::Refused(Failure::new(ErrorCode::InvalidRequest, message))
             };
-            leader.respond_after_commit(context.services, context.host, requester, body);
+            leader.respond_after_commit(context.services, context.host, requester, body, None);
         }
         TransactionRequest::Inspect { target, entries } => {
             let (method, arguments) = entries.map(|page| (page.field, page.start)).unwrap_or_default();

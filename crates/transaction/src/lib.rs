@@ -17,6 +17,7 @@
 mod admin;
 mod admission;
 mod api;
+mod call_times;
 mod cells;
 mod channel;
 mod claim;
@@ -55,8 +56,9 @@ pub use stream::recover_lost_batches;
 
 use vatline_commit::Process;
 use vatline_model::{
-    NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::backup::CutStatus, admin::transaction::TransactionReport,
-    migration::MigrationCommand, prefetch::PREFETCH_GROUP_SIZE,
+    Engine, NodeId, Now, TimelineEvent, TimelineId, Timestamp, admin::backup::CutStatus,
+    admin::call_times::MethodTimes, admin::transaction::TransactionReport, migration::MigrationCommand,
+    prefetch::PREFETCH_GROUP_SIZE,
 };
 pub use wire::PeerMessage;
 
@@ -244,6 +246,10 @@ impl Transactions {
         report.acceptor_record_count +=
             self.attempt_witness.as_ref().map_or(0, AttemptWitness::get_record_count) as u64;
         report
+    }
+
+    pub fn list_method_times(&self, engine: &dyn Engine) -> Vec<MethodTimes> {
+        self.services.call_times.list_methods(engine, false)
     }
 
     /// Fires timeouts and executes queued turns, for a bounded time. Call it before each flush of replication, and

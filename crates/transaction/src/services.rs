@@ -11,6 +11,7 @@ use vatline_model::{
 use crate::{
     Host, Output, Requester, Settings,
     admission::{Backpressure, ChannelMemory, UploadMemory},
+    call_times::CallTimes,
     clock::Clock,
     leader::{Gated, HistoryAccount},
     read_order::KnownClocks,
@@ -32,6 +33,7 @@ pub(crate) struct Services {
     /// All but the messages, which the router holds.
     pub outputs: Vec<Output>,
     pub counters: TransactionReport,
+    pub call_times: CallTimes,
     pub history: HistoryAccount,
     pub backpressure: Backpressure,
     pub channel_memory: ChannelMemory,
@@ -57,6 +59,7 @@ impl Services {
             random,
             outputs: Vec::new(),
             counters: TransactionReport::default(),
+            call_times: CallTimes::default(),
             history: HistoryAccount::default(),
             backpressure: Backpressure::default(),
             channel_memory: ChannelMemory::default(),

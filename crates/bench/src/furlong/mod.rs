@@ -4,6 +4,7 @@ mod checks;
 mod data_set;
 mod documents;
 mod layout;
+mod phases;
 mod shared_run;
 #[cfg(test)]
 mod tests;
@@ -159,6 +160,7 @@ fn coordinate_run(
             runtime.block_on(cluster.find_leader(hot_timeline)),
             "hot_purchase",
         );
+        measurement.phase_ms = phases::compute_phase_figures(&statistics, &samples.method_times);
         Ok(measurement)
     })?;
     runtime.block_on(shared_run.publish_plan(step, None))?;

@@ -42,6 +42,11 @@ fn generators_share_a_run_on_a_reused_data_set() {
     let cluster = TestCluster::start(3);
     let first = cluster.run_json(&[&FURLONG[..], &["--duration", "1", "--catalog", "counter"]].concat());
     assert!(first["details"]["load_seconds"].is_number());
+    for (kind, phase) in [("single", "execution"), ("single", "sync"), ("purchase", "votes"), ("purchase", "decision")]
+    {
+        assert!(first["phase_ms"][kind]["median"][phase].as_f64() > Some(0.0), "{kind} {phase} {}", first["phase_ms"]);
+    }
+    assert_eq!(first["phase_ms"]["single"]["median"]["fetch"], 0.0);
 
     let shared = [&FURLONG[..], &["--duration", "2", "--run-id", "shared", "--generator-count", "2"]].concat();
     let mut second_generator = cluster.build_command(&shared).args(["--generator-index", "1"]).spawn().unwrap();

@@ -2,6 +2,7 @@
 
 pub mod backup;
 mod base64_encoding;
+pub mod call_times;
 pub mod deploy;
 pub mod directory;
 pub mod record;

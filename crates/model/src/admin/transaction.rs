@@ -24,6 +24,8 @@ pub enum TransactionRequest {
     ListNodeDeadLetters { limit: u32, after_id: Option<String> },
     /// Answered with the [`DeadLetterCount`] of the timelines that the node leads.
     CountDeadLetters,
+    /// Answered with [`super::call_times::NodeCallTimes`].
+    GetCallTimes,
     /// Sends the message again, or only deletes it if `is_discarded`. Sent to the leader of `timeline`.
     ResolveDeadLetter { timeline: TimelineId, id: String, is_discarded: bool },
     /// Answered with `QueryResult`: the value of an [`crate::InvocationKind::Inspect`], with tokens. Sent to the

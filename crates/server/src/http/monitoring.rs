@@ -18,7 +18,11 @@ use serde_json::{Value, json};
 use tokio::{sync::oneshot, time::timeout};
 use vatline_model::{
     ErrorCode, Failure,
-    admin::{server::DurationHistogram, transaction::ContendedCell},
+    admin::{
+        call_times::{CallPhase, MethodTimes},
+        server::DurationHistogram,
+        transaction::ContendedCell,
+    },
 };
 
 use super::{Gateway, api::ApiError};
@@ -103,15 +107,40 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
     write_metric_header(&mut text, name, "gauge")?;
     for cell in Vec::<ContendedCell>::deserialize(&report["transactions"]["contended_cells"]).unwrap_or_default() {
         let ContendedCell { timeline, object, field, transaction_count } = cell;
-        let field = field.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let field = escape_label(&field);
         writeln!(text, r#"{name}{{timeline="{timeline}",object="{object}",field="{field}"}} {transaction_count}"#)?;
     }
+
+    write_method_times(&mut text, &Vec::deserialize(&report["methods"]).unwrap_or_default())?;
 
     write_metric_header(&mut text, "vatline_http_responses_total", "counter")?;
     for (status, count) in response_counts {
         writeln!(text, r#"vatline_http_responses_total{{status="{status}"}} {count}"#)?;
     }
     Ok(text)
+}
+
+fn escape_label(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
+fn write_method_times(text: &mut String, methods: &[MethodTimes]) -> std::fmt::Result {
+    let format_labels = |MethodTimes { class, method, path, .. }: &MethodTimes| {
+        format!(r#"class="{}",method="{}",path={}"#, escape_label(class), escape_label(method), json!(path))
+    };
+    let name = "vatline_method_calls_total";
+    write_metric_header(text, name, "counter")?;
+    for times in methods {
+        writeln!(text, "{name}{{{}}} {}", format_labels(times), times.totals.call_count)?;
+    }
+    let name = "vatline_method_phase_seconds_total";
+    write_metric_header(text, name, "counter")?;
+    for times in methods {
+        for (phase, time_ns) in CallPhase::NAMES.iter().zip(times.totals.phase_ns) {
+            writeln!(text, r#"{name}{{{},phase="{phase}"}} {}"#, format_labels(times), time_ns as f64 / 1e9)?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -132,8 +161,10 @@ mod tests {
     #[test]
     fn converts_units_and_escapes_labels() {
         let cell = json!({"timeline": 4, "object": "ab", "field": "a\"b\\\n", "transaction_count": 9});
+        let totals = json!({"call_count": 7, "phase_ns": [0, 0, 0, 250_000_000, 0, 0, 0, 0]});
         let report = json!({
             "node": 1,
+            "methods": [{"class": "Bank", "method": "a\"b", "path": "hot_object", "totals": totals}],
             "transactions": {"oldest_prepare_age_ms": 1500, "aborts_total": 2, "contended_cells": [cell]},
         });
         let text = render_metrics(&report, &BTreeMap::from([(200, 3)])).unwrap();
@@ -141,6 +172,8 @@ mod tests {
             "# TYPE vatline_transactions_aborts_total counter",
             "vatline_transactions_oldest_prepare_age_seconds 1.5",
             r#"vatline_contended_cell_transactions{timeline="4",object="ab",field="a\"b\\\n"} 9"#,
+            r#"vatline_method_calls_total{class="Bank",method="a\"b",path="hot_object"} 7"#,
+            r#"vatline_method_phase_seconds_total{class="Bank",method="a\"b",path="hot_object",phase="locks"} 0.25"#,
             r#"vatline_http_responses_total{status="200"} 3"#,
         ] {
             assert!(text.lines().any(|line| line == expected), "{expected} is missing from:\n{text}");

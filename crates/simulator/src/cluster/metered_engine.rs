@@ -52,6 +52,10 @@ impl Engine for MeteredEngine {
         self.inner.classify_object(row)
     }
 
+    fn get_class_name(&self, class: ClassId) -> Option<String> {
+        self.inner.get_class_name(class)
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.inner.get_deploy()
     }

@@ -86,6 +86,7 @@ impl Executor {
         let freshness =
             if pinned_rows.is_empty() && snapshot_read.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
+        let busy_time = context.host.engine.get_busy_time();
         let (mut execution, mut workspace) = if snapshot_read.is_none() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
@@ -103,6 +104,9 @@ impl Executor {
         } else {
             self.execute_query(context, &mut transaction)
         };
+        transaction
+            .phase_timer
+            .record_execution(context.host.now.monotonic, context.host.engine.get_busy_time() - busy_time);
         if !workspace.guessed_objects.is_empty() {
             let can_fetch = transaction.reads.incomplete_count == 0 && transaction.reads.is_prefetching;
             let missing = self.check_guesses(context, &execution, &workspace);

@@ -116,7 +116,8 @@ impl Executor {
             transaction.invalidate_reads();
             return self.resume(context, transaction);
         }
-        self.slow_calls.record_end(context.host.now.monotonic, &transaction);
+        self.slow_calls.record_end(context.host, &transaction);
+        let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
         self.leave_window(context, &mut transaction, false);
         self.resume_repeats(&transaction);
@@ -141,6 +142,7 @@ impl Executor {
                         context.host,
                         requester,
                         body,
+                        timing.take(),
                     );
                 }
             },
@@ -149,12 +151,14 @@ impl Executor {
                 self.scan_results.push((transaction.id, body))
             }
             Kind::Call(Call { origin: Origin::Delivery, claim, .. }) => {
-                let (Some(leader), Some(source)) = (leader, claim.get_channel()) else { return };
-                if let Some(next) = leader.take_next_message(context.services, context.host, source) {
+                if let (Some(leader), Some(source)) = (leader, claim.get_channel())
+                    && let Some(next) = leader.take_next_message(context.services, context.host, source)
+                {
                     self.start_delivery(context, transaction.epoch, next);
                 }
             }
         }
+        context.services.call_times.record_end(context.host.now.monotonic, timing);
     }
 
     /// Only the position in the root's rows lets a channel continue. The executor can learn of a commit before the root

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report};
-use vatline_model::TimelineId;
+use vatline_model::{TimelineId, admin::call_times::CallPhase};
 
 use super::{Executor, Transaction};
 use crate::{
@@ -139,6 +139,8 @@ impl Executor {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         match attempt.initiator.handle_report(report) {
             Some(InitiatorStep::Propose(message)) => {
+                let owner = self.waiting.get_mut(&attempt.owner).expect("the owner of an attempt waits for it");
+                owner.phase_timer.enter_phase(context.host.now.monotonic, CallPhase::Decision);
                 for (timeline, route) in &mut attempt.routes {
                     let request = Request::Commit(message.clone());
                     *route = context.services.router.send_request(context.host, *timeline, request, false);

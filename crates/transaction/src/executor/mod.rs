@@ -19,6 +19,7 @@ mod job_queue;
 mod large_attempts;
 mod large_commits;
 mod long_queries;
+mod phase_times;
 mod query_order;
 mod reads;
 mod refused_queries;

@@ -175,6 +175,7 @@ impl Executor {
             invocation: Invocation { kind: invocation_kind, target: reference, method, arguments, wall_time_ms, seed },
             started_at: context.host.now.monotonic,
             deadline: context.host.now.monotonic.saturating_add(timeout),
+            phase_timer: kind.create_phase_timer(context.host.now.monotonic),
             reads: Reads::new(!matches!(kind, Kind::Call(_))),
             kind,
             phase: Phase::Ready,

@@ -114,6 +114,12 @@ impl Round {
         self.pending.is_empty() && self.missing_vats.is_empty()
     }
 
+    pub fn is_reserving(&self) -> bool {
+        self.pending
+            .first_key_value()
+            .is_some_and(|(_, pending)| matches!(pending.fetch.mode, FetchMode::Reserve { .. }))
+    }
+
     pub fn iter_pending_timelines(&self) -> impl Iterator<Item = TimelineId> {
         self.pending.keys().copied()
     }

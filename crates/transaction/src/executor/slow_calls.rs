@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{Origin, Transaction};
+use crate::Host;
 
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,7 +17,8 @@ pub(super) struct SlowCallLog {
 
 impl SlowCallLog {
     /// Arguments and ids are left out, because they can hold tokens and personal data.
-    pub fn record_end(&mut self, now: Duration, transaction: &Transaction) {
+    pub fn record_end(&mut self, host: &Host, transaction: &Transaction) {
+        let now = host.now.monotonic;
         let duration = now.saturating_sub(transaction.started_at);
         if duration < MIN_SLOW_DURATION || matches!(transaction.get_origin(), Some(Origin::Outcome(_))) {
             return;
@@ -28,10 +30,12 @@ impl SlowCallLog {
         self.next_line_at = now + MIN_LOG_INTERVAL;
         let (invocation, omitted_count) = (&transaction.invocation, std::mem::take(&mut self.omitted_count));
         tracing::warn!(
+            class = host.engine.get_class_name(invocation.target.class),
             method = ?invocation.method,
             object = %format_args!("{}/{}", invocation.target.timeline, invocation.target.object),
             kind = ?invocation.kind,
             duration_ms = duration.as_millis() as u64,
+            phases_ms = %transaction.phase_timer.format_times(now),
             lane = ?transaction.lane,
             round_count = transaction.reads.round,
             has_conflicted = transaction.admission.first_conflict_at.is_some(),

@@ -7,7 +7,7 @@ use vatline_commit::{
     AttemptId,
     stream::{Commit, Envelope, Learner, LearnerMessage, Resolution, Stream, WitnessMessage},
 };
-use vatline_model::{Key, Lane, Row, RowAddress, TimelineId};
+use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
 use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, windows::WindowShare};
 use crate::{
@@ -257,6 +257,10 @@ impl Executor {
         branch.add_vote(reply.snapshot);
         let footprint = branch.footprint.clone();
         streamed.submit_if_prepared(context.services, context.host);
+        if streamed.is_submitted() {
+            let owner = self.waiting.get_mut(&self.streamed_attempts[&attempt]).expect("the attempt is running");
+            owner.phase_timer.enter_phase(context.host.now.monotonic, CallPhase::Decision);
+        }
         self.hot_hints.update_rows(
             context.host.now,
             timeline,
@@ -413,7 +417,7 @@ impl Executor {
             streamed.late_count += 1;
             self.update_window(&transaction, |window, width| window.record_late_attempt(width));
         }
-        let is_submitted = streamed.learner.iter_missing_votes().next().is_none();
+        let is_submitted = streamed.is_submitted();
         if !is_submitted && streamed.late_count > 0 {
             self.update_window(&transaction, |window, _| window.allow_stall());
         }
@@ -438,8 +442,12 @@ impl Executor {
 }
 
 impl StreamedAttempt {
+    pub fn is_submitted(&self) -> bool {
+        self.learner.iter_missing_votes().next().is_none()
+    }
+
     fn submit_if_prepared(&mut self, services: &mut Services, host: &mut Host) {
-        if self.learner.iter_missing_votes().next().is_none() {
+        if self.is_submitted() {
             let (sequencer, request) =
                 (self.submission.stream.sequencer, SequencerRequest::Submit(self.submission.clone()));
             self.routes.clear();

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Host, Requester,
+    call_times::PhaseTimer,
     cells::Footprints,
     claim::{Claim, update_wall_time},
     outcomes::Verdict,
@@ -85,6 +86,7 @@ pub(super) struct Transaction {
     pub deadline: Duration,
     pub kind: Kind,
     pub phase: Phase,
+    pub phase_timer: PhaseTimer,
     pub lane: Lane,
     pub job: JobState,
     pub reads: Reads,

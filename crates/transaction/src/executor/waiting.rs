@@ -45,7 +45,7 @@ impl Executor {
         }
         // A transaction with a job continues only when the job has ended.
         let is_blocked_by_job = transaction.job.is_running() && matches!(phase, Phase::Ready | Phase::Sleeping);
-        transaction.phase = if is_blocked_by_job { Phase::InBackground } else { phase };
+        transaction.set_phase(context.host.now.monotonic, if is_blocked_by_job { Phase::InBackground } else { phase });
         match transaction.phase {
             Phase::Ready => self.resumed.push_back(transaction.id),
             Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow { .. } => {}

@@ -59,6 +59,7 @@ use vatline_model::{
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
 use crate::{
     Host, Requester,
+    call_times::CallTiming,
     channel::ChannelId,
     codec::decode_tagged_rows,
     outcomes::Outcomes,
@@ -73,7 +74,7 @@ pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
 /// An answer that leaves when an entry is committed.
 #[derive(Debug)]
 pub(crate) enum Gated {
-    Respond(Requester, ResponseBody),
+    Respond(Requester, ResponseBody, Option<CallTiming>),
     RespondJointly(std::sync::Arc<JointResponse>),
     Reply(NodeId, Reply),
     Send { timeline: TimelineId, request: Request, is_deferrable: bool },
@@ -207,7 +208,7 @@ impl Leader {
         vatline_model::drop_in_background((self.history, self.locks, self.large_footprints));
         self.snapshot_reads.interrupt_responses(services);
         for (_, gated) in self.gated {
-            if let Gated::Respond(requester, _) = gated {
+            if let Gated::Respond(requester, ..) = gated {
                 services.respond(requester, ResponseBody::Interrupted { leader: successor });
             } else if let Gated::RespondJointly(response) = gated {
                 response.interrupt(services);
@@ -296,8 +297,9 @@ impl Leader {
         host: &mut Host,
         requester: Requester,
         body: ResponseBody,
+        timing: Option<CallTiming>,
     ) {
-        self.after_paced_commit(services, host, Gated::Respond(requester, body));
+        self.after_paced_commit(services, host, Gated::Respond(requester, body, timing));
     }
 
     /// Publishes the `lines` of a direct commit, unless its entry may be lost.
@@ -346,7 +348,10 @@ impl Gated {
 
     pub fn release(self, services: &mut Services, host: &mut Host) {
         match self {
-            Self::Respond(requester, body) => services.respond(requester, body),
+            Self::Respond(requester, body, timing) => {
+                services.call_times.record_end(host.now.monotonic, timing);
+                services.respond(requester, body)
+            }
             Self::RespondJointly(response) => response.release(services),
             Self::Reply(node, reply) => services.router.reply(node, reply),
             Self::Send { timeline, request, is_deferrable } => {
