@@ -32,7 +32,7 @@ use super::{
 };
 use crate::certificates::{get_server_name, verify_node_name};
 
-const PEER_PROTOCOL_VERSION: u32 = 3;
+const PEER_PROTOCOL_VERSION: u32 = 4;
 pub const MAX_PEER_FRAME_BYTES: usize = 256 << 20;
 /// Frames for a peer with this many unsent bytes are dropped.
 pub(super) const MAX_QUEUED_BYTES: usize = 32 << 20;
