@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Usage: generate-upgrade-fixture.sh VATLINE_BINARY BASE_PORT OUTPUT.tar.gz
 #
-# Writes a backup in which a migration is incomplete, for the test `upgrades`. The object of `first.token` has
-# version 1. The root has migrated to version 2, and the object of `second.token` was created with it.
+# Writes a backup in which an upgrade is incomplete, for the test `upgrades`. It deploys the `first.ts` and `second.ts` beside
+# the output, and creates the objects of `first.token` and `second.token` under them. Only the root is upgraded.
 set -euo pipefail
 
 binary=$(realpath "$1")
 output_path=$(realpath "$3")
-source_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/upgrades")
+source_directory=$(dirname "$output_path")
 work_directory=$(mktemp -d)
 export VATLINE_CLUSTER=$work_directory/cluster
 trap '"$binary" cluster stop; rm -r "$work_directory"' EXIT

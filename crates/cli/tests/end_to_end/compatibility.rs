@@ -48,9 +48,9 @@ impl Fixture {
         let mut nodes = status["nodes"].as_array().unwrap().iter();
         assert!(nodes.any(|node| node["transactions"]["next_timer_due_ms"].as_u64() > Some(3_000_000_000_000)));
 
-        // The ledger has gained methods since the fixture was made.
-        let deploy = cluster.run_json(&["deploy", "--accept-changed-source", LEDGER_PATH]);
-        assert_eq!((&deploy["version"], &deploy["root"]), (&json!(2), &json!(self.read_text("root.token"))));
+        // The ledger has gained methods since the fixture was made. The backfill of the release's objects is deploy 2.
+        let deploy = cluster.run_json(&["deploy", LEDGER_PATH]);
+        assert_eq!((&deploy["version"], &deploy["root"]), (&json!(3), &json!(self.read_text("root.token"))));
         let account = cluster.run(&["call", "root", "openAccount"]);
         cluster.run(&["call", &owner, "transfer", &account, "1"]);
     }

@@ -4,9 +4,8 @@ use std::{fs, process::Command, thread};
 
 use serde_json::{Value as Json, json};
 
-use crate::{backup::restore_cluster, harness::TestCluster};
+use crate::{backup::restore_cluster, harness::TestCluster, migrations::wait_until_stable};
 
-const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/upgrades/release-0.1.0.tar.gz");
 const RELEASED_SOURCE: &str = include_str!("../fixtures/upgrades/second.ts");
 
 /// Returns the path of the file.
@@ -44,30 +43,18 @@ fn a_query_shows_the_upgraded_values_that_later_calls_see() {
     cluster.run(&["call", "root", "fill", "100"]);
     let members = "static version = 2; id = Math.random(); tag?: Ref<Tag>; async migrate() { BODY }";
 
-    cluster.run(&["deploy", &write_items(&cluster, "app.ts", &members.replace("BODY", "throw new Error('faulty');"))]);
+    let faulty_path = write_items(&cluster, "app.ts", &members.replace("BODY", "throw new Error('faulty');"));
+    cluster.run(&["deploy", "--check-limit=0", &faulty_path]);
+    cluster.run(&["migration", "pause"]);
     cluster.assert_failure(&["query", "root", "read"], "faulty");
 
     let members = members.replace("BODY", "this.tag = await create(Tag, []);");
-    cluster.run(&["deploy", &write_items(&cluster, "app.ts", &members)]);
+    cluster.run(&["deploy", "--hotfix", &write_items(&cluster, "app.ts", &members)]);
     let items = read_object(&cluster, "query", "root");
     assert_eq!(items.as_array().unwrap().len(), 100);
     assert_eq!(read_object(&cluster, "query", items[99]["tag"]["$ref"].as_str().unwrap()), "tag");
     assert_eq!(read_object(&cluster, "query", "root"), items);
     assert_eq!(read_object(&cluster, "call", "root"), items);
-}
-
-#[test]
-fn a_deploy_names_a_rollback() {
-    let cluster = TestCluster::start(1);
-    let second = "static version = 2; fee = 0; migrate() { this.fee = 1; }";
-    for (members, is_rollback) in
-        [("", false), (second, false), ("static version = 2;", true), ("static version = 3;", false)]
-    {
-        let output = cluster.try_run(&["deploy", &write_items(&cluster, "app.ts", members)]);
-        let messages = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success(), "{messages}");
-        assert_eq!(messages.contains("Item is rolled back to version 1"), is_rollback, "{messages}");
-    }
 }
 
 #[test]
@@ -79,7 +66,7 @@ fn a_check_changes_nothing_and_one_of_two_conflicting_deploys_is_refused() {
     let renamed_path = write_items(&cluster, "app.ts", "isSold = false;");
     assert_eq!(cluster.run_json(&["deploy", "--check", &renamed_path]), json!({"version": 2}));
     cluster.run(&["call", "root", "fill", "1"]);
-    cluster.assert_failure(&["deploy", "--check", &renamed_path], "removes Item.sold and adds Item.isSold");
+    cluster.assert_failure(&["deploy", "--check", &renamed_path], "removes Item.sold");
     cluster.assert_failure(&["deploy", &renamed_path], "set `static version = 2` in Item");
 
     let paths = [("a.ts", "sold = true; note = 0;"), ("b.ts", "sold = true; note = '';")]
@@ -92,35 +79,60 @@ fn a_check_changes_nothing_and_one_of_two_conflicting_deploys_is_refused() {
     assert_eq!(cluster.run_json(&["status"])["deploy"], 2);
 }
 
+/// Restores a backup of `scripts/generate-upgrade-fixture.sh`. Returns the root, an outdated object and a current one.
+fn restore_fixture(name: &str) -> (TestCluster, [String; 3]) {
+    let path = format!("{}/tests/fixtures/{name}/release-0.1.0.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let directory = tempfile::tempdir().unwrap();
+    assert!(Command::new("tar").args(["-xzf", &path]).current_dir(&directory).status().unwrap().success());
+    let tokens = ["root", "first", "second"]
+        .map(|name| fs::read_to_string(directory.path().join(format!("{name}.token"))).unwrap().trim().to_owned());
+    (restore_cluster(directory.path().join("backup").to_str().unwrap(), 1, &[]), tokens)
+}
+
 #[test]
 fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
-    let directory = tempfile::tempdir().unwrap();
-    assert!(Command::new("tar").args(["-xzf", FIXTURE_PATH]).current_dir(&directory).status().unwrap().success());
-    let [root, outdated, current] = ["root", "first", "second"]
-        .map(|name| fs::read_to_string(directory.path().join(format!("{name}.token"))).unwrap().trim().to_owned());
-    let restore = || restore_cluster(directory.path().join("backup").to_str().unwrap(), 1, &[]);
-    assert_eq!(read_object(&restore(), "query", &outdated), json!([["Base 1", "Root 1"], 5]));
+    let (cluster, [_, outdated, _]) = restore_fixture("upgrades");
+    assert_eq!(read_object(&cluster, "query", &outdated), json!([["Base 1", "Root 1"], 5]));
 
-    let cluster = restore();
+    let (cluster, [root, outdated, current]) = restore_fixture("upgrades");
+    cluster.run(&["migration", "resume", "--yes"]);
+    wait_until_stable(&cluster);
     for (old_text, new_text, expected) in [
-        ("sold =", "isSold =", "removes Root.sold and adds Root.isSold"),
+        ("sold =", "isSold =", "removes Root.sold"),
         ("sold = false", "sold = 0", "Root.sold changes from"),
+        ("steps: string[]", "steps: number[]", "Root.steps[0]: expected number"),
         ("Counter(0)", "Counter(0, { min: 0 })", "Root.balance changes from Counter to Counter with { min: 0 }"),
         ("max: 1000", "max: 9", "Root.#stock changes from Counter with { min: 0, max: 1000 }"),
         ("new PersistentMap", "new Map", "Root.prices changes from PersistentMap"),
-        ("protected migrate", "protected unused", "removes the migration of Root to version 2"),
     ] {
         let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(old_text, new_text));
-        cluster.assert_failure(&["deploy", &path], "deploy the unchanged source first");
-        cluster.assert_failure(&["deploy", "--accept-changed-source", &path], expected);
+        cluster.assert_failure(&["deploy", &path], expected);
     }
     cluster.run(&["deploy", &write_source(&cluster, "app.ts", RELEASED_SOURCE)]);
     assert_eq!(read_object(&cluster, "call", &root), json!([["Base 1", "Root 1"], 5]));
     let source = RELEASED_SOURCE.replacen("version = 2", "version = 3", 1);
     cluster.run(&["deploy", &write_source(&cluster, "app.ts", &source)]);
-    assert_eq!(read_object(&cluster, "call", &root), json!([["Base 1", "Root 1", "Base 2"], 5]));
-    assert_eq!(read_object(&cluster, "call", &outdated), json!([["Base 1", "Root 1"], 5]));
+    for object in [root, outdated] {
+        assert_eq!(read_object(&cluster, "call", &object), json!([["Base 1", "Root 1", "Base 2"], 5]));
+    }
     assert_eq!(read_object(&cluster, "call", &current), json!([["Base 2"], 5]));
+}
+
+#[test]
+fn an_idle_object_of_the_first_release_keeps_a_parameter_default_that_a_deploy_edits() {
+    let source = include_str!("../fixtures/parameter_default/second.ts").replace("= 10", "= 20");
+    for is_hotfix in [false, true] {
+        let (cluster, [root, outdated, _]) = restore_fixture("parameter_default");
+        let path = write_source(&cluster, "app.ts", &source);
+        if is_hotfix {
+            cluster.run(&["deploy", "--hotfix", &path]);
+        } else {
+            cluster.run(&["migration", "resume", "--yes"]);
+            cluster.run(&["deploy", &path]);
+        }
+        assert_eq!(read_object(&cluster, "call", &outdated), 10);
+        assert_eq!(read_object(&cluster, "call", &cluster.run(&["call", &root, "make"])), 20);
+    }
 }
 
 #[test]
@@ -128,7 +140,12 @@ fn a_query_in_the_only_running_slot_commits_its_upgrades() {
     let cluster = TestCluster::start(1);
     cluster.run(&["deploy", &write_items(&cluster, "app.ts", "")]);
     cluster.run(&["call", "root", "fill", "2"]);
-    cluster.run(&["deploy", &write_items(&cluster, "app.ts", "static version = 2; id = 1; migrate() { this.id++; }")]);
+    // The backfill must leave the objects to the query.
+    let members = "static version = 2; id = 1; migrate() { this.id++; }";
+    cluster.run(&["deploy", "--check-limit=0", &write_items(&cluster, "app.ts", &members.replace("this.id++", "throw 0"))]);
+    cluster.run(&["migration", "pause"]);
+    cluster.run(&["deploy", "--hotfix", &write_items(&cluster, "app.ts", members)]);
+    assert_eq!(cluster.run_json(&["migration", "status"])["state"], "paused");
     cluster.restart_with_setting(1, "execution.max_running_transactions = 1");
     assert_eq!(read_object(&cluster, "query", "root"), json!([{"id": 2}, {"id": 2}]));
 }

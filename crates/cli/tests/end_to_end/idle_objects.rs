@@ -1,0 +1,128 @@
+//! Opens objects that each release has left up to three deploys behind; see `scripts/generate-idle-objects-fixture.sh`.
+
+use std::{fs, process::Command};
+
+use serde_json::{Value as Json, json};
+use tempfile::TempDir;
+
+use crate::{
+    backup::restore_cluster,
+    harness::{TestCluster, wait_until},
+    migrations::wait_until_stable,
+};
+
+const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+
+struct Fixture {
+    release: &'static str,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn unpack(release: &'static str) -> Self {
+        println!("release={release}");
+        let path = format!("{}/tests/fixtures/idle_objects/release-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let directory = TempDir::new().unwrap();
+        assert!(Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status().unwrap().success());
+        Self { release, directory }
+    }
+
+    fn get_path(&self, name: &str) -> String {
+        self.directory.path().join(name).to_str().unwrap().to_owned()
+    }
+
+    fn start_cluster(&self) -> TestCluster {
+        let cluster = TestCluster::new();
+        cluster.adopt_data_directories(self.directory.path(), &[self.get_path("data").into()], "");
+        cluster.run(&["cluster", "start"]);
+        cluster
+    }
+
+    /// Returns what release 0.3.0 reads from the items.
+    fn read_expected_items(&self) -> Vec<Json> {
+        serde_json::from_slice(&fs::read(self.get_path("expected.json")).unwrap()).unwrap()
+    }
+
+    fn check_items(&self, cluster: &TestCluster, expected: &[Json]) {
+        let payee = format!("@{}", self.get_path("payee.token"));
+        wait_until(|| cluster.run_json(&["query", &payee, "read"])["result"]["sales"] == 1002);
+        assert_eq!(cluster.run_json(&["query", "root", "read"])["result"], json!(expected));
+        wait_until(|| {
+            let status = cluster.run_json(&["status"]);
+            let mut nodes = status["nodes"].as_array().unwrap().iter();
+            nodes.any(|node| node["transactions"]["next_timer_due_ms"].as_u64() > Some(3_000_000_000_000))
+        });
+    }
+
+    /// Deploys a version that has none of the earlier steps.
+    fn check_first_deploy(&self, cluster: &TestCluster) {
+        let path = self.get_path("deploy-5.ts");
+        if self.release == "0.3.0" {
+            cluster.run(&["deploy", &path]);
+        } else {
+            cluster.run(&["deploy", "--accept-change", "State", &path]);
+        }
+        wait_until_stable(cluster);
+        assert_eq!(list_stored_versions(cluster), [4; 12]);
+        let mut expected = self.read_expected_items();
+        for item in &mut expected {
+            let fee = item.as_object_mut().unwrap().remove("fee").unwrap();
+            item["price"] = json!(item["price"].as_u64().unwrap() + fee.as_u64().unwrap());
+            item["steps"].as_array_mut().unwrap().push(json!(4));
+        }
+        self.check_items(cluster, &expected);
+    }
+}
+
+/// Upgrades no item.
+fn list_stored_versions(cluster: &TestCluster) -> Vec<u64> {
+    let root = cluster.run_json(&["inspect", "root"]);
+    let tokens = root["fields"]["items"].as_array().unwrap().iter().map(|item| item["$ref"].as_str().unwrap());
+    tokens.map(|token| cluster.run_json(&["inspect", token])["version"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn an_access_gives_an_idle_object_the_values_of_the_last_release() {
+    for fixture in RELEASES.into_iter().map(Fixture::unpack) {
+        let cluster = fixture.start_cluster();
+        fixture.check_items(&cluster, &fixture.read_expected_items());
+        cluster.run(&["migration", "resume", "--yes"]);
+        fixture.check_first_deploy(&cluster);
+    }
+}
+
+fn check_backfill(fixture: &Fixture, cluster: &TestCluster) {
+    cluster.assert_failure(&["deploy", "--accept-change", "State", &fixture.get_path("deploy-5.ts")], "vatline migration resume");
+    cluster.assert_failure(&["migration", "resume"], "not confirmed");
+    assert_eq!(list_stored_versions(cluster)[2..], [1, 2, 2, 2, 2, 2, 2, 3, 3, 3]);
+    cluster.run(&["migration", "resume", "--yes"]);
+    wait_until_stable(cluster);
+    assert_eq!(list_stored_versions(cluster), [3; 12]);
+    fixture.check_items(cluster, &fixture.read_expected_items());
+    fixture.check_first_deploy(cluster);
+}
+
+#[test]
+fn a_confirmed_backfill_converts_the_idle_objects_of_a_data_directory() {
+    for fixture in RELEASES.into_iter().map(Fixture::unpack) {
+        check_backfill(&fixture, &fixture.start_cluster());
+    }
+}
+
+#[test]
+fn a_confirmed_backfill_converts_the_idle_objects_of_a_backup() {
+    for fixture in RELEASES.into_iter().map(Fixture::unpack) {
+        check_backfill(&fixture, &restore_cluster(&fixture.get_path("backup"), 3, &[]));
+    }
+}
+
+#[test]
+fn a_hotfix_with_the_same_source_gives_idle_objects_the_same_values() {
+    for fixture in RELEASES.into_iter().map(Fixture::unpack) {
+        let cluster = fixture.start_cluster();
+        cluster.run(&["deploy", "--hotfix", "--accept-change", "State", &fixture.get_path("deploy-4.ts")]);
+        wait_until_stable(&cluster);
+        fixture.check_items(&cluster, &fixture.read_expected_items());
+        fixture.check_first_deploy(&cluster);
+    }
+}
