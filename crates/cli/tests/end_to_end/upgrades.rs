@@ -142,7 +142,11 @@ fn a_query_in_the_only_running_slot_commits_its_upgrades() {
     cluster.run(&["call", "root", "fill", "2"]);
     // The backfill must leave the objects to the query.
     let members = "static version = 2; id = 1; migrate() { this.id++; }";
-    cluster.run(&["deploy", "--check-limit=0", &write_items(&cluster, "app.ts", &members.replace("this.id++", "throw 0"))]);
+    cluster.run(&[
+        "deploy",
+        "--check-limit=0",
+        &write_items(&cluster, "app.ts", &members.replace("this.id++", "throw 0")),
+    ]);
     cluster.run(&["migration", "pause"]);
     cluster.run(&["deploy", "--hotfix", &write_items(&cluster, "app.ts", members)]);
     assert_eq!(cluster.run_json(&["migration", "status"])["state"], "paused");

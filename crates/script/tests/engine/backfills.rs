@@ -1,6 +1,6 @@
 //! Plans deploys, and runs their dry runs and backfills on a [`Harness`], as the directory and the leaders do.
 
-use vatline_bundle::{Backfill, DeployMode, DeployPlan, DeployRequest, list_backfills};
+use vatline_bundle::{Backfill, Bundle, DeployMode, DeployPlan, DeployRequest, list_backfills};
 use vatline_model::{
     Candidate, DeployNumber, DryRunRequest, DryRunResult, Engine, Execution, Failure, InvocationKind, KeySpace, Lane,
     ObjectId, Reference, UpgradeSample, admin::directory::Application, decode_counter,
@@ -10,7 +10,11 @@ use vatline_script::ScriptEngine;
 use crate::harness::*;
 
 pub fn build_application(source: &str) -> Application {
-    install_source(&mut ScriptEngine::new(Lane::Background), source)
+    describe_bundle(&compile_source(source))
+}
+
+pub fn describe_bundle(bundle: &Bundle) -> Application {
+    install_bundle(&mut ScriptEngine::new(Lane::Background), bundle)
 }
 
 impl Harness {

@@ -57,6 +57,7 @@ fn a_changed_field_must_match_its_declaration() {
         ),
         (": { a?: 1 } = { a: 1 }", ": { b?: 1 } = {}", "$.b = $.a;", "Item.value.a is not declared", "$ = { b: $.a };"),
         (": number | null = null", "= new Counter(0)", "", "got a plain value", "$ = new Counter($ ?? 0);"),
+        ("= 5", ": { a: 1; [key: string]: any } = { a: 1 }", "", "Item.value: expected", "$ = { a: 1, b: 2 };"),
         ("= new Counter(5)", "= 0", "", "got a Counter", "$ = await $.get();"),
         (
             "= new Counter(5)",
@@ -99,6 +100,7 @@ fn a_new_field_can_have_any_value_that_a_constructor_gives_it() {
     for declaration in [
         "totals = {} as { sum: number };",
         "entries: PersistentMap<string, number> | null = null;",
+        "terms: { days: number } = JSON.parse('{\"days\": 1, \"undeclared\": 2}');",
         "count: any = new Counter(0);",
         "note?: string = undefined;",
     ] {

@@ -139,7 +139,11 @@ pub fn compile_source(source: &str) -> Bundle {
 }
 
 pub fn install_source(engine: &mut ScriptEngine, source: &str) -> Application {
-    let application = compile_source(source).to_application();
+    install_bundle(engine, &compile_source(source))
+}
+
+pub fn install_bundle(engine: &mut ScriptEngine, bundle: &Bundle) -> Application {
+    let application = bundle.to_application();
     engine.install_deploy(DeployNumber(engine.get_deploy().0 + 1), &application.bundle).unwrap();
     Application { classes: engine.list_classes(), ..application }
 }

@@ -11,7 +11,7 @@ use vatline_model::{
 };
 use vatline_script::{layout::HEADER_COLUMN, memory::MemoryStore};
 
-use crate::harness::*;
+use crate::{backfills::describe_bundle, harness::*};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/legacy/release-0.3.0.xz");
 const THREAD_COUNT: usize = 4;
@@ -72,6 +72,12 @@ fn remove_generations(mut rows: BTreeMap<RowAddress, Row>) -> BTreeMap<RowAddres
     rows
 }
 
+fn install_stored_bundle(harness: &mut Harness, deploy: DeployNumber, bundle: Bytes) {
+    harness.engine.install_deploy(deploy, &bundle).unwrap();
+    let application = Bundle::decode(&bundle).unwrap().to_application();
+    harness.application = Some(Application { bundle, classes: harness.engine.list_classes(), ..application });
+}
+
 /// Calls `check` for each recording, with its bundle installed and its earlier rows stored.
 fn check_recordings(check: fn(&Recording, &mut Harness)) {
     let output = Command::new("xz").args(["--decompress", "--stdout", FIXTURE_PATH]).output().unwrap();
@@ -89,10 +95,7 @@ fn check_recordings(check: fn(&Recording, &mut Harness)) {
 fn check_chunk(recordings: &[Recording], check: fn(&Recording, &mut Harness)) {
     let mut harness = Harness::new("export default class Root extends Persistent {}");
     for recording in recordings {
-        let bundle = recording.bundle.clone();
-        harness.engine.install_deploy(DeployNumber(recording.deploy), &bundle).unwrap();
-        let application = Bundle::decode(&bundle).unwrap().to_application();
-        harness.application = Some(Application { bundle, classes: harness.engine.list_classes(), ..application });
+        install_stored_bundle(&mut harness, DeployNumber(recording.deploy), recording.bundle.clone());
         harness.store = MemoryStore { rows: decode_rows(&recording.rows_before), ..MemoryStore::default() };
         check(recording, &mut harness);
     }
@@ -123,4 +126,30 @@ fn a_confirmed_backfill_has_the_outcome_and_stores_the_values_of_the_release() {
         let expected_rows = remove_generations(decode_rows(&recording.rows_after));
         assert_eq!(remove_generations(harness.store.rows.clone()), expected_rows, "{test_name}");
     });
+}
+
+#[test]
+fn the_first_deploy_over_format_1_or_2_checks_all_values() {
+    let source = include_str!("../earlier_formats/app.ts");
+    for bundle in
+        [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
+    {
+        let mut harness = Harness::new("export default class Root extends Persistent {}");
+        install_stored_bundle(&mut harness, DeployNumber(1), bundle.into());
+        let item = harness.call_for_reference("make", &[]);
+        harness.call_on(item, "start", &[]).unwrap();
+        harness.store.messages.clear();
+        let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &[]).unwrap();
+        harness.install_application(plan.application);
+        harness.finish_backfill().unwrap();
+        let mut check_deploy = |source: &str| {
+            let candidate = describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap());
+            let plan = harness.plan_deploy(&candidate, DeployMode::Ordinary, &["Action".into(), "Use".into()]).unwrap();
+            harness.perform_dry_run(&plan)
+        };
+        let samples = check_deploy(source).unwrap();
+        assert!(samples.len() == 1 && samples[0].before == samples[0].after, "{samples:?}");
+        let failure = check_deploy(&source.replace("Registry<string>", "Registry<number>")).unwrap_err();
+        assert!(failure.message.contains("Item.keys[0]: expected number"), "{failure:?}");
+    }
 }
