@@ -38,9 +38,8 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
             let name = format!("{}.{}", class.name, format_field_name(&field.name));
             if let Some(mismatch) = self.find_field_mismatch(field, &name, check)? {
                 let message = format!(
-                    "{name} does not have the type {} after the upgrade ({name}{mismatch}); convert it in the `migrate` of a \
-                     higher version, or declare a type that includes the value",
-                    field.content
+                    "{name} does not have the type that it declares after the upgrade ({name}{mismatch}); convert it in the \
+                     `migrate` of a higher version, or declare a type that includes the value"
                 );
                 return Err(self.runner.fail(ErrorCode::InvalidValue, message));
             }
@@ -57,6 +56,7 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
             (value, _) => value.unwrap_or_else(|| runner.context.new_undefined()),
         };
         let options = CheckOptions { allows_missing_values: field.is_asserted, forbids_undeclared: has_changed_type };
+        let describe_kind = |actual: &str| Ok(Some(format!(": expected {}, got {actual}", field.content)));
         let Some(attachment) = runner.tables.get_attachment(&value) else {
             return match (&field.content, value.get_kind()) {
                 (_, Kind::Undefined) if field.origin == FieldOrigin::None => Ok(None),
@@ -65,7 +65,7 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
                 }
                 // The declaration of a `Counter` or a collection omits `undefined` and `null`.
                 (_, Kind::Undefined | Kind::Null) if !has_changed_type => Ok(None),
-                _ => Ok(Some(": got a plain value".into())),
+                _ => describe_kind("a plain value"),
             };
         };
         match (&field.content, attachment.descriptor) {
@@ -73,8 +73,8 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
             (content, descriptor) if matches_descriptor(content, descriptor) => {
                 self.verify_outer_entries(&attachment, content, options).map(|()| None)
             }
-            (Content::Counter { .. }, Descriptor::Counter { .. }) => Ok(Some(": got other bounds".into())),
-            (_, descriptor) => Ok(Some(format!(": got a {}", descriptor.get_type_name()))),
+            (Content::Counter { .. }, Descriptor::Counter { .. }) => describe_kind("other bounds"),
+            (_, descriptor) => describe_kind(&format!("a {}", descriptor.get_type_name())),
         }
     }
 
