@@ -49,6 +49,9 @@ The old tests cannot run any more, because they need the old compiler and planne
 replays each on its bundle and rows. On access, the result, the error and every stored byte are equal. Under the bundle of a confirmed backfill,
 only headers and counts differ. The test `idle_objects` does the same for whole data directories and backups of the three binaries.
 
+The fixtures found one mistake. A hotfix compiles a parameter default without an initializer, so its set of initializers could equal that of an
+object from before the parameter, which then counted as current and got no value. An object is now compared with the set of the last legacy deploy.
+
 Parity includes the flaws. Under a bundle of 0.1.0, a deleted field gets its initializer again. Under one of 0.1.0 or 0.2.0, an idle object gets the
 latest initializer instead of the first that it missed. Those releases stored nothing that could tell.
 

@@ -34,6 +34,7 @@ impl Fixture {
     fn start_cluster(&self) -> TestCluster {
         let cluster = TestCluster::new();
         cluster.adopt_data_directories(self.directory.path(), &[self.get_path("data").into()], "");
+        fs::copy(self.get_path("root.token"), cluster.path.join("root.token")).unwrap();
         cluster.run(&["cluster", "start"]);
         cluster
     }
@@ -121,6 +122,7 @@ fn a_hotfix_with_the_same_source_gives_idle_objects_the_same_values() {
     for fixture in RELEASES.into_iter().map(Fixture::unpack) {
         let cluster = fixture.start_cluster();
         cluster.run(&["deploy", "--hotfix", "--accept-change", "State", &fixture.get_path("deploy-4.ts")]);
+        cluster.run(&["migration", "resume"]);
         wait_until_stable(&cluster);
         fixture.check_items(&cluster, &fixture.read_expected_items());
         fixture.check_first_deploy(&cluster);

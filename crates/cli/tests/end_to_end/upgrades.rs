@@ -61,10 +61,10 @@ fn a_query_shows_the_upgraded_values_that_later_calls_see() {
 fn a_check_changes_nothing_and_one_of_two_conflicting_deploys_is_refused() {
     let cluster = TestCluster::start(3);
     let first_path = write_items(&cluster, "app.ts", "sold = true;");
-    assert_eq!(cluster.run_json(&["deploy", "--check", &first_path]), json!({"version": 1}));
+    assert_eq!(cluster.run_json(&["deploy", "--check", &first_path]), json!({"version": 1, "dry_run": null}));
     cluster.run(&["deploy", &first_path]);
     let renamed_path = write_items(&cluster, "app.ts", "isSold = false;");
-    assert_eq!(cluster.run_json(&["deploy", "--check", &renamed_path]), json!({"version": 2}));
+    assert_eq!(cluster.run_json(&["deploy", "--check", &renamed_path]), json!({"version": 2, "dry_run": null}));
     cluster.run(&["call", "root", "fill", "1"]);
     cluster.assert_failure(&["deploy", "--check", &renamed_path], "removes Item.sold");
     cluster.assert_failure(&["deploy", &renamed_path], "set `static version = 2` in Item");
@@ -99,11 +99,11 @@ fn objects_of_the_first_release_finish_their_migrations_exactly_once() {
     wait_until_stable(&cluster);
     for (old_text, new_text, expected) in [
         ("sold =", "isSold =", "removes Root.sold"),
-        ("sold = false", "sold = 0", "Root.sold changes from"),
+        ("sold = false", "sold = 0", "Root.sold: expected number"),
         ("steps: string[]", "steps: number[]", "Root.steps[0]: expected number"),
-        ("Counter(0)", "Counter(0, { min: 0 })", "Root.balance changes from Counter to Counter with { min: 0 }"),
-        ("max: 1000", "max: 9", "Root.#stock changes from Counter with { min: 0, max: 1000 }"),
-        ("new PersistentMap", "new Map", "Root.prices changes from PersistentMap"),
+        ("Counter(0)", "Counter(0, { min: 0 })", "Root.balance: expected Counter with { min: 0 }"),
+        ("max: 1000", "max: 9", "Root.#stock: expected Counter with { min: 0, max: 9 }"),
+        ("new PersistentMap", "new Map", "got a PersistentMap"),
     ] {
         let path = write_source(&cluster, "app.ts", &RELEASED_SOURCE.replace(old_text, new_text));
         cluster.assert_failure(&["deploy", &path], expected);

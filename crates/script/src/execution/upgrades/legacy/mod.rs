@@ -96,8 +96,18 @@ impl LegacyClass {
         };
         let generations = Generations::new(bundle, schema, class_name, declaration, static_version);
         let current = generations.get_current();
+        // An object is compared with the last legacy deploy, whose initializers a hotfix may have removed.
+        let fields = bundle.classes[class_index].fields.iter().filter(|field| field.initializer.is_some());
+        let legacy_names = schema.initializers.get(class_name).into_iter().flat_map(BTreeMap::keys);
+        let names = BTreeSet::from_iter(fields.map(|field| &field.name).chain(legacy_names));
+        let initializer_hash = hash_initializers(names.into_iter().map(String::as_str));
         Ok(Some(Self {
-            header: Header { generation: current.id, version: current.get_header_version(), ..header },
+            header: Header {
+                generation: current.id,
+                version: current.get_header_version(),
+                initializer_hash,
+                ..header
+            },
             earlier_initializers: initializers::load_earlier_initializers(context, helpers, &generations.history)?,
             generations,
         }))
