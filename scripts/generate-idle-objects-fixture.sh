@@ -19,13 +19,13 @@ for deploy in 1 2 3 4 5; do
 done
 "$vatline" cluster start --nodes 1 --base-port "$base_port"
 for deploy in 1 2 3 4; do
-  "$vatline" deploy "fixture/deploy-$deploy.ts" >fixture/root.token
+  "$vatline" deploy "fixture/deploy-$deploy.ts"
   "$vatline" call root addItems
 done
 "$vatline" call root schedulePayments 20000 >fixture/payee.token
 "$vatline" backup fixture/backup
 "$vatline" cluster stop
-cp -r cluster/nodes/1/data cluster/cluster.key cluster/founding.toml fixture
+cp -r cluster/nodes/1/data cluster/cluster.key cluster/founding.toml cluster/root.token fixture
 
 vatline=$reference_binary
 "$vatline" cluster start

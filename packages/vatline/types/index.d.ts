@@ -10,7 +10,7 @@ export abstract class Persistent {
   /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
   readonly [objectType]: "object";
 
-  /** Runs in the first transaction that calls the object after a deploy raised `version`. */
+  /** Runs after a deploy raised `version`, at the first access or in the backfill. It must `delete` each removed field. */
   protected migrate?(fromVersion: number): void | Promise<void>;
 }
 

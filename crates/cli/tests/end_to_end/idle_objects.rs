@@ -87,13 +87,16 @@ fn an_access_gives_an_idle_object_the_values_of_the_last_release() {
     for fixture in RELEASES.into_iter().map(Fixture::unpack) {
         let cluster = fixture.start_cluster();
         fixture.check_items(&cluster, &fixture.read_expected_items());
-        cluster.run(&["migration", "resume", "--yes"]);
+        // No object is behind any more, so the backfill needs no confirmation.
         fixture.check_first_deploy(&cluster);
     }
 }
 
 fn check_backfill(fixture: &Fixture, cluster: &TestCluster) {
-    cluster.assert_failure(&["deploy", "--accept-change", "State", &fixture.get_path("deploy-5.ts")], "vatline migration resume");
+    cluster.assert_failure(
+        &["deploy", "--accept-change", "State", &fixture.get_path("deploy-5.ts")],
+        "vatline migration resume",
+    );
     cluster.assert_failure(&["migration", "resume"], "not confirmed");
     assert_eq!(list_stored_versions(cluster)[2..], [1, 2, 2, 2, 2, 2, 2, 3, 3, 3]);
     cluster.run(&["migration", "resume", "--yes"]);
@@ -122,7 +125,7 @@ fn a_hotfix_with_the_same_source_gives_idle_objects_the_same_values() {
     for fixture in RELEASES.into_iter().map(Fixture::unpack) {
         let cluster = fixture.start_cluster();
         cluster.run(&["deploy", "--hotfix", "--accept-change", "State", &fixture.get_path("deploy-4.ts")]);
-        cluster.run(&["migration", "resume"]);
+        cluster.run(&["migration", "resume", "--yes"]);
         wait_until_stable(&cluster);
         fixture.check_items(&cluster, &fixture.read_expected_items());
         fixture.check_first_deploy(&cluster);

@@ -14,6 +14,7 @@ mod disk_state;
 mod founding;
 mod harness;
 mod http_api;
+mod idle_objects;
 mod killed_cluster;
 mod lifecycle;
 mod membership;
