@@ -28,4 +28,8 @@ Rows are never deleted: 17 bytes of key and value for each leadership with a tur
 **Earlier cursors.** Turns of earlier releases have the epoch 0. A cursor with `witnesses` can have read no others, so it is checked against 0 instead of
 adopting whatever the timeline has. A rollback that 0.3.0 itself has already overwritten is no longer detected, so followers should run once before the upgrade.
 
+**Pages.** An epoch verifies a position, and not the content of a page. A node that was absent during an accepted rollback kept discarded turns in its files, and would have
+served them for the reused indexes. Its first checkpoint after it learns of the rollback now sets the files aside. An epoch in each stored turn would
+also cover the time before that, and an archive that outlives a rollback. That changes the format of turns, and was not built.
+
 **Tests.** `record_rollback.rs`, `record.test.ts`, and `only_the_first_turn_of_a_leader_writes_an_epoch` in the simulator.

@@ -22,6 +22,7 @@ def check_promise():
         for node_id in (1, 2):
             cluster.stop_node(node_id)
         cluster.start_node(3)
+        cluster.run_command("node", "allow-salvage", "--config", cluster.get_node_directory(3))
         wait_until(lambda: first_id in search_call(first_account, first_id).stdout, 40, "node 3 served the first call")
         result = search_call(second_account, "order-1")
     return "may be incomplete" in result.stderr, (

@@ -23,6 +23,7 @@ pub struct CheckpointJob {
     pub(crate) run_store_ids: Vec<TimelineId>,
     /// The entries of removed and replaced replicas. Their writes do not go to the state store.
     pub(crate) detached_runs: Vec<(TimelineId, Arc<EntryRun>)>,
+    pub(crate) abandoned_runs: Option<Vec<(TimelineId, Arc<EntryRun>)>>,
     /// The chunks of incoming snapshots, by their id in the state store.
     pub(crate) snapshot_writes: Vec<(TimelineId, Vec<Bytes>)>,
     pub(crate) replicas: Vec<(TimelineId, StoredReplica)>,
@@ -87,6 +88,11 @@ impl<'a> WriteAccumulator<'a> {
 }
 
 impl CheckpointJob {
+    /// Returns `Some` in the first job after a missed rollback. These runs, and those of all earlier jobs, must no longer be served.
+    pub fn abandoned_runs(&self) -> Option<impl Iterator<Item = (TimelineId, HistoryRun)>> {
+        Some(self.abandoned_runs.as_ref()?.iter().map(|(timeline, run)| (*timeline, HistoryRun(run.clone()))))
+    }
+
     /// Iterates over the entries that a restart will no longer replay, for an archive.
     pub fn history_runs(&self) -> impl Iterator<Item = (TimelineId, HistoryRun)> {
         self.detached_runs.iter().chain(&self.runs).map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))

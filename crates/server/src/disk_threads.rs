@@ -138,6 +138,13 @@ fn update_store(
         match task {
             StoreTask::ApplyCheckpoint(checkpoint) => {
                 let started_at = Instant::now();
+                if let Some(runs) = checkpoint.abandoned_runs() {
+                    let directory = record.abandon_history(runs).context("cannot set the record aside")?;
+                    tracing::warn!(
+                        ?directory,
+                        "the node has missed a rollback, and no longer serves its earlier turns"
+                    );
+                }
                 record.append_history(checkpoint.history_runs()).context("cannot write the record")?;
                 if !archive.spool_runs(checkpoint.history_runs())? {
                     return Ok(());

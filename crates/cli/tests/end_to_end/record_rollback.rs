@@ -131,6 +131,34 @@ fn neither_an_absent_node_nor_an_empty_disk_hides_a_rollback() {
     assert_refusal(&cluster, &cursor, "older data");
 }
 
+#[test]
+fn a_node_that_has_missed_a_rollback_serves_no_discarded_turn() {
+    let cluster = TestCluster::start(3);
+    cluster.restart_with_setting(3, "storage.checkpoint_interval = '100ms'");
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    let has_turn = |id| {
+        let output = cluster.try_run(&["timeline", "turns", &timeline, "--node", "3"]);
+        String::from_utf8_lossy(&output.stdout).contains(id)
+    };
+    let cursor = find_end(&cluster);
+    copy_directories(&cluster, &[1, 2], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1", "--id", "discarded"]);
+    wait_until(|| has_turn("discarded"));
+    stop_and_copy_directories(&cluster, &[1, 2], "copy", "data");
+    ["1", "2"].iter().for_each(|node| drop(cluster.run(&["cluster", "start", "--node", node])));
+    wait_until(|| cluster.try_run(&["node", "accept-rollback", "--without", "3"]).status.success());
+    wait_until(|| cluster.try_run(&["call", &account, "deposit", "2", "--id", "replacement"]).status.success());
+
+    cluster.run(&["cluster", "start", "--node", "3"]);
+    wait_until(|| cluster.read_node_log(3).contains("no longer serves its earlier turns"));
+    wait_until(|| cluster.try_run(&["call", &account, "deposit", "33"]).status.success() && has_turn("[33]"));
+    assert!(!has_turn("discarded"));
+    cluster.assert_failure(&["record", &account, "--id", "discarded"], "the record has no call with this id");
+    follow_to_deposit(&cluster, cursor, 2);
+}
+
 fn replace_disk(cluster: &TestCluster, node: u32) {
     let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
     wait_until(is_replicated);

@@ -52,6 +52,19 @@ impl RecordWriter {
             .with_context(|| format!("cannot append to a segment in {}", self.store.directory.display()))
     }
 
+    /// Appends `runs`, moves all files to a new directory that no reader uses, and returns that. The record is then empty.
+    pub fn abandon_history(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<PathBuf> {
+        self.append_history(runs)?;
+        let directory = &self.store.directory;
+        let mut candidates = (1..u32::MAX).map(|number| directory.with_extension(format!("abandoned-{number}")));
+        let destination = candidates.find(|path| !path.exists()).context("no directory name is unused")?;
+        fs::rename(directory, &destination)?;
+        directory.parent().map_or(Ok(()), sync_directory)?;
+        self.file = None;
+        self.recover_segments()?;
+        Ok(destination)
+    }
+
     fn write_runs(&mut self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<()> {
         let (mut block, mut block_bytes, mut has_turns) = (Vec::new(), 0, false);
         let is_enabled = self.store.max_bytes > 0;

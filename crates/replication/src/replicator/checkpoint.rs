@@ -169,6 +169,7 @@ impl Replicator {
             runs: Vec::new(),
             run_store_ids: Vec::new(),
             detached_runs: Vec::new(),
+            abandoned_runs: None,
             snapshot_writes: Vec::new(),
             replicas: Vec::new(),
             released_pins: mem::take(&mut checkpoints.released_pins),
@@ -191,7 +192,7 @@ impl Replicator {
 
     /// Adds everything that the log records so far have changed. It copies no applied entry.
     fn capture_changes(&mut self, job: &mut CheckpointJob) {
-        job.detached_runs = self.checkpoints.detached_runs.capture_runs();
+        self.capture_detached_runs(job);
         let mut timelines = mem::take(&mut self.context.queues.dirty_replicas);
         timelines.sort_unstable();
         timelines.dedup();

@@ -126,6 +126,9 @@ impl Replicator {
         if let Some(witness) = find_refutation(&self.boot_history) {
             let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
             self.disk.has_unreported_revocation |= witness.is_revoked();
+            if witness.is_revoked() {
+                self.abandon_history();
+            }
             self.distrust_disk(DiskState::Stale(reason));
         } else if let Some(witness) = self.disk.former_history.as_ref().and_then(find_refutation) {
             self.disk.has_unreported_revocation |= witness.is_revoked();

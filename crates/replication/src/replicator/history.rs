@@ -4,17 +4,20 @@
 use std::{mem, sync::Arc};
 
 use vatline_model::{
-    TimelineId, Timestamp,
+    Key, TimelineId, Timestamp,
     admin::record::{LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
 use super::Replicator;
 use crate::{
-    HistoryRun, RecentHistory,
+    CheckpointJob, HistoryRun, RecentHistory,
     entry_log::{EntryLog, EntryRun},
     record::ReplicaImage,
     replica::Replica,
 };
+
+/// A node value that is only in the log, from [`Replicator::abandon_history`] to the next checkpoint.
+const ABANDONED_HISTORY_KEY: &[u8] = b"\x7fabandoned-history";
 
 /// The committed entries of removed and replaced replicas that no finished checkpoint job has had. A snapshot carries no
 /// turns, so these can be the only copies.
@@ -70,6 +73,19 @@ impl Replicator {
         if let Some(run) = self.checkpoints.detached_runs.pending.get(previous_count).cloned() {
             self.extend_pins(&[run]);
         }
+    }
+
+    /// Precedes the detachment of all replicas of a node that has missed a rollback. Other turns have the indexes of some of its own.
+    pub(super) fn abandon_history(&mut self) {
+        self.put_node_value(Key::from(ABANDONED_HISTORY_KEY), None);
+        self.request_checkpoint();
+    }
+
+    /// Adds the detached runs to a `job` that truncates the log.
+    pub(super) fn capture_detached_runs(&mut self, job: &mut CheckpointJob) {
+        let is_abandoned = self.checkpoints.node_values.remove(&Key::from(ABANDONED_HISTORY_KEY)).is_some();
+        job.abandoned_runs = is_abandoned.then(|| mem::take(&mut self.checkpoints.detached_runs).pending);
+        job.detached_runs = self.checkpoints.detached_runs.capture_runs();
     }
 
     /// Iterates over the entries of removed and replaced replicas that the record may not have yet, oldest first.
