@@ -56,6 +56,14 @@ Raft assumes that nobody forgets, so reinstating alone would let replicas diverg
   The new fault `two-old-copies` failed in its first run, because replicated nodes have the same problem: the old log outgrew the current one within 3 s, so the
   current one was stale at its return. The witness now keeps the sequence of each branch until a rollback is accepted. That replaced the suspension and the witness's flag for unreplicated logs.
 
+## Random searches
+
+| Search | Failures | Cause |
+|---|---|---|
+| Two old copies in the simulator, 2,500 seeds | 2, of progress | The scenario lost two disks of one new spare vat for good. It was founded on one node's copy and on the current disk of the other, which was down. Then only the first got its original back. Now both do in that case |
+| Acceptances of current copies, 1,000 seeds | 1 | A reinstated replica stayed without a leader after its timeline had moved, because its peers had lost their tombstones. The directory removes it, and the test now does the same |
+| | 1 | An older bug: a leader that had stopped serving raised `Confirmed` for late acceptances of its former fences. It now ignores them |
+
 ## What remains
 
 - [A rollback of a whole machine](bug-rolled-back-device.md) is undetectable while its witnesses are down.

@@ -52,7 +52,7 @@ pub enum FaultKind {
     /// An old disk or a damaged log tail that passes every local check. Only peers can detect it, so it is never
     /// combined with faults that make them unreachable.
     RolledBackDisk,
-    /// Two nodes return to copies of their disks, and one of them later gets its current disk back.
+    /// Two nodes return to copies of their disks, and at least one later gets its current disk back.
     TwoOldCopies,
     ClockJump,
     Move,
@@ -130,7 +130,7 @@ enum Action {
     EndNoise,
     RestoreDisk(NodeId, Box<DataDirectory>),
     RestoreTwoCopies(Vec<(NodeId, DataDirectory)>),
-    ReturnCurrentDisk,
+    ReturnCurrentDisks,
 }
 
 pub struct FaultInjector {
@@ -138,14 +138,14 @@ pub struct FaultInjector {
     actions: EventQueue<Action>,
     /// The one node that may lose its data.
     data_loss_node: Option<NodeId>,
-    /// The disk that [`TwoOldCopies`] has taken away for a while.
-    current_disk: Option<(NodeId, DataDirectory)>,
+    /// The disks that [`TwoOldCopies`] has taken away for a while.
+    current_disks: Vec<(NodeId, DataDirectory)>,
     has_drained: bool,
 }
 
 impl FaultInjector {
     pub fn new(rng: SmallRng) -> Self {
-        Self { rng, actions: EventQueue::new(), data_loss_node: None, current_disk: None, has_drained: false }
+        Self { rng, actions: EventQueue::new(), data_loss_node: None, current_disks: Vec::new(), has_drained: false }
     }
 
     pub fn schedule_fault(&mut self, time: Duration, kind: FaultKind) {
@@ -178,26 +178,31 @@ impl FaultInjector {
                     for (node, copy) in copies {
                         tracing::info!(?time, %node, "restore one of two old copies");
                         cluster.crash_node(node, Crash::Process);
-                        self.current_disk =
-                            Some((node, std::mem::replace(&mut cluster.get_machine(node).data_directory, copy)));
+                        self.current_disks
+                            .push((node, std::mem::replace(&mut cluster.get_machine(node).data_directory, copy)));
                         self.schedule_end(time, Action::HealNode(node));
                     }
-                    self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisk);
+                    self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisks);
                 }
-                Action::ReturnCurrentDisk => self.return_current_disk(simulation),
+                Action::ReturnCurrentDisks => self.return_current_disks(simulation),
             }
         }
         simulation.run_for(end_time.saturating_sub(simulation.time()))?;
-        self.return_current_disk(simulation);
+        self.return_current_disks(simulation);
         Ok(())
     }
 
-    fn return_current_disk(&mut self, Simulation { cluster, .. }: &mut Simulation) {
-        let Some((node, disk)) = self.current_disk.take() else { return };
-        tracing::info!(%node, "return the current disk");
-        cluster.crash_node(node, Crash::Process);
-        cluster.get_machine(node).data_directory = disk;
-        cluster.heal_node(node);
+    /// A return discards the replicas that the node has received on its copy. While the other node is down, a new vat can have
+    /// been founded on those and on that node's current disk, so that one must not be lost too.
+    fn return_current_disks(&mut self, Simulation { cluster, .. }: &mut Simulation) {
+        for (index, (node, disk)) in self.current_disks.drain(..).rev().enumerate() {
+            if index == 0 || !cluster.get_machine(node).is_running() {
+                tracing::info!(%node, "return the current disk");
+                cluster.crash_node(node, Crash::Process);
+                cluster.get_machine(node).data_directory = disk;
+                cluster.heal_node(node);
+            }
+        }
     }
 
     /// Crashes nodes while they found the cluster, and may give one an empty disk.

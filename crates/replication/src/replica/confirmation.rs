@@ -105,6 +105,10 @@ impl Replica {
         fence: Timestamp,
     ) {
         let Some(leader) = self.leader.as_deref_mut().filter(|_| term == self.raft.term) else { return };
+        // A leader that has stopped serving in this term has forgotten its earlier requests.
+        if fence > leader.confirmation.requested {
+            return;
+        }
         match leader.confirmation.accepted.iter_mut().find(|(id, _)| *id == sender) {
             Some((_, accepted)) => *accepted = fence.max(*accepted),
             None => leader.confirmation.accepted.push((sender, fence)),

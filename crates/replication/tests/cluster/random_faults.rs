@@ -80,6 +80,17 @@ fn run_seed(seed: u64) -> u64 {
     cluster.sent_bytes
 }
 
+/// Does what the directory does after a move. The nodes that knew of a reinstated replica's removal can have forgotten it.
+fn remove_moved_replicas(cluster: &mut Cluster) {
+    let statuses = cluster.replicators().flat_map(|(_, replicator)| replicator.replicas());
+    let settled = statuses.filter(|status| status.is_leader && status.is_settled);
+    for (timeline, membership) in Vec::from_iter(settled.map(|status| (status.timeline, status.membership.clone()))) {
+        for node in (1..=NODE_COUNT).map(NodeId).filter(|node| !membership.target.contains(node)) {
+            cluster.get_replicator(node).remove_replica(timeline, membership.generation, &membership.target);
+        }
+    }
+}
+
 /// Any number of nodes start on current copies, so an accepted rollback must lose nothing.
 fn run_seed_with_acceptances(seed: u64) {
     let mut cluster = create_cluster(seed);
@@ -97,6 +108,8 @@ fn run_seed_with_acceptances(seed: u64) {
             cluster.heal_faults();
             cluster.run_for(ms(9_000));
             cluster.accept_rollback();
+            cluster.wait_for_commits(ms(20_000));
+            remove_moved_replicas(&mut cluster);
             cluster.verify_replicas();
         }
     }
