@@ -14,7 +14,7 @@ use vatline_storage::{
     DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log,
 };
 
-use crate::workload::Model;
+use crate::workload::{Model, get_workload_range};
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -542,7 +542,7 @@ impl Cluster {
     #[track_caller]
     pub fn verify_stored_rows(&self, node: NodeId, timeline: TimelineId) {
         let model = Model::from_step_count(self.describe_replica(node, timeline).turn_count);
-        let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
+        let range = get_workload_range();
         // One of the two slots has the rows, and the other must be empty.
         let (store, scan) = (&self.machines[&node].disk.store, Scan::forward(range, u32::MAX));
         let slots = [0, 1 << 31].map(|offset| store.scan_rows(TimelineId(timeline.0 + offset), &scan).unwrap());

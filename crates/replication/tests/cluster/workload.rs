@@ -11,8 +11,13 @@ fn get_key(number: u8) -> Key {
     Key::from(&[2 + number % 3, number][..])
 }
 
+/// Returns a range without the rows of [`KeySpace::TurnEpoch`], which leaders write themselves.
+pub fn get_workload_range() -> KeyRange {
+    KeyRange { start: Key::from(&[1][..]), end: Key::from(&[0xf0][..]) }
+}
+
 fn get_all_rows(timelines: &mut impl Timelines, timeline: TimelineId) -> BTreeMap<Key, Row> {
-    let range = KeyRange { start: Key::default(), end: Key::from(&[0xf0][..]) };
+    let range = get_workload_range();
     timelines.scan_rows(timeline, &Scan::forward(range, u32::MAX)).into_iter().collect()
 }
 
