@@ -21,10 +21,8 @@ case, the key with the highest index counted as the oldest, and a staged key is 
 - Keys are ranked in the order that they will have after activation.
 
 **The conflict:** a salvage and the record must work on the last survivor of a cluster, which cannot be told from a cut-off node that has missed a
-rotation. So such a node serves an operator who also proves the cluster key, which the command line does if it has `cluster.key`. The credential
-alone gets only status. Whoever has both old secrets can still read a node that has missed both rotations; that node has no way to know
-(`access/isolated_node_accepts_both_old_secrets`, open). Only a proof of access to its host would tell the two apart. Every salvage of 0.2.0's documents would
-then need that, so it was not built.
+rotation. Release 0.3.0 served an operator who also proved the cluster key, and so whoever had both old secrets.
+[A permit on the node's host](salvage-permit.md) has replaced that proof.
 
 **Rejected:** confirming through the directory's leader costs a log entry for each round, and would stop the record while only the directory
 has no majority.

@@ -1,6 +1,7 @@
-# Open: an object's own timer of 0.1.0 becomes a dead letter after `replaceRef`
+# A limit: an object's own timer of 0.1.0 becomes a dead letter after `replaceRef`
 
-**Finder:** the `access` tester, a model. Script: `access/own_timer_of_old_release_lost_at_replace_ref`, which still fails.
+**Finder:** the `access` tester, a model.
+**Test:** `an_own_timer_outlasts_a_replacement_and_needs_a_retry_if_the_first_release_has_set_it`, with a backup of each release.
 
 **Symptom:** an object sets a timer to itself under 0.1.0. After the upgrade and a `replaceRef`, the timer becomes a dead letter with
 `reference_revoked`. `dead-letters retry` delivers such letters, so it is delayed and not lost.

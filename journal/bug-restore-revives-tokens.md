@@ -19,7 +19,7 @@ The `review3` reviewer, a model, noted that a restore also undid `replaceRef` an
 
 Those are transactions, which a restore loses like any other after its snapshot. The backup and the key are the same whether or not one ran, so a
 restore can only refuse every old token, as `--new-cluster-key` does, or serve them all. It warns of that (`a_restore_warns_that_it_undoes_later_revocations`).
-`revived_tokens_are_refused_after_each_remedy` tests the documented remedies. Until one is applied the token works (`backup/restore_revives_revoked_token`, open).
+`revived_tokens_are_refused_after_each_remedy` tests the documented remedies. The cluster [stays closed](closed-restore.md) so that the operator can apply one first.
 
 **Failed attempt:** 851c155 refused `--cluster-key` without a further option that accepts this. Every restore that keeps its tokens needed the option, whether or not anything was revoked,
 so it distinguished no case and the token still worked. It broke a restore command of 0.2.0's documents that has only one meaning, and was undone.

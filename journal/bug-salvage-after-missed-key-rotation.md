@@ -11,3 +11,5 @@ accepts. The command proved only the current key, which this node had never rece
 **Fix:** the command proves every key of `cluster.key`, including the retired ones. The node still counts only those that it accepts.
 
 **Test:** `a_survivor_that_missed_a_rotation_of_the_cluster_key_is_salvaged`, which failed before the fix.
+
+[A permit on the node's host](salvage-permit.md) has since replaced the proof.

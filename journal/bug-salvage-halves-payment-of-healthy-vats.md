@@ -25,3 +25,13 @@ So the script still fails if the mirror's survivor lags too. The salvage listed 
 
 **Duration.** A salvage that lacks every replica of a vat waits 20 s for one, and 3 s for each round of requests to the lost nodes. With 3 and with 108 such vats, omitting them took 30 and 31 s.
 With 3, the refusal without `--omit-missing-timelines` took 79 s, because it makes three attempts.
+
+**A stated limit.** Two lost majorities are outside the fault model. `a_salvage_lists_every_partial_payment_after_the_loss_of_a_sequencer_and_its_mirror`
+(end to end) replaces the script, and requires that the list is complete.
+
+Its runs had 97 to 157 partial payments. With a different payer for each concurrent call, none of 19 runs had one between healthy vats. With shared
+payers, 6 of 19 had 4 to 33, and all of those were listed.
+
+**Seen once.** In 1 of 39 runs, the first version of the test reported three of the last payments as unlisted, each with one of its three parts. That version read the old
+cluster's tags only from healthy vats. So it had to fail for a payment that only the salvaged root had committed, even if that was listed. It now also takes the tags from the listed
+turns. The run's data was not kept, and 37 further runs of that version passed, so this cause is not confirmed.

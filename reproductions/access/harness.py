@@ -123,6 +123,8 @@ class Cluster:
                 self.install_node(node_id)
                 self.start_node(node_id)
             self.wait_until_healthy()
+            if self.backup_arguments:
+                self.run_json("cluster", "open")
             (self.directory / APPLICATION.name).write_text(self.source)
             self.root = self.run_json("deploy", self.directory / APPLICATION.name)["root"]
         except BaseException:

@@ -88,7 +88,9 @@ class Cluster:
         return self.directory / "nodes" / str(node_id)
 
     async def run_command(self, *arguments, timeout=120, requires_success=True, binary=None):
-        """Returns (exit code, stdout, stderr)."""
+        """Returns (exit code, stdout, stderr). A salvage is first allowed on every node."""
+        for node_id in self.processes if "--salvage" in arguments else []:
+            await run_program(BINARY, "node", "allow-salvage", "--config", self.get_node_directory(node_id))
         result = await run_program(binary or self.binary, *arguments, "--cluster", self.directory, "--json", timeout=timeout,
                                    environment=self.environment)
         assert result[0] == 0 or not requires_success, f"arguments={arguments} exit_code={result[0]} output={(result[1] + result[2])[-800:]}"
@@ -243,6 +245,8 @@ async def restore_cluster(location, node_count=3, *options, configuration="", bi
         options = (*options, "--cluster-key", f"{location}/cluster.key")
     cluster.restore_summary = await cluster.read_json("restore", location, "--hosts-file", hosts_path, "--base-port", cluster.base_port, *options)
     await cluster.start_nodes(node_count, configuration)
+    if binary == BINARY:
+        await cluster.run_command("cluster", "open")
     if (token_path := cluster.directory / "root.token").exists():
         cluster.root = {"$ref": token_path.read_text().strip()}
     return cluster

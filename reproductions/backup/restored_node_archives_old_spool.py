@@ -36,6 +36,7 @@ async def check_product():
         if IS_CONTROL or restored.list_running_ids():
             raise
         return True, "the nodes refused the files of another cluster"
+    await restored.run_command("cluster", "open")
     for amount in (1, 2, 3):
         balance = await restored.fetch_result(account, "addAmount", amount)
     await asyncio.sleep(3)

@@ -31,6 +31,10 @@ async def check_product():
     restored.get_node_directory = source.get_node_directory
     for node_id in (1, 2, 3):
         restored.start_node(node_id)
+    await restored.wait_until_healthy(2)
+    await restored.run_command("node", "accept-rollback", requires_success=False)
+    await restored.wait_until_healthy(15)
+    await restored.run_command("cluster", "open", requires_success=False)
     new_root = {"$ref": (restored.directory / "root.token").read_text().strip()}
     new_reply = await restored.send_until_final(new_root, "openAccount", total_timeout=20, timeout=3)
     old_reply = await restored.send_until_final(account, "addAmount", 1, total_timeout=20, timeout=3)

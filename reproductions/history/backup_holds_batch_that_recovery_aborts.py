@@ -56,6 +56,7 @@ def read_restored_count(cluster, seller):
 
     run_command("restore", cluster.directory / "backup", "--nodes", "1", "--cluster-key", cluster.directory / "cluster" / "cluster.key")
     try:
+        run_command("cluster", "open")
         return int(run_command("query", seller["$ref"], "getSaleCount"))
     finally:
         run_command("cluster", "stop")

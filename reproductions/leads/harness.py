@@ -104,6 +104,8 @@ class Cluster:
                     file.write("\n" + self.configuration)
                 self.start_node(node_id)
             self.wait_until_healthy()
+            if self.backup_directory:
+                self.require_command("cluster", "open")
         except BaseException:
             self.__exit__()
             raise

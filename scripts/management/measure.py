@@ -76,6 +76,7 @@ def measure_restore(cluster):
     with Cluster(cluster.options, "restored", port_offset=40) as restored:
         arguments = ["--nodes", 5, "--base-port", restored.base_port, "--cluster-key", cluster.path / "cluster.key"]
         restore_seconds = measure_seconds(lambda: restored.run_on_node_cores("restore", location, *arguments))
+        restored.run("cluster", "open")
         with Furlong(restored, 10, "--audit") as load:
             pass
         assert load.report["details"]["load_seconds"] is None, "the restored cluster lacks the data set"

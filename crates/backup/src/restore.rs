@@ -97,12 +97,16 @@ impl Backup {
         &self,
         cluster_id: &str,
         nodes: &[RestoredNode],
+        is_closed: bool,
         report_progress: &dyn Fn(),
     ) -> Result<Option<Row>> {
         let manifest = self.manifest();
         let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
         let replica_counts: Vec<_> = manifest.timelines.iter().map(|record| record.requested_replica_count).collect();
-        let map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
+        let mut map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
+        if is_closed {
+            map.close_cluster();
+        }
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
         let (mut claimed_timelines, mut root_row) = (BTreeSet::new(), None);
         self.visit_rows(report_progress, |timeline, rows| {

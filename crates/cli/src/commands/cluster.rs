@@ -1,4 +1,4 @@
-//! `vatline cluster init`, `start` and `stop`.
+//! `vatline cluster init`, `start`, `stop` and `open`.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -6,13 +6,16 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use vatline_model::NodeId;
+use vatline_model::{
+    NodeId,
+    admin::directory::{ClusterStatus, DirectoryRequest},
+};
 use vatline_server::{ClusterDirectory, NodePlan, config::Address, read_text_file};
 
 use crate::{
     local_cluster::{self, LocalCluster},
-    options::ClusterOptions,
-    output::{print_json, print_table},
+    options::{ClusterOptions, ask_directory},
+    output::{format_list, print_json, print_table},
 };
 
 pub const DEFAULT_BASE_PORT: u16 = 7400;
@@ -26,6 +29,8 @@ pub enum Command {
     Start(StartArguments),
     /// Stop the nodes that `cluster start` started. Their data stays.
     Stop(StopArguments),
+    /// Let a restored cluster accept tokens and deliver messages and timers. First repeat the revocations since its backup.
+    Open(ClusterOptions),
 }
 
 #[derive(clap::Args)]
@@ -76,6 +81,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(arguments) => initialize_cluster(arguments),
         Command::Start(arguments) => start_cluster(arguments).await,
+        Command::Open(cluster) => open_cluster(cluster).await,
         Command::Stop(StopArguments { node, cluster }) => {
             let directory = ClusterDirectory::open(&cluster.directory)?;
             let stopped_nodes = LocalCluster::new(directory).stop_nodes(node.map(NodeId)).await?;
@@ -83,6 +89,21 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             if cluster.is_json { print_json(&serde_json::json!({"stopped_nodes": stopped_nodes})) } else { Ok(()) }
         }
     }
+}
+
+async fn open_cluster(cluster: ClusterOptions) -> anyhow::Result<()> {
+    let status: ClusterStatus =
+        ask_directory(&cluster.create_operator_client()?, DirectoryRequest::OpenCluster).await?;
+    let unreachable = status.nodes.iter().filter(|node| !node.is_reachable);
+    let unreachable_nodes: Vec<_> = unreachable.map(|node| node.member.id).collect();
+    eprintln!("The cluster is open.");
+    if !unreachable_nodes.is_empty() {
+        eprintln!(
+            "warning: these nodes refuse tokens until they reach a peer: {}",
+            format_list(&unreachable_nodes, 12)
+        );
+    }
+    if cluster.is_json { print_json(&serde_json::json!({"unreachable_nodes": unreachable_nodes})) } else { Ok(()) }
 }
 
 async fn start_cluster(StartArguments { node_count, base_port, node, cluster }: StartArguments) -> anyhow::Result<()> {

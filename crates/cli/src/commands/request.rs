@@ -24,6 +24,9 @@ struct Target {
     /// How long to wait for an answer.
     #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..))]
     timeout_ms: u64,
+    /// Also present the operator's credential, which a restored cluster requires until `vatline cluster open`.
+    #[arg(long = "operator")]
+    is_operator: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -57,8 +60,9 @@ pub struct OutcomeArguments {
 
 impl Target {
     fn resolve(&self) -> anyhow::Result<(Client, Token)> {
-        let client = self.cluster.create_client()?.with_timeout(Duration::from_millis(self.timeout_ms));
-        Ok((client, self.cluster.resolve_target(&self.token)?))
+        let client =
+            if self.is_operator { self.cluster.create_operator_client() } else { self.cluster.create_client() };
+        Ok((client?.with_timeout(Duration::from_millis(self.timeout_ms)), self.cluster.resolve_target(&self.token)?))
     }
 
     fn report_error(&self, error: Error, id: Option<String>) -> anyhow::Result<()> {

@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
+use vatline_model::admin::directory::CLOSED_CLUSTER_MESSAGE;
 use vatline_script::layout::{HEADER_COLUMN, Header};
 use vatline_server::{ClusterDirectory, config::Config, read_key_ring, read_text_file};
 use vatline_value::KeyRing;
@@ -40,6 +41,8 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT", default_value_t = DEFAULT_BASE_PORT, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
     /// The latest cluster.key of the backed-up cluster. The one in the backup undoes every later rotation.
+    ///
+    /// The new cluster serves only operators until `vatline cluster open`.
     #[arg(long = "cluster-key", value_name = "FILE")]
     cluster_key_path: Option<PathBuf>,
     /// Generate a key, so that old tokens do not work, and new ones do not work on the old cluster.
@@ -80,16 +83,19 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("The backup is complete and intact.");
     } else if arguments.hosts_file.is_some() {
         eprintln!("Copy each directory in {path}/nodes to its host, and run `vatline node --config DIRECTORY` there.");
+        eprintln!("When all nodes run, accept those copies with `vatline node accept-rollback`.");
     } else {
         (LocalCluster::new(ClusterDirectory::open(&cluster.directory)?).start_nodes(None).await)
             .context("the data is restored; start the nodes with `vatline cluster start`")?;
-        eprintln!("{} node(s) are serving; {path}/cluster.json lists them.", arguments.node_count);
+        eprintln!("{} node(s) are running; {path}/cluster.json lists them.", arguments.node_count);
     }
-    if !arguments.is_verification {
+    if arguments.is_key_replaced {
         eprintln!(
-            "warning: references that `replaceRef`, `revoke` or `rotate token --revoke-stored` revoked after the backup \
-             work again; repeat those revocations before clients connect"
+            "warning: stored references that `replaceRef`, `revoke` or `rotate token --revoke-stored` revoked after the \
+             backup work again; repeat those revocations"
         );
+    } else if !arguments.is_verification {
+        eprintln!("warning: {CLOSED_CLUSTER_MESSAGE}. Revocations include `replaceRef` and `revoke`.");
     }
     print_summary(cluster, location, backup.manifest(), None)
 }
@@ -166,7 +172,8 @@ async fn write_staged_cluster(
     let nodes = members.iter().zip(listed_nodes);
     let nodes =
         nodes.map(|(member, listed)| RestoredNode { member: member.into(), data_directory: listed.data_directory });
-    let root_row = backup.write_data_directories(&cluster_id, &nodes.collect::<Vec<_>>(), report_progress).await?;
+    let (nodes, is_closed) = (Vec::from_iter(nodes), !arguments.is_key_replaced);
+    let root_row = backup.write_data_directories(&cluster_id, &nodes, is_closed, report_progress).await?;
     if let Some(code) = &backup.manifest().code {
         let header = root_row.and_then(|row| Header::decode(row.get_column(HEADER_COLUMN)?));
         let root = header.map_or(code.root, |header| code.root.with_revision(header.revisions.current));

@@ -1,5 +1,8 @@
 //! Backups of running clusters, and their restores.
 
+mod closed_cluster;
+mod release_backups;
+
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
@@ -44,8 +47,16 @@ fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
     cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned()
 }
 
-/// Uses the key in the backup, unless `extra_arguments` choose one.
 pub fn restore_cluster(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
+    let cluster = restore_without_opening(backup_path, node_count, extra_arguments);
+    if !extra_arguments.contains(&"--new-cluster-key") {
+        cluster.run(&["cluster", "open"]);
+    }
+    cluster
+}
+
+/// Uses the key in the backup, unless `extra_arguments` choose one.
+pub fn restore_without_opening(backup_path: &str, node_count: u16, extra_arguments: &[&str]) -> TestCluster {
     let (cluster, base_port) = (TestCluster::new(), reserve_ports(2 * node_count).to_string());
     let arguments = ["restore", backup_path, "--nodes", &node_count.to_string(), "--base-port", &base_port];
     let key_argument = format!("--cluster-key={backup_path}/cluster.key");
@@ -249,10 +260,10 @@ fn a_salvage_names_its_partial_transaction_and_is_restored_only_on_request() {
     // Node 3 can have the first transfer in its log without knowing that it is committed.
     assert!(report["partial_transactions"][1].is_null() || report["unsearched_timelines"] != json!([]), "{report}");
     TestCluster::new().assert_failure(&["restore", &path, "--new-cluster-key"], "--accept-salvage");
-    assert_eq!(
-        restore_cluster(&path, 1, &["--accept-salvage"]).run_json(&["query", &payee, "getState"])["result"][0],
-        35
-    );
+    let restored = restore_cluster(&path, 1, &["--accept-salvage"]);
+    let balances =
+        [&payer, &payee].map(|account| restored.run_json(&["query", account, "getState"])["result"][0].clone());
+    assert_eq!(balances, [-5, 35]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Salvages of clusters that have stale maps, refuted disks or unfinished moves.
 
+mod salvaged_stream;
+
 use std::{fs, process::Command, thread, time::Duration};
 
 use rustix::process::Signal;

@@ -57,6 +57,7 @@ impl Load {
 
         let (client, deadline) = (create_client(&operator)?, Instant::now() + LIVENESS_TIMEOUT);
         retry_until(deadline, async || operator.check_health().await).await?;
+        retry_until(deadline, async || operator.run_command(&["cluster", "open"]).await).await?;
         let ask_outcome = async |operation: &Operation| match request_final_outcome(
             &client,
             self.get_target(&operation.action),

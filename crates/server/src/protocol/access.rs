@@ -120,7 +120,8 @@ impl Dispatcher {
         operator: Option<CredentialDigest>,
         request: Request,
     ) {
-        match operator.filter(|_| needs_credential(&request.body)) {
+        let is_token_restricted = || self.node.is_cluster_closed() && has_target_token(&request.body);
+        match operator.filter(|_| needs_credential(&request.body) || is_token_restricted()) {
             Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),
             None if self.is_leaderless_outcome(&request.body) => {
                 if self.access.confirmations.count_waiters() >= MAX_WAITER_COUNT {

@@ -15,7 +15,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, PinnedReplica, RowPage},
-        directory::{Catalog, DirectoryRequest},
+        directory::{Catalog, ClusterStatus, DirectoryRequest},
     },
     client::ResponseBody,
 };
@@ -168,15 +168,33 @@ fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
 
 /// The new cluster's wall clocks are behind the cut.
 pub fn restore_backup(seed: u64, backup: Backup) -> Result<Simulation, Violation> {
-    restore_backup_into(Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6)), seed, backup)
+    restore_backup_into(create_empty_cluster(seed), seed, backup)
 }
 
-pub fn restore_backup_into(mut simulation: Simulation, seed: u64, backup: Backup) -> Result<Simulation, Violation> {
+pub fn restore_backup_into(simulation: Simulation, seed: u64, backup: Backup) -> Result<Simulation, Violation> {
+    let mut simulation = restore_closed_cluster(simulation, seed, backup)?;
+    open_cluster(&mut simulation)?;
+    Ok(simulation)
+}
+
+fn open_cluster(simulation: &mut Simulation) -> TestResult {
+    let status: ClusterStatus =
+        simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(DirectoryRequest::OpenCluster))?;
+    assert!(!status.is_closed);
+    Ok(())
+}
+
+fn create_empty_cluster(seed: u64) -> Simulation {
+    Simulation::new(seed, ClusterOptions::new(1 + seed as u32 % 6))
+}
+
+fn restore_closed_cluster(mut simulation: Simulation, seed: u64, backup: Backup) -> Result<Simulation, Violation> {
     let Backup { cut, catalog, pages, .. } = backup;
     let nodes: Vec<_> = simulation.cluster.list_nodes().collect();
     let members: Vec<_> = nodes.iter().copied().map(get_member).collect();
     let replica_counts: Vec<_> = catalog.timelines.iter().map(|timeline| timeline.requested_replica_count).collect();
-    let map = RestoredMap::new(&members, &replica_counts, catalog.code);
+    let mut map = RestoredMap::new(&members, &replica_counts, catalog.code);
+    map.close_cluster();
     let replicas = RestoredReplicas::new(nodes.iter().copied(), cut, seed);
     nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::PowerLoss));
     for &node in &nodes {
@@ -221,7 +239,15 @@ fn check_backup(seed: u64) -> Result<u64, Violation> {
     };
     let acknowledged_counts: Vec<_> = tasks.iter().map(|tasks| tasks.iter().filter(is_committed).count()).collect();
 
-    let mut restored = restore_backup(seed, take_backup(&mut simulation, catalog)?)?;
+    let mut restored =
+        restore_closed_cluster(create_empty_cluster(seed), seed, take_backup(&mut simulation, catalog)?)?;
+    for node in restored.cluster.list_nodes().take(seed as usize / 6 % 4) {
+        restored.run_for(Duration::from_secs(2))?;
+        assert_eq!(sum_reports(&restored, None, |report| report.messages_delivered_total), 0, "seed={seed}");
+        restored.cluster.crash_node(node, Crash::PowerLoss);
+        restored.cluster.start_node(node);
+    }
+    open_cluster(&mut restored)?;
     restored.run_for(TIMEOUT)?;
     assert_eq!(sum_reports(&restored, None, |report| report.prepared_count + report.undelivered_message_count), 0);
     for (index, ((root, other, _), acknowledged_count)) in PAIRS.into_iter().zip(acknowledged_counts).enumerate() {

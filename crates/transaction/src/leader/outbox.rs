@@ -4,6 +4,8 @@
 //! message, so the receiver sees no gap, and stops before the position of any undecided attempt that sends to the same
 //! destination. A timer is a row ordered by due time that moves to the outbox of a separate channel when it is due.
 //! There it waits for the earlier messages to the same destination, unless they are stalled.
+//!
+//! A closed cluster neither ships messages nor fires timers.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -269,13 +271,20 @@ impl Leader {
     }
 
     fn ship_messages(&mut self, services: &mut Services, host: &mut Host, destination: TimelineId) {
+        let is_open = host.placement.is_cluster_closed() == Some(false);
         for id in [ChannelId::for_messages(destination), ChannelId::for_timers(destination)] {
-            if self.channels.get(&id).is_some_and(|channel| channel.shipped.is_empty()) {
+            if !is_open {
+                self.poll_channel_later(services, host, id);
+            } else if self.channels.get(&id).is_some_and(|channel| channel.shipped.is_empty()) {
                 self.send_shipment(services, host, id, services.channel_memory.can_ship(&services.settings, false));
             }
         }
         // No event marks the time at which an attempt that holds back timers becomes overdue.
-        let id = ChannelId::for_timers(destination);
+        self.poll_channel_later(services, host, ChannelId::for_timers(destination));
+    }
+
+    /// Schedules another try for a channel that has messages and no shipment.
+    fn poll_channel_later(&mut self, services: &mut Services, host: &mut Host, id: ChannelId) {
         if let Some(channel) = self.channels.get_mut(&id)
             && channel.shipped.is_empty()
             && host.now.monotonic >= channel.reship_at
@@ -366,6 +375,10 @@ impl Leader {
     pub(super) fn fire_timers(&mut self, services: &mut Services, host: &mut Host, scheduled_ms: u64) {
         if self.next_timer_ms != Some(scheduled_ms) {
             return;
+        }
+        if host.placement.is_cluster_closed() != Some(false) {
+            let interval = services.timeouts().delivery_interval;
+            return self.schedule(services, host, interval, LeaderTimer::FireTimers(scheduled_ms));
         }
         if host.timelines.is_backlogged(self.timeline) {
             return self.schedule(
