@@ -6,6 +6,6 @@
 
 **Cause:** since fe995a92 and 21ee28d8, `combine_initializers` describes such constants as computed, so the cluster does not keep their values. A deploy cannot tell whether an object of 0.1.0 lacks a field.
 
-**Open:** no fix was attempted. A computed description that also has a constant needs another format.
+**Fix:** the backfill gives every object the stored default before the edit is deployed, and a hotfix keeps that constant. See [the upgrade of one object](object-conversion.md).
 
-**Workaround:** restore the source, which loses nothing, and call each such object before the edit.
+**Test:** `an_idle_object_of_the_first_release_keeps_a_parameter_default_that_a_deploy_edits`.

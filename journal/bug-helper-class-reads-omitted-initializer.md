@@ -11,3 +11,5 @@
 **Test:** `an_overridden_initializer_runs_for_a_reader_in_a_helper_class` fails without the fix.
 
 **Remains:** the `history11` tester, a model, got `NaN` with `this[Key.Rate]` and `({ rate } = plan)`, where 0.2.0 gives the equally wrong 50: `applications/indirect_read_of_omitted_initializer`. No fix was attempted.
+
+**Later fix:** all initializers of a new field run. See [the upgrade of one object](object-conversion.md). The test is `an_overridden_initializer_runs_however_its_field_is_read`.

@@ -31,3 +31,5 @@ each in `indirect_changes.rs` and `stored_types.rs` got that self-assignment.
 Any assignment is taken on trust, even `+=` or one under
 a condition. The comparison goes by names, so it misses an input that is read as in `JSON.stringify(this)`.
 `applications/initializer_reads_unmigrated_object` shows both. No fix of them was attempted.
+
+**Later fix:** the engine records what the initializers read. See [the upgrade of one object](object-conversion.md). The test is `an_initializer_cannot_read_a_field_that_the_migration_changes`.

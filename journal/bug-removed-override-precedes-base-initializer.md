@@ -6,4 +6,6 @@
 
 **Cause:** the constants that the cluster keeps run before all deployed initializers. Before 21ee28d8 both objects had 120, and a new one 100.
 
-**Open:** no fix was attempted. `EarlierInitializer` lacks the index in the order of initialization, so a fix needs another format.
+**Fix:** no object skips a deploy any more. `EarlierInitializer` lacks the index in the order of initialization, so a history that 0.3.0 has stored keeps its result. See [the upgrade of one object](object-conversion.md).
+
+**Test:** `a_removed_override_does_not_precede_an_initializer_of_the_base_class`.

@@ -46,7 +46,10 @@ def check_promise() -> tuple[bool, str]:
         cluster.deploy_source(ITEM_SOURCE % "" + ROOT_SOURCE)
         stores = [cluster.fetch_result(cluster.root, "createStore") for _ in range(6)]
         groups = [cluster.fetch_result(cluster.root, "createGroup", stores) for _ in range(300)]
-        cluster.deploy_source(ITEM_SOURCE % MIGRATION_SOURCE + ROOT_SOURCE)
+        # The backfill must leave the items to the queries.
+        assert not cluster.try_deploy(ITEM_SOURCE % "static version = 2; migrate() { throw 0; }" + ROOT_SOURCE, "--check-limit=0")
+        assert cluster.run_command("migration", "pause").returncode == 0
+        assert not cluster.try_deploy(ITEM_SOURCE % MIGRATION_SOURCE + ROOT_SOURCE, "--hotfix", "--check-limit=0")
 
         def write_store(store: dict) -> None:
             while True:

@@ -7,6 +7,7 @@ use serde_json::{Value as Json, json};
 use crate::{
     backup::{LEDGER_PATH, restore_cluster},
     harness::{TestCluster, wait_until},
+    record::send_operator_request,
 };
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0.tar.gz");
@@ -74,6 +75,15 @@ fn a_data_directory_and_an_archive_of_the_first_release_open() {
     let turns = cluster.run(&["timeline", "turns", &timeline, "--from", "1"]);
     let turns: Vec<Json> = turns.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert_eq!((&turns[1]["method"], &turns[9]["method"]), (&json!("transfer"), &json!("scheduleAmount")));
+    let cursor = json!({"positions": {&timeline: 1}, "witnesses": {"1": "AA=="}});
+    let request =
+        json!({"cursor": cursor, "timelines": [timeline.parse::<u32>().unwrap()], "limit": 1, "wait_ms": 60_000});
+    let (_, page) = send_operator_request(&cluster, "POST /v1/record", &request.to_string());
+    assert_eq!(
+        (&page["turns"][0]["method"], &page["cursor"]["epochs"]),
+        (&json!("transfer"), &json!({timeline: "2-0000000000000000"})),
+        "{page}"
+    );
     fixture.check_objects(&cluster);
 }
 

@@ -105,9 +105,13 @@ fn check_chunk(recordings: &[Recording], check: fn(&Recording, &mut Harness)) {
 fn an_access_has_the_outcome_and_stores_the_bytes_of_the_release() {
     check_recordings(|recording, harness| {
         let test_name = &recording.test_name;
-        let outcome =
-            recording.replay_call(harness).map_err(|(code, text)| (code, text.replace(" and `--hotfix`", "")));
-        assert_eq!(outcome, recording.outcome, "{test_name}");
+        // The remedies of these failures name other commands now.
+        let remove_remedy = |(code, message): (String, String)| match message.split_once(';') {
+            Some((cause, _)) if code == "method_not_allowed" => (code, cause.to_owned()),
+            _ => (code, message),
+        };
+        let expected = recording.outcome.clone().map_err(remove_remedy);
+        assert_eq!(recording.replay_call(harness).map_err(remove_remedy), expected, "{test_name}");
         assert_eq!(harness.store.rows, decode_rows(&recording.rows_after), "{test_name}");
         assert_eq!(harness.store.messages.len(), recording.message_count, "{test_name}");
     });

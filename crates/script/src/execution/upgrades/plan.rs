@@ -128,9 +128,9 @@ impl ClassUpgrades {
         let upgrade = self.legacy.as_ref().and_then(|legacy| legacy.generations.plan_upgrade(stored, &legacy.header));
         let upgrade = upgrade.ok_or_else(|| {
             format!(
-                "deploy={} created this {class_name} while another deploy changed the class; deploy code that can read or \
-                 migrate it",
-                stored.deploy
+                "deploy={} created this {class_name} while another deploy changed the class; no code reads its generation={}, \
+                 so copy its values from `vatline inspect` to a new object",
+                stored.deploy, stored.generation.0
             )
         })?;
         upgrade.require_base_calls(class_name)?;
