@@ -49,3 +49,9 @@ Surveys repeat at an eighth of the time so far, between 20 ms and 1 s, so a smal
 - **Objects of an earlier release need a confirmation only if the dry run changes one.** Counts cannot tell: those releases kept outdated objects in the current generation.
   A sample cannot tell either, so that dry run ignores `--check-limit` unless the operator confirms.
 - **`vatline dev` chooses the mode itself.** It waits for a healthy backfill, and otherwise tries a hotfix and then a revert. The planner accepts a raised version only as a revert, and an unchanged one only as a hotfix.
+
+## Tests under faults
+
+The `deploy` fault is a planned operation, during which no request may fail. Killing leaders within it would have removed that check, so `interrupted-deploy` is a fault of its own.
+The load's 32 accounts are upgraded by their own calls at once, so it adds 3,200 idle objects with a slow `migrate`, and pauses the backfill between its steps.
+In the first run (debug build, 5 nodes on 4 shared cores), 3,093, 2,789, 2,722 and 2,699 objects remained at the four interruptions, and no check found a violation.

@@ -53,6 +53,11 @@ async fn promises_hold_under_network_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_a_backfill_is_interrupted() {
+    assert_promises_hold_with(5, LOAD, &[InterruptedDeploy]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn promises_hold_under_disk_faults() {
     assert_promises_hold(&[EmptyDisk, OldDisk, RolledBackDisk, DamagedDisk, MissingDisks]).await;
 }

@@ -12,6 +12,8 @@ type Result = { observations: Observation[]; license?: Ref<Account> };
 
 /** A sale whose number is a multiple of this succeeds only at an even version of the catalog. */
 const CONDITIONAL_SALE_STRIDE = 199;
+/** A few milliseconds of execution. */
+const MIGRATION_ITERATION_COUNT = 150_000;
 
 export class Account extends Persistent {
   static version = REVISION;
@@ -148,7 +150,39 @@ export class Account extends Persistent {
   }
 }
 
+/** Nothing calls it until the end of a fault, so only a backfill upgrades it. */
+export class IdleObject extends Persistent {
+  static version = REVISION;
+  migratedVersions: number[] = [];
+
+  protected migrate(fromVersion: number) {
+    for (let iteration = 0; iteration < MIGRATION_ITERATION_COUNT; iteration++);
+    this.migratedVersions.push(fromVersion);
+  }
+
+  formatMigrations() {
+    return this.migratedVersions.join();
+  }
+}
+
+export class IdleGroup extends Persistent {
+  constructor(public members: Ref<IdleObject>[]) {
+    super();
+  }
+
+  /** Returns the distinct histories of the members. */
+  async listMigrations() {
+    return [...new Set(await Promise.all(this.members.map((member) => member.formatMigrations())))];
+  }
+}
+
 export default class Bank extends Persistent {
+  async createIdleGroup(near: Ref<Account>, memberCount: number) {
+    const members: Ref<IdleObject>[] = [];
+    while (members.length < memberCount) members.push(await create(IdleObject, [], { near }));
+    return create(IdleGroup, [members], { near });
+  }
+
   async createVat(firstIndex: number, accountCount: number, balance: number, credit: number) {
     const first = await create(Account, [firstIndex, balance, credit], { newVat: true });
     const accounts = [first];

@@ -15,6 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use vatline_client::{Token, format_token, parse_token};
+use vatline_model::admin::deploy::{MigrationState, MigrationStatus};
 
 use crate::history::{Failure, TurnSample};
 
@@ -28,8 +29,6 @@ const DIGEST_STRIDE: u64 = 32;
 pub struct Operator {
     pub binary: PathBuf,
     pub cluster_directory: PathBuf,
-    /// Of the last deploy that was started.
-    revision: AtomicU32,
     /// Of the last deploy that succeeded.
     deployed_revision: AtomicU32,
 }
@@ -95,7 +94,7 @@ pub async fn retry_until<T>(
 
 impl Operator {
     pub fn new(binary: PathBuf, cluster_directory: PathBuf) -> Self {
-        Self { binary, cluster_directory, revision: AtomicU32::new(0), deployed_revision: AtomicU32::new(0) }
+        Self { binary, cluster_directory, deployed_revision: AtomicU32::new(0) }
     }
 
     /// Returns the standard output of a command that succeeds.
@@ -131,25 +130,45 @@ impl Operator {
         Ok(serde_json::from_str(&self.run_command(&[arguments, &["--json"]].concat()).await?)?)
     }
 
-    /// Deploys the application with a class version that is higher than that of the previous call.
+    /// Deploys the application with the class version that follows that of the last successful call.
     pub async fn deploy_next_revision(&self) -> anyhow::Result<Token> {
         #[derive(Deserialize)]
         struct Deploy {
             root: String,
         }
         let directory = tempfile::tempdir()?;
-        let revision = self.revision.fetch_add(1, Ordering::Relaxed) + 1;
+        let revision = self.get_deployed_revision() + 1;
         let path = directory.path().join("app.ts");
         fs::write(&path, include_str!("../application/app.ts"))?;
         fs::write(directory.path().join("scenarios.ts"), include_str!("../application/scenarios.ts"))?;
         fs::write(directory.path().join("revision.ts"), format!("export const REVISION = {revision};"))?;
-        let deploy: Deploy = self.run_json_command(&["deploy", &path.to_string_lossy()]).await?;
+        let timeout_option = format!("--timeout={}", LIVENESS_TIMEOUT.as_secs());
+        let deploy: Deploy = self.run_json_command(&["deploy", &timeout_option, &path.to_string_lossy()]).await?;
         self.deployed_revision.store(revision, Ordering::Relaxed);
         Ok(parse_token(&deploy.root)?)
     }
 
     pub fn get_deployed_revision(&self) -> u32 {
         self.deployed_revision.load(Ordering::Relaxed)
+    }
+
+    pub async fn get_migration_status(&self) -> anyhow::Result<MigrationStatus> {
+        self.run_json_command(&["migration", "status"]).await
+    }
+
+    /// It waits through a failover of the directory.
+    pub async fn set_backfill_pause(&self, is_paused: bool) -> anyhow::Result<MigrationStatus> {
+        let arguments = ["migration", if is_paused { "pause" } else { "resume" }];
+        retry_until_timeout(async || self.run_json_command(&arguments).await).await
+    }
+
+    pub async fn wait_for_backfill(&self) -> anyhow::Result<()> {
+        retry_until_timeout(async || {
+            let status = self.get_migration_status().await?;
+            ensure!(status.state == MigrationState::Stable, "the backfill is unfinished: {status:?}");
+            Ok(())
+        })
+        .await
     }
 
     pub async fn get_status(&self) -> anyhow::Result<Status> {

@@ -85,7 +85,7 @@ pub fn check_rotation(evidence: &Evidence) -> Vec<String> {
     probes.map(|probe| format!("{probe:?}")).collect()
 }
 
-/// An object migrates once from each class version that it had, and older code never writes it again. A transaction
+/// An object migrates once from each class version, skips none, and older code never writes it again. A transaction
 /// runs on one version of the code, and the last deploy has taken effect.
 pub fn check_migration(evidence: &Evidence) -> Vec<String> {
     let (history, mut violations, mut first_revisions) = (evidence.history, Vec::new(), BTreeMap::new());
@@ -94,7 +94,7 @@ pub fn check_migration(evidence: &Evidence) -> Vec<String> {
         revisions.dedup();
         let is_correct = revisions.is_sorted()
             && *revision >= history.deployed_revision
-            && migrated_versions.iter().chain([revision]).is_sorted_by(|earlier, later| earlier < later)
+            && migrated_versions.iter().chain([revision]).is_sorted_by(|earlier, later| *earlier + 1 == **later)
             && revisions.iter().all(|used| used == revision || migrated_versions.contains(used));
         if !is_correct {
             violations.push(format!(

@@ -76,7 +76,7 @@ pub struct LoadOptions {
 pub struct Load {
     pub operator: Arc<Operator>,
     pub accounts: Vec<Token>,
-    root: Token,
+    pub root: Token,
     scenarios: ScenarioLoad,
     /// Each old token with its replacement.
     replaced_tokens: Mutex<Vec<(Token, Token)>>,

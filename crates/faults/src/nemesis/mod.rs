@@ -1,6 +1,7 @@
 //! Injects one fault at a time, and waits for the cluster to repair itself.
 
 mod disk;
+mod interrupted_deploy;
 mod local_cluster;
 mod process_faults;
 mod proxy;
@@ -70,7 +71,10 @@ pub enum FaultKind {
     /// Overlapping kills, pauses and partitions, during a move and a backup.
     Mixed,
     Move,
+    /// A new class version, until its backfill has finished.
     Deploy,
+    /// Two of those, with a move and failed leaders during a dry run and a backfill.
+    InterruptedDeploy,
     Backup,
     /// A token is replaced. The first time, the certificates and the cluster key are rotated too.
     Rotate,
@@ -143,7 +147,7 @@ impl<'a> Nemesis<'a> {
         self.fault = Fault { name, is_planned, role: kind.get_role(), start: get_time(), ..Fault::default() };
         let mut result = match (kind, &mut cluster) {
             (FaultKind::Move, _) => self.move_timeline().await,
-            (FaultKind::Deploy, _) => self.load.operator.deploy_next_revision().await.map(drop),
+            (FaultKind::Deploy, _) => self.deploy_and_backfill().await,
             (FaultKind::Backup, _) => self.load.take_backup().await,
             (FaultKind::Rotate, _) => self.load.rotate_secrets().await,
             (FaultKind::Overload, _) => self.overload_timeline().await,
@@ -219,6 +223,11 @@ impl<'a> Nemesis<'a> {
         location.replicas.sort_by_key(|&node| Some(node) != location.leader);
         self.fault.detail = format!("timeline={timeline}, replicas={:?}", location.replicas);
         Ok(location)
+    }
+
+    async fn deploy_and_backfill(&self) -> anyhow::Result<()> {
+        self.load.operator.deploy_next_revision().await?;
+        self.load.operator.wait_for_backfill().await
     }
 
     async fn move_timeline(&mut self) -> anyhow::Result<()> {

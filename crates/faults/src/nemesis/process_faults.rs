@@ -78,6 +78,7 @@ impl Nemesis<'_> {
                 return self.replace_disk(kind, cluster, &location).await;
             }
             FaultKind::TwoOldCopies => return run_on_two_old_copies(cluster, &location).await,
+            FaultKind::InterruptedDeploy => return self.interrupt_deploys(cluster).await,
             FaultKind::MissingDisks => return run_without_disks(cluster).await,
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,

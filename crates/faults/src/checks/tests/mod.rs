@@ -537,7 +537,9 @@ fn detects_misuse_of_licenses() {
 
 #[test]
 fn detects_defective_upgrade() {
-    for defect in ["repeated migration", "missing migration", "older code", "two revisions", "lost deploy"] {
+    for defect in
+        ["repeated migration", "missing migration", "skipped version", "older code", "two revisions", "lost deploy"]
+    {
         assert_detected("migration", |builder, is_corrupted| {
             let has_defect = |name| is_corrupted && name == defect;
             builder.commit(transfer(&[(0, 1), (1, 1)], None));
@@ -549,6 +551,7 @@ fn detects_defective_upgrade() {
             accounts[1].log[0].revision = if has_defect("two revisions") { 1 } else { 2 };
             accounts[0].log[2].revision = if has_defect("older code") { 1 } else { 2 };
             accounts[0].migrated_versions.pop_if(|_| has_defect("missing migration"));
+            accounts[2].migrated_versions.pop_if(|_| has_defect("skipped version"));
             accounts[0].migrated_versions.extend(has_defect("repeated migration").then_some(2));
         });
     }
