@@ -187,3 +187,39 @@ fn dev_deploys_after_a_rotation_of_the_credential() {
         .unwrap();
     server.wait_for_output("Deployed version 2");
 }
+
+#[test]
+fn dev_refuses_or_repairs_a_broken_migration() {
+    let project = create_project();
+    let directory = project.path();
+    let write_source = |name: &str, members: &str| {
+        let class =
+            format!("export default class Root extends Persistent {{ {members} read() {{ return {{ ...this }}; }} }}");
+        fs::write(directory.join(name), format!("import {{ Persistent }} from 'vatline';\n{class}")).unwrap();
+    };
+    let save_members = |members: &str| write_source("app.ts", members);
+    let format_members =
+        |version: u32, body: &str| format!("static version = {version}; price = 1; migrate() {{ {body} }}");
+    save_members("price = 1;");
+    let server = DevelopmentServer::start(directory, &[]);
+    save_members(&format_members(2, "throw new Error('broken step');"));
+    server.wait_for_output("broken step, at migrate (app.ts:2");
+    assert!(run_vatline(directory, &["query", "root", "read"], true).contains("\"price\": 1"));
+
+    // Only a deploy without a dry run can leave a backfill that fails.
+    let deploy_broken_version = |version| {
+        write_source("other.ts", &format_members(version, "throw new Error('unchecked step');"));
+        run_vatline(directory, &["deploy", "--check-limit=0", "other.ts"], true);
+    };
+    deploy_broken_version(2);
+    save_members(&format_members(2, "this.price *= 700;"));
+    server.wait_for_output("Deployed version 3");
+    deploy_broken_version(3);
+    let reverted_members = format_members(4, "this.price = -1;");
+    save_members(&reverted_members);
+    server.wait_for_output("Deployed version 5");
+    save_members(&format!("{reverted_members} label = 'new field';"));
+    server.wait_for_output("Deployed version 6");
+    let output = run_vatline(directory, &["query", "root", "read"], true);
+    assert!(output.contains("700") && output.contains("new field"), "{output}");
+}

@@ -23,7 +23,9 @@ const MAX_LISTED_ITEM_COUNT: usize = 10;
 /// Returns an indented line for each of the first `failures`.
 pub fn format_failures(failures: &[ObjectFailure]) -> String {
     let format_line = |ObjectFailure { timeline, object, class_name, failure }: &ObjectFailure| {
-        format!("\n  {class_name}({timeline}/{object}): {failure}")
+        let frame = failure.stack.iter().flat_map(|stack| stack.lines()).next();
+        let position = frame.map(|frame| format!(", {}", frame.trim())).unwrap_or_default();
+        format!("\n  {class_name}({timeline}/{object}): {failure}{position}")
     };
     failures.iter().take(MAX_LISTED_ITEM_COUNT).map(format_line).collect()
 }

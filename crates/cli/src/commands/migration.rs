@@ -58,6 +58,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             status => status,
         },
     };
+    if matches!(command, Command::Pause(_)) && !status.state.has_backfill() {
+        eprintln!("No backfill is running, so nothing was paused.");
+    }
     if cluster.is_json { print_json(&status) } else { print_status(&status) }
 }
 

@@ -27,8 +27,13 @@ pub async fn deploy_saved_code(
         let options = DeployOptions { mode, accepted_changes: accepted_changes.to_vec(), ..DeployOptions::default() };
         deploy_application(client, application.clone(), options, cluster_directory).await
     };
-    if wait_for_backfill(client).await? {
-        return deploy_in_mode(DeployMode::Ordinary).await;
+    if wait_for_backfill(client).await {
+        return deploy_in_mode(DeployMode::Ordinary).await.map_err(|error| {
+            anyhow!(
+                "{error:#}\nTo start without stored objects, stop this command and delete {}.",
+                cluster_directory.display()
+            )
+        });
     }
     eprintln!("The backfill of the last deploy cannot finish, so this one must be a hotfix or a revert.");
     match deploy_in_mode(DeployMode::Hotfix).await {
@@ -38,16 +43,16 @@ pub async fn deploy_saved_code(
     }
 }
 
-/// Returns false if the backfill is paused or has failed objects.
-async fn wait_for_backfill(client: &Client) -> anyhow::Result<bool> {
+/// Returns false if the backfill is paused or has failed objects. It leaves an unavailable node to the deploy, which retries.
+async fn wait_for_backfill(client: &Client) -> bool {
     let display_progress = create_progress_display();
-    loop {
-        let status = fetch_status(client).await?;
+    while let Ok(status) = fetch_status(client).await {
         match status.state {
             MigrationState::Backfilling if status.failed_count == 0 => sleep(POLL_INTERVAL).await,
-            MigrationState::Backfilling | MigrationState::Paused => return Ok(false),
-            _ => return Ok(true),
+            MigrationState::Backfilling | MigrationState::Paused => return false,
+            _ => break,
         }
         display_progress(&DeployProgress::Waiting(status));
     }
+    true
 }
