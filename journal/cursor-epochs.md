@@ -25,6 +25,8 @@ Leaders now answer under the confirmation that queries use, and one loop finds e
 **Costs.** A follower gets no turns of a timeline without a majority, although a replica may have some; searches still read those. Each batch takes one confirmation.
 Rows are never deleted: 17 bytes of key and value for each leadership with a turn.
 
+The epoch first came from the generator of election timeouts. That shifted the simulator's schedules, and one salvage scenario no longer reached its trigger. It now has its own generator.
+
 **Earlier cursors.** Turns of earlier releases have the epoch 0. A cursor with `witnesses` can have read no others, so it is checked against 0 instead of
 adopting whatever the timeline has. A rollback that 0.3.0 itself has already overwritten is no longer detected, so followers should run once before the upgrade.
 

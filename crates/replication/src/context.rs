@@ -40,6 +40,8 @@ pub(crate) struct Context {
     /// The monotonic time of the latest input.
     pub now: Duration,
     pub rng: SmallRng,
+    /// Separate from `rng`, so that turns do not change the timing of elections and checkpoints.
+    pub epoch_rng: SmallRng,
     /// Users choose keys, so maps of keys are seeded.
     pub hash_seed: u64,
     pub store: Arc<dyn StateStore>,
@@ -121,11 +123,12 @@ impl Context {
         peers: Peers,
         fence_ceiling: FenceCeiling,
     ) -> Self {
-        let mut rng = SmallRng::seed_from_u64(config.seed);
+        let (mut rng, epoch_seed) = (SmallRng::seed_from_u64(config.seed), !config.seed);
         Self {
             now,
             hash_seed: rng.random(),
             rng,
+            epoch_rng: SmallRng::seed_from_u64(epoch_seed),
             store,
             logger: slog::Logger::root(slog::Discard, slog::o!()),
             outbox,

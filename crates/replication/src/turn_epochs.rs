@@ -26,7 +26,7 @@ impl Leader {
         if mem::replace(&mut self.has_recorded_turn, true) {
             return None;
         }
-        let start = TurnId { index: self.last_turn_index, epoch: context.rng.random() };
+        let start = TurnId { index: self.last_turn_index, epoch: context.epoch_rng.random() };
         self.latest_epoch_start = Some(start);
         Some((encode_key(start.index), Row::from_value(&start.epoch.to_le_bytes())))
     }
