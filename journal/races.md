@@ -1,5 +1,7 @@
 # Races within one call
 
+This describes release 0.3.0. [conflict-serializability.md](conflict-serializability.md) has the design that replaced it.
+
 ## Problem
 
 Calls through references [run in sequence](call-order.md), but direct calls and callbacks alternate at each `await`. On three

@@ -12,6 +12,7 @@ use crate::{
     layout,
     load_time::{get_load_time_ms, is_loading_library},
     native::Native,
+    packages::classify_modules,
     quickjs::{Atom, Context, Host, JsResult, Kind, OwnedAtom, Snapshot, Thrown, Value},
     stack_trace,
 };
@@ -331,8 +332,11 @@ fn load_sandbox(context: &Context, bundle: &Bundle, async_natives: &mut AsyncNat
 
 fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: DeployNumber) -> JsResult<Vec<Class>> {
     let mut imports = String::new();
-    for (index, module) in bundle.modules.iter().enumerate() {
+    for (index, (module, is_in_package)) in bundle.modules.iter().zip(classify_modules(bundle)).enumerate() {
         context.add_module(&module.name, module.code.clone());
+        if is_in_package {
+            context.mark_package_module(&module.name);
+        }
         // Rust's escapes in a string literal are valid in JavaScript.
         let _ = writeln!(imports, "export * as module{index} from {:?};", module.name);
     }

@@ -12,7 +12,7 @@ use crate::{
     ConsoleLine, ConsoleSink, Limits,
     application::Application,
     candidate::LoadedCandidate,
-    execution::{Runner, Settings, Tables, run_checked},
+    execution::{Runner, Settings, Tables},
     layout::{HEADER_COLUMN, Header},
     quickjs::busy_clock::BusyClock,
     quickjs::heap_account::HeapAccount,
@@ -172,21 +172,18 @@ impl Engine for ScriptEngine {
         let start = self.busy_clock.start_execution();
         let settings =
             Settings { lane: self.lane, limits: &self.limits, has_console: self.console_sink.is_some() && !is_dry_run };
-        let (mut console_lines, mut retained_bytes) = (Vec::new(), 0);
-        let execution = run_checked(turn, self.limits.label_timeout, |turn, replay| {
-            let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
-            application.context.budget().heap_account.replace(account);
-            let (execution, replay) =
-                Runner::new(application, settings, &self.tables, invocation, turn).run(start, replay);
-            let shortage = application.context.budget().heap_account.take().and_then(HeapAccount::into_shortage);
-            console_lines = self.tables.take_console_lines();
-            self.tables.clear();
-            match &application.snapshot {
-                Some(snapshot) => snapshot.restore(),
-                None => retained_bytes = application.context.collect_garbage(),
-            }
-            (shortage.map_or(execution, Execution::Failed), replay)
-        });
+        let account = self.memory.as_ref().map(|memory| HeapAccount::new(memory, invocation));
+        application.context.budget().heap_account.replace(account);
+        let execution = Runner::new(application, settings, &self.tables, invocation, turn).run(start);
+        let shortage = application.context.budget().heap_account.take().and_then(HeapAccount::into_shortage);
+        let execution = shortage.map_or(execution, Execution::Failed);
+        let console_lines = self.tables.take_console_lines();
+        self.tables.clear();
+        let mut retained_bytes = 0;
+        match &application.snapshot {
+            Some(snapshot) => snapshot.restore(),
+            None => retained_bytes = application.context.collect_garbage(),
+        }
 
         let is_complete =
             matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_));

@@ -25,6 +25,7 @@ mod limits;
 mod load_time;
 pub mod memory;
 mod native;
+mod packages;
 mod pure_natives;
 mod quickjs;
 mod random;

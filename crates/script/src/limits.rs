@@ -38,8 +38,6 @@ pub struct Limits {
     pub cpu_time_per_object: Duration,
     /// The most that loaded objects can add to `cpu_time`.
     pub max_added_cpu_time: Duration,
-    /// The CPU time of all replays of a call, after which none with labels starts. The server's watchdog limits their sum.
-    pub label_timeout: Duration,
     /// Growth of the JavaScript heap plus the engine's own buffers, in bytes.
     pub heap_bytes: usize,
     /// The size of one string, array or buffer, in bytes. It bounds the built-in functions that take linear time.
@@ -64,7 +62,6 @@ impl Limits {
                 cpu_time: Lane::INLINE_CPU_BUDGET,
                 cpu_time_per_object: Duration::ZERO,
                 max_added_cpu_time: Duration::ZERO,
-                label_timeout: Duration::MAX,
                 heap_bytes: 4 << 20,
                 block_bytes: 512 << 10,
                 bigint_block_bytes: 20 << 10,
@@ -74,7 +71,6 @@ impl Limits {
                 cpu_time: Duration::from_secs(3),
                 cpu_time_per_object: Duration::from_micros(100),
                 max_added_cpu_time: Duration::from_secs(17),
-                label_timeout: Duration::from_secs(10),
                 heap_bytes: 512 << 20,
                 block_bytes: 128 << 20,
                 bigint_block_bytes: 128 << 20,

@@ -4,8 +4,6 @@ use std::cell::Cell;
 
 use vatline_model::ObjectId;
 
-const FRACTIONS_PER_BLOCK: u64 = (blake3::OUT_LEN / size_of::<u64>()) as u64;
-
 /// BLAKE3 in counter mode. Nothing is computed until the first request.
 #[derive(Clone)]
 pub struct Generator {
@@ -45,21 +43,5 @@ impl Generator {
     /// Returns a uniform number in `[0, 1)`.
     pub fn generate_fraction(&self) -> f64 {
         (u64::from_le_bytes(self.generate_bytes()) >> 11) as f64 / (1u64 << 53) as f64
-    }
-
-    /// Requires that the generator has produced only fractions.
-    pub fn count_fractions(&self) -> u64 {
-        self.block_index.get() * FRACTIONS_PER_BLOCK + (self.used_bytes.get() / size_of::<u64>()) as u64
-            - FRACTIONS_PER_BLOCK
-    }
-
-    /// Returns the fraction that a new generator produces after `index` others.
-    pub fn get_fraction(&self, index: u64) -> f64 {
-        let generator = Self::new(self.seed, self.stream);
-        generator.block_index.set(index / FRACTIONS_PER_BLOCK);
-        for _ in 0..index % FRACTIONS_PER_BLOCK {
-            generator.generate_fraction();
-        }
-        generator.generate_fraction()
     }
 }

@@ -105,6 +105,7 @@ impl Runner<'_> {
 
     /// Implements `await receiver.function(...)`.
     pub(super) fn await_call(&self, arguments: &[Value]) -> JsResult<Value> {
+        self.context.mark_awaiting_function();
         match self.forward_call(arguments)? {
             NativeResult::Value(value) | NativeResult::Settled(value, _) => self.await_value(&value),
             NativeResult::Operation(operation) => {
@@ -141,7 +142,7 @@ impl Runner<'_> {
                 *resolver = if needs_promises {
                     let resolve;
                     (*element, resolve) = self.context.new_promise()?;
-                    Resolver::Promise { promise: element.clone(), resolve }
+                    Resolver::Promise { resolve }
                 } else {
                     Resolver::Variant { position }
                 };
@@ -160,7 +161,9 @@ impl Runner<'_> {
             return Ok(value.clone());
         }
         let depth = self.new_integer(self.get_current_frame()?.depth.into());
-        self.application.helpers.forward_settlement.apply(&[value.clone(), depth])?;
+        let forward_settlement = &self.application.helpers.forward_settlement;
+        self.races.expect_awaited_call(forward_settlement);
+        forward_settlement.apply(&[value.clone(), depth])?;
         Ok(self.wait_for_results(1)?.swap_remove(0))
     }
 
@@ -187,7 +190,7 @@ impl Runner<'_> {
             self.context.budget().interrupt();
             return Err(self.context.throw_uncatchable());
         }
-        self.handle_strand_event(StrandEvent::Job, 0);
+        self.races.handle_strand_event(&frame, StrandEvent::Enter, 0);
         let mut results = results.take();
         match state.replace(State::Running) {
             State::Resumable { is_rejected: true } => Err(self.context.throw(results.swap_remove(0))),

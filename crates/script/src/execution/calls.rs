@@ -8,14 +8,13 @@ use super::{
     Runner, Step,
     host::NativeResult,
     objects::{Instance, Placement},
-    races::Effect,
     scheduler::{Arguments, Operation},
     tables::{Delivery, Handle},
 };
 use crate::{
     application::{Class, Method},
     limits::{MAX_DELAY_MS, MAX_STORED_VALUE_BYTES},
-    quickjs::{Atom, FlowObserver, JsResult, Kind, Thrown, Value},
+    quickjs::{Atom, JsResult, Kind, Thrown, Value},
 };
 
 /// The approximate encoded size of a message without its method and arguments.
@@ -121,9 +120,6 @@ impl<'a> Runner<'a> {
     pub(super) fn create_sender(&self, target: &Value, options: &Value) -> JsResult<Value> {
         let target = self.require_target(target, "send")?;
         let [delay_ms] = self.parse_options(options, ["delayMs"], "send")?;
-        if delay_ms.get_mark() != 0 {
-            self.record_lost_label();
-        }
         let delay_ms = match delay_ms.get_kind() {
             Kind::Undefined => 0,
             // A deadline that has passed means at once, as it does for `setTimeout`.
@@ -154,13 +150,6 @@ impl<'a> Runner<'a> {
             self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
         }
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
-        self.record_send();
-        self.record_effect(|| Effect::Message {
-            target,
-            method: method.clone(),
-            arguments: encoded_arguments.clone(),
-            delay_ms,
-        });
         if !self.is_query() {
             let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
             self.turn().send_message(sender.timeline, message, delay_ms);

@@ -174,11 +174,7 @@ impl Runner<'_> {
         if is_immutable {
             return Ok(value.clone());
         }
-        let copy = || {
-            self.as_legacy()
-                .copy_labels(value, self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)?)
-        };
-        self.label_copy(copy, || self.context.compute_fingerprint(value))
+        self.decode_value(&self.encode_cell(value, MAX_VALUE_BYTES, describe_root)?)
     }
 
     /// Implements `structuredClone`. Its result has an identity of its own in any JavaScript, even for a constant.

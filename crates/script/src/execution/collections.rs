@@ -1,7 +1,7 @@
 //! `PersistentMap` and `PersistentList`. Each entry is a row of its own.
 //!
 //! A map's `set` and `delete` return at once, but they are tasks: they read whether the key is present, in order to
-//! adjust the size. Tasks run in order, so later reads see them.
+//! adjust the size. Until then, reads find them in `queued_writes.rs`.
 
 use std::rc::Rc;
 
@@ -10,7 +10,7 @@ use vatline_model::{CellValue, ErrorCode, Key, KeyRange, NotFetched, RowAddress,
 use super::{
     Runner, Step,
     counters::Attachment,
-    races::{Access, Effect, Location},
+    races::{Access, Location},
     scheduler::Operation,
 };
 use crate::{
@@ -30,6 +30,8 @@ pub enum CollectionOperation {
     Has(Key),
     /// Sets an entry, or deletes it.
     Write(Key, Option<CellValue>),
+    /// Passes the visible write of an entry to the turn.
+    Flush(Key),
     GetSize,
     Scan(Box<ScanProgress>),
 }
@@ -43,10 +45,6 @@ pub struct ScanProgress {
 }
 
 impl ScanProgress {
-    pub fn get_parameters(&self) -> impl std::hash::Hash {
-        (&self.range.start, &self.range.end, self.limit, self.is_reverse)
-    }
-
     /// Returns the request for the next page, or `None` at the end.
     fn get_next_page(&self) -> Option<Scan> {
         let row_count =
@@ -64,12 +62,6 @@ impl Attachment {
 
     fn get_entry_row(&self, key: &Key) -> RowAddress {
         RowAddress { timeline: self.owner.row.timeline, key: key.clone() }
-    }
-
-    fn create_entry_effect(&self, key: &Key, cell: Option<CellValue>) -> Effect {
-        let prefix_length = self.get_entry_prefix().key.len();
-        let is_element = matches!(self.descriptor, Descriptor::List(_));
-        Effect::Entry { owner: self.owner.reference, key: key.clone(), prefix_length, is_element, cell }
     }
 
     fn get_index_key(&self, index: i64) -> Key {
@@ -106,17 +98,24 @@ impl Runner<'_> {
         self.release_entry_copies(&key, value)?;
         self.as_legacy().report_entry_write(&collection, &key);
         self.as_legacy().record_stale_part(&collection, &key, value.zip(cell.as_deref()))?;
-        self.record_write(value, || Location::Entry(collection.index, key.clone()));
-        self.record_access(Access::Addition, || Location::Attachment(collection.index));
         if let Some((value, cell)) = value.zip(cell.as_ref()) {
             self.track_entry_copy(&collection, &key, value, cell)?;
         }
-        self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) })
+        let frame = self.get_current_frame()?;
+        let operation = if frame.queue.borrow().has_operation_of(self.races.get_running_strand(&frame)) {
+            CollectionOperation::Write(key, cell)
+        } else {
+            if frame.queue.borrow().has_collection_access() {
+                self.races.start_overtaking(&frame);
+            }
+            self.publish_write(&collection, &key, cell);
+            CollectionOperation::Flush(key)
+        };
+        self.post_operation(Operation::Collection { collection, operation })
     }
 
     pub(super) fn prepare_size_read(&self, receiver: &Value) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
-        self.record_access(Access::Observation, || Location::Attachment(collection.index));
         Ok(Operation::Collection { collection, operation: CollectionOperation::GetSize })
     }
 
@@ -158,11 +157,11 @@ impl Runner<'_> {
         let key = list.get_index_key(index);
         self.track_entry_copy(&list, &key, value, &cell)?;
         self.as_legacy().report_entry_write(&list, &key);
-        self.record_effect(|| list.create_entry_effect(&key, Some(cell.clone())));
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
         self.end_queued_slices(&list, &key)?;
-        self.record_access(Access::Update, || Location::Attachment(list.index));
+        self.record_access(Access::Write, || Location::Attachment(list.index));
+        self.record_access(Access::Write, || Location::Entry(list.index, key));
         Ok(self.context.new_undefined())
     }
 
@@ -170,10 +169,10 @@ impl Runner<'_> {
     fn end_queued_slices(&self, list: &Attachment, key: &Key) -> JsResult<()> {
         let frame = self.get_current_frame()?;
         let mut queue = frame.queue.borrow_mut();
-        if !queue.may_have_scan() {
+        if !queue.has_scan() {
             return Ok(());
         }
-        for task in queue.iter_all_mut() {
+        for task in &mut queue.tasks {
             if let Operation::Collection { collection, operation: CollectionOperation::Scan(slice) } =
                 &mut task.operation
                 && collection.index == list.index
@@ -200,6 +199,8 @@ impl Runner<'_> {
             end = self.get_count(&list);
         }
         let range = KeyRange { start: list.get_index_key(start), end: list.get_index_key(end) };
+        // The slice excludes what the running code appends from now on.
+        self.record_access(Access::Read, || Location::Attachment(list.index));
         self.prepare_scan(list, range, usize::MAX, false)
     }
 
@@ -210,7 +211,6 @@ impl Runner<'_> {
         limit: usize,
         is_reverse: bool,
     ) -> JsResult<Operation> {
-        self.record_access(Access::Observation, || Location::Attachment(collection.index));
         let progress = Box::new(ScanProgress { range, limit, is_reverse, results: Vec::new() });
         Ok(Operation::Collection { collection, operation: CollectionOperation::Scan(progress) })
     }
@@ -253,9 +253,10 @@ impl Runner<'_> {
         operation: &CollectionOperation,
     ) -> Result<(), NotFetched> {
         match operation {
-            CollectionOperation::Get(key) | CollectionOperation::Has(key) | CollectionOperation::Write(key, _) => {
-                self.read_entry(collection, key).map(drop)
-            }
+            CollectionOperation::Get(key)
+            | CollectionOperation::Has(key)
+            | CollectionOperation::Write(key, _)
+            | CollectionOperation::Flush(key) => self.read_entry(collection, key).map(drop),
             CollectionOperation::Scan(progress) => progress
                 .get_next_page()
                 .map_or(Ok(()), |scan| self.turn().scan_rows(collection.owner.row.timeline, &scan).map(drop)),
@@ -269,50 +270,54 @@ impl Runner<'_> {
         operation: &mut CollectionOperation,
     ) -> Step<Value> {
         self.charge_heap(0)?;
-        let access = if self.run_preceding_writes(collection, operation)? { Access::Read } else { Access::QueuedRead };
         Ok(match operation {
-            CollectionOperation::Get(key) | CollectionOperation::Has(key) => {
-                let cell = self.read_entry(collection, key)?;
-                self.finish_lookup(collection, operation, cell, access)?
-            }
+            CollectionOperation::Get(key) => match self.look_up_entry(collection, key)? {
+                Some(cell) => self.decode_entry(collection, key, &cell)?,
+                None => self.context.new_undefined(),
+            },
+            CollectionOperation::Has(key) => self.context.new_boolean(self.look_up_entry(collection, key)?.is_some()),
             CollectionOperation::Write(key, cell) => {
-                self.write_entry(collection, key, cell)?;
+                self.publish_write(collection, key, cell.take());
+                *operation = CollectionOperation::Flush(key.clone());
+                self.run_collection_operation(collection, operation)?
+            }
+            CollectionOperation::Flush(key) => {
+                self.flush_queued_write(collection, key)?;
                 self.context.new_undefined()
             }
-            CollectionOperation::GetSize => self.new_integer(self.get_count(collection)),
-            CollectionOperation::Scan(progress) => self.continue_scan(collection, progress)?,
+            CollectionOperation::GetSize => {
+                self.prepare_whole_map_read(collection)?;
+                self.new_integer(self.get_count(collection))
+            }
+            CollectionOperation::Scan(progress) => {
+                if matches!(collection.descriptor, Descriptor::Map(_)) {
+                    self.prepare_whole_map_read(collection)?;
+                }
+                self.continue_scan(collection, progress)?
+            }
         })
     }
 
-    pub(super) fn write_entry(&self, map: &Attachment, key: &Key, cell: &Option<CellValue>) -> Step<()> {
+    fn look_up_entry(&self, map: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
+        self.record_access(Access::Read, || Location::Entry(map.index, key.clone()));
+        self.queued_writes.find_write(map, key).map_or_else(|| self.read_entry(map, key), Ok)
+    }
+
+    fn prepare_whole_map_read(&self, map: &Attachment) -> Step<()> {
+        self.record_access(Access::Read, || Location::Attachment(map.index));
+        self.flush_queued_writes(map)
+    }
+
+    pub(super) fn write_entry(&self, map: &Attachment, key: &Key, cell: Option<CellValue>) -> Step<()> {
         let stored = self.read_entry(map, key)?;
         if stored.is_some() != cell.is_some() {
             self.add_to_count(map, if cell.is_some() { 1 } else { -1 })?;
         }
-        self.record_effect(|| map.create_entry_effect(key, cell.clone()));
-        if stored != *cell {
-            self.turn().write_cell(&map.get_entry_row(key), VALUE_COLUMN, cell.clone());
+        if stored != cell {
+            self.turn().write_cell(&map.get_entry_row(key), VALUE_COLUMN, cell);
         }
         self.context.budget().check_clock();
         Ok(())
-    }
-
-    /// Returns the result of `get` or `has` for an entry whose value is `cell`.
-    pub(super) fn finish_lookup(
-        &self,
-        map: &Rc<Attachment>,
-        lookup: &CollectionOperation,
-        cell: Option<CellValue>,
-        access: Access,
-    ) -> JsResult<Value> {
-        if let CollectionOperation::Get(key) | CollectionOperation::Has(key) = lookup {
-            self.record_access(access, || Location::Entry(map.index, key.clone()));
-        }
-        match (lookup, cell) {
-            (CollectionOperation::Get(key), Some(cell)) => self.decode_entry(map, key, &cell),
-            (CollectionOperation::Get(_), None) => Ok(self.context.new_undefined()),
-            (_, cell) => Ok(self.context.new_boolean(cell.is_some())),
-        }
     }
 
     fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
@@ -327,6 +332,10 @@ impl Runner<'_> {
             let rows = self.turn().scan_rows(prefix.timeline, &scan)?;
             let last_key_bytes = rows.last().map_or(0, |(key, _)| key.len());
             self.charge_read_key(scan.range.start.len() + scan.range.end.len() + last_key_bytes)?;
+            if let (Descriptor::List(_), Some((key, _))) = (collection.descriptor, rows.last()) {
+                // A call that was queued before the slice may have appended it since.
+                self.record_access(Access::Read, || Location::Entry(collection.index, key.clone()));
+            }
             for (key, row) in &rows {
                 self.charge_heap(row.get_byte_count())?;
                 let value = self.decode_entry(collection, key, row.get_value().unwrap_or_default())?;

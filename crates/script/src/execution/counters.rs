@@ -11,7 +11,7 @@ use vatline_model::{AddError, Bounds, CellValue, ErrorCode, Key, decode_counter,
 use super::{
     Runner,
     objects::Instance,
-    races::{Access, Effect, Location},
+    races::{Access, Location},
     tables::Handle,
 };
 use crate::{
@@ -153,7 +153,6 @@ impl Runner<'_> {
             attachment.unbound_count.set(count);
             return Ok(());
         };
-        self.record_count(attachment, name, count, false);
         self.write_cell(
             &attachment.owner.row,
             &name.counter_column,
@@ -169,23 +168,12 @@ impl Runner<'_> {
             self.check_bounds(attachment, count)?;
             return self.set_count(attachment, count);
         };
-        self.record_count(attachment, &name, delta, true);
         let result = self.turn().add_to_cell(&attachment.owner.row, &name.counter_column, delta, bounds);
         match result {
             Ok(()) => Ok(()),
             Err(AddError::OutOfBounds { value }) => Err(self.fail_on_bounds(attachment, value.saturating_add(delta))),
             Err(AddError::NotFetched) => unreachable!("the row of a loaded object is fetched"),
         }
-    }
-
-    #[inline]
-    fn record_count(&self, attachment: &Attachment, name: &FieldName, amount: i64, is_addition: bool) {
-        self.record_effect(|| Effect::Count {
-            owner: attachment.owner.reference,
-            column: name.column.clone(),
-            amount,
-            is_addition,
-        });
     }
 
     fn check_bounds(&self, attachment: &Attachment, value: i64) -> JsResult<()> {
@@ -241,35 +229,13 @@ impl Runner<'_> {
     pub(super) fn add_to_counter(&self, receiver: &Value, delta: &Value) -> JsResult<()> {
         let counter = self.require_attachment(receiver, "Counter")?;
         self.require_changeable(&counter)?;
-        let label = self
-            .has_labels()
-            .then(|| self.context.compute_fingerprint(receiver) ^ self.context.compute_fingerprint(delta));
         let delta = self.require_integer(delta, "Counter.add: delta")?;
         self.as_legacy().report_counter_write(&counter);
-        let get_location = || Location::Attachment(counter.index);
-        let access = match counter.descriptor {
-            Descriptor::Counter { min: None, max: None } => Access::Addition,
-            _ => Access::BoundedAddition { is_negative: delta < 0 },
-        };
-        self.record_access(access, get_location);
-        // A `tryCall` learns of a violated bound, which depends on the order of the additions.
-        let result = match (label, access) {
-            (Some(label), Access::BoundedAddition { .. }) => self.add_as_branch(&counter, delta, label),
-            _ => self.add_to_count(&counter, delta),
-        };
-        result.inspect_err(|_| self.record_access(Access::Read, get_location))
-    }
-
-    /// Treats the test of the bound as a branch on `label`, whose outcome can be forced; see `races/flows.rs`.
-    #[cold]
-    fn add_as_branch(&self, counter: &Attachment, delta: i64, label: u32) -> JsResult<()> {
-        let is_added = self.take_branch(label, |forced_outcome| {
-            if forced_outcome == Some(false) {
-                self.fail_on_bounds(counter, if delta < 0 { i64::MIN } else { i64::MAX });
-            }
-            forced_outcome.unwrap_or_else(|| self.add_to_count(counter, delta).is_ok())
-        });
-        if is_added { Ok(()) } else { Err(Thrown) }
+        let result = self.add_to_count(&counter, delta);
+        // A `tryCall` learns of a violated bound, which depends on the other additions.
+        let access = if result.is_ok() { Access::Addition } else { Access::Read };
+        self.record_access(access, || Location::Attachment(counter.index));
+        result
     }
 
     pub(super) fn set_counter(&self, receiver: &Value, value: &Value) -> JsResult<Value> {

@@ -5,12 +5,7 @@
 
 use vatline_model::{ErrorCode, Reference, Revision};
 
-use super::{
-    Runner, Step,
-    objects::Instance,
-    races::{Access, Effect},
-    scheduler::Operation,
-};
+use super::{Runner, Step, objects::Instance, races::Access, scheduler::Operation};
 use crate::{
     layout::{self, FacetRecord, HEADER_COLUMN, Revisions, VALUE_COLUMN},
     limits::MAX_FACET_DEPTH,
@@ -167,7 +162,6 @@ impl Runner<'_> {
         }
         self.charge_write(row.key.len())?;
         self.turn().delete_row(&row);
-        self.record_effect(|| Effect::Removal(*target));
         Ok(self.context.new_undefined())
     }
 }

@@ -10,7 +10,7 @@ use super::{
     Runner, Tables,
     identity::{Annotation, ObjectGraph, SharedObjects},
     objects::Instance,
-    races::{Access, Effect, Location},
+    races::{Access, Location},
     speculation::FieldSource,
 };
 use crate::{
@@ -144,14 +144,15 @@ impl Runner<'_> {
         let (field, object) = (instance.fields.borrow()[index].clone(), instance.reference);
         let restore_value = match &field.content {
             Content::Dirty(Some(value)) if value.is_object() => {
-                Some(self.apply_unrecorded(&self.application.helpers.capture_state, std::slice::from_ref(value))?)
+                let capture_state = &self.application.helpers.capture_state;
+                Some(self.races.run_unrecorded(|| capture_state.apply(std::slice::from_ref(value)))?)
             }
             _ => None,
         };
         self.record_undo(|| {
             move |runner: &Runner| {
                 runner.tables.find_instance(&object).ok_or(Thrown)?.fields.borrow_mut()[index] = field;
-                restore_value.map_or(Ok(()), |restore| runner.apply_unrecorded(&restore, &[]).map(drop))
+                restore_value.map_or(Ok(()), |restore| runner.races.run_unrecorded(|| restore.apply(&[])).map(drop))
             }
         });
         Ok(())
@@ -239,7 +240,7 @@ impl Runner<'_> {
             {
                 let value = self.decode_linked_value(cell, &mut shared_objects)?;
                 self.as_legacy().verify_stored_value(instance, column, Some(&value))?;
-                self.watch_value(&value);
+                self.races.watch_value(&value);
                 field.content = Content::Dirty(Some(value));
             }
         }
@@ -267,7 +268,7 @@ impl Runner<'_> {
             None => self.decode_value(cell)?,
         };
         self.as_legacy().verify_stored_value(instance, &field.name.column, Some(&value))?;
-        self.watch_value(&value);
+        self.races.watch_value(&value);
         let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
         field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };
         Ok(Some(value))
@@ -318,11 +319,11 @@ impl Runner<'_> {
         if has_dependents {
             self.load_field(instance, index)?;
         }
-        self.record_write(value.as_ref(), || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
+        self.record_access(Access::Write, || Location::Field(instance.reference.object, name.atom.as_atom().get_id()));
         if !name.is_declared() {
             self.record_access(Access::Addition, || Location::FieldNames(instance.reference.object));
         }
-        value.iter().for_each(|value| self.watch_value(value));
+        value.iter().for_each(|value| self.races.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
         if let Content::Dirty(Some(previous)) = previous
@@ -437,11 +438,6 @@ impl Runner<'_> {
         let (old_bytes, new_bytes) = (stored.as_ref().map_or(0, |cell| cell.len()), cell.map_or(0, <[u8]>::len));
         *stored = cell.map(CellValue::copy_from_slice);
         self.write_cell(&instance.row, &name.column, stored.clone())?;
-        self.record_effect(|| Effect::Field {
-            owner: instance.reference,
-            column: name.column.clone(),
-            cell: stored.clone(),
-        });
         Ok(new_bytes > old_bytes && (new_bytes > SMALL_FIELD_BYTES || !name.is_declared()))
     }
 

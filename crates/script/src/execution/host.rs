@@ -9,7 +9,6 @@ use super::{
     Runner,
     collections::{CollectionOperation, LIST},
     objects::Instance,
-    races::Schedule,
     scheduler::{Arguments, Operation},
     tables::{Delivery, Handle},
     unawaited::Origin,
@@ -20,7 +19,8 @@ use crate::{
     limits::MAX_CONSOLE_LINE_COUNT,
     native::Native,
     pure_natives::call_pure_native,
-    quickjs::{Atom, FlowObserver, Host, JsResult, Kind, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Value},
+    quickjs::{Atom, Host, JsResult, Kind, OwnedAtom, StrandEvent, Value},
+    random::Generator,
     stack_trace::sanitize_text,
 };
 
@@ -67,14 +67,10 @@ impl Host for Runner<'_> {
                 self.create_collection(Descriptor::List)
             }
             Native::RefuseConversion => Err(self.refuse_conversion(this)),
-            Native::StructuredClone => {
-                self.as_legacy().copy_marks(first, self.as_legacy().copy_labels(first, self.clone_value(first)?)?)
-            }
+            Native::StructuredClone => self.as_legacy().copy_marks(first, self.clone_value(first)?),
             Native::MarkJsonText => self.as_legacy().mark_json_text(first, second),
             Native::MarkParsedJson => self.as_legacy().mark_parsed_json(first, second),
             Native::GetTime => Ok(context.new_number(self.invocation.wall_time_ms as f64)),
-            // In a pool, a job draws other numbers under another schedule.
-            Native::GetRandom if self.has_labels() => Ok(context.new_number(self.draw_fraction()?).with_label(1)),
             Native::GetRandom => Ok(context.new_number(self.draw_fraction()?)),
             Native::HasConsole => {
                 let has_capacity = self.tables.console_lines.borrow().len() < MAX_CONSOLE_LINE_COUNT;
@@ -149,32 +145,21 @@ impl Host for Runner<'_> {
         self.check_constant_comparison(constant, copy);
     }
 
-    fn start_strand(&self, parent: u32, function: &Value) -> u32 {
-        self.fork_strand(parent, function)
-    }
-
-    fn defers_strands(&self) -> bool {
-        self.races.replay.schedule == Schedule::Deferred
-    }
-
-    fn defer_strand(&self, start: &Value) {
-        self.queue_strand_start(start);
+    fn start_strand(&self, parent: u32, function: &Value, is_awaited: bool) -> u32 {
+        self.current_frame
+            .borrow()
+            .as_ref()
+            .map_or(0, |frame| self.races.start_strand(frame, parent, function, is_awaited))
     }
 
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
-        self.handle_strand_event(event, strand)
+        self.current_frame.borrow().as_ref().map_or(0, |frame| self.races.handle_strand_event(frame, event, strand))
     }
 
-    fn track_access(&self, object: &Value, atom: Option<Atom>, key: &Value, access: ObjectAccess) {
-        self.record_nested_access(object, atom, key, access);
-    }
-
-    fn track_local(&self, address: usize, member: usize, event: LocalEvent) {
-        self.record_local_event(address, member, event);
-    }
-
-    fn get_flow_observer(&self) -> Option<&dyn FlowObserver> {
-        self.has_labels().then_some(self)
+    fn track_access(&self, object: &Value, atom: Option<Atom>, key: &Value, is_write: bool) {
+        if let Some(frame) = &*self.current_frame.borrow() {
+            self.races.record_nested_access(frame, object, atom, key, is_write);
+        }
     }
 }
 
@@ -192,11 +177,7 @@ impl Runner<'_> {
         let settle = |name: Option<&'static str>| move |value| NativeResult::Settled(value, name.map(Origin::Function));
         let operation = match native {
             Native::InvokeMethod => return self.invoke_method(this, data, arguments),
-            Native::CounterGet => {
-                let count =
-                    self.label_copy(|| self.read_count(this, "Counter"), || self.context.compute_fingerprint(this));
-                return count.map(settle(Some("Counter.get")));
-            }
+            Native::CounterGet => return self.read_count(this, "Counter").map(settle(Some("Counter.get"))),
             Native::CounterSet => return self.set_counter(this, first).map(settle(None)),
             Native::ListAppend => {
                 self.check_argument_count(arguments, 1, "PersistentList.append")?;
@@ -326,6 +307,14 @@ impl Runner<'_> {
     pub(super) fn describe_reference(&self, reference: &Reference) -> String {
         let class = self.application.get_class(reference.class).map_or("Object", |class| &class.name);
         format!("{class}({}/{})", reference.timeline, reference.object)
+    }
+
+    /// Implements `Math.random()`.
+    fn draw_fraction(&self) -> JsResult<f64> {
+        let object = self.get_current_frame()?.instance.reference.object;
+        let mut generators = self.math_generators.borrow_mut();
+        let generator = generators.entry(object).or_insert_with(|| Generator::for_object(self.invocation.seed, object));
+        Ok(generator.generate_fraction())
     }
 
     fn write_console(&self, level: &Value, text: &Value) -> JsResult<()> {

@@ -49,15 +49,10 @@ use vatline_model::{
 };
 
 use self::{
-    entry_copies::EntryCopies,
-    objects::Instance,
-    races::{Races, Replay},
-    scheduler::Frame,
-    speculation::FieldSource,
-    try_call::UndoLog,
-    upgrades::Upgrades,
+    entry_copies::EntryCopies, objects::Instance, queued_writes::QueuedWrites, races::RaceDetector, scheduler::Frame,
+    speculation::FieldSource, try_call::UndoLog, upgrades::Upgrades,
 };
-pub use self::{races::run_checked, tables::Tables, upgrades::ClassUpgrades};
+pub use self::{tables::Tables, upgrades::ClassUpgrades};
 use crate::{
     Limits,
     application::{Application, Class},
@@ -96,7 +91,8 @@ pub struct Runner<'a> {
     abandoned_count: Cell<usize>,
     entry_copies: RefCell<Option<Box<EntryCopies>>>,
     undo_log: UndoLog,
-    races: Races,
+    queued_writes: QueuedWrites,
+    races: RaceDetector<'a>,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
     /// Set when the invoked method returns.
@@ -154,7 +150,8 @@ impl<'a> Runner<'a> {
             reusable_task_count: Cell::new(0),
             parent: None,
             undo_log: UndoLog::default(),
-            races: Races::default(),
+            queued_writes: QueuedWrites::default(),
+            races: RaceDetector::new(&application.context, tables),
             entry_copies: RefCell::new(None),
             abandoned_count: Cell::new(0),
             unconstructed: Cell::new(None),
@@ -170,18 +167,13 @@ impl<'a> Runner<'a> {
         }
     }
 
-    pub fn run(mut self, start: Instant, replay: Replay) -> (Execution, Replay) {
+    pub fn run(self, start: Instant) -> Execution {
         self.context.set_access_reports(false);
-        self.context.set_tracing(replay.is_traced);
-        self.races = Races::new(replay);
-        self.context.set_flow_reports(self.has_labels());
         let execution = self.context.enter(&self, self.settings.limits, start, || match self.run_invocation() {
             Ok(result) => Execution::Returned(result),
             Err(Thrown) => self.describe_early_end(),
         });
-        self.context.set_tracing(false);
-        self.context.set_flow_reports(false);
-        (self.require_committed_upgrades(execution), self.races.replay)
+        self.require_committed_upgrades(execution)
     }
 
     fn run_invocation(&self) -> JsResult<Bytes> {
@@ -190,7 +182,6 @@ impl<'a> Runner<'a> {
         }
         self.run_operation(&mut self.create_first_operation()?).map_err(|_| Thrown)?;
         self.check_rejections()?;
-        self.describe_reordered_writes()?;
         self.check_entry_copies()?;
         self.flush_objects()?;
         self.check_stateful_constants()?;

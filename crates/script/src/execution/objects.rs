@@ -13,7 +13,7 @@ use vatline_model::{
 use super::{
     Runner, Step,
     fields::Field,
-    races::{Access, Effect},
+    races::Access,
     scheduler::{Operation, Purpose},
     tables::Handle,
 };
@@ -201,7 +201,6 @@ impl Runner<'_> {
         let instance = self.add_instance(class_index, object, row, None)?;
         self.write_cell(&instance.row, HEADER_COLUMN, Some(self.get_class(&instance).upgrades.header.encode()))?;
         self.add_to_class_count(&instance, 1);
-        self.record_effect(|| Effect::Creation(instance.reference));
         Ok(Some(instance))
     }
 
@@ -279,7 +278,6 @@ impl Runner<'_> {
         }
         self.purge_rows(&layout::get_owned_rows(&instance.reference, KeySpace::Facet));
         self.turn().delete_row(&instance.row);
-        self.record_effect(|| Effect::Removal(instance.reference));
         self.add_to_class_count(instance, -1);
         self.charge_write(3 * instance.row.key.len())
     }

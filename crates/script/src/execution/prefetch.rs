@@ -71,7 +71,6 @@ impl Runner<'_> {
             Operation::Revoke { .. }
             | Operation::Create { .. }
             | Operation::Inspect { .. }
-            | Operation::StartStrand
             | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => Ok(()),
         }

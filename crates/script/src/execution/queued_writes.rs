@@ -1,111 +1,81 @@
-//! Lets a task see the map writes that precede it in serial order, although concurrent code has queued them behind it.
+//! Makes a map's `set` and `delete` visible at once, although the turn gets them only when their rows have been fetched.
 //!
-//! Such a write runs early, when that task or a call within it uses its entry. Running all of them before each call would
-//! fetch their rows one at a time.
+//! A write never overtakes an operation of its own strand, so `const old = map.get(key); map.delete(key)` reads the entry.
+//!
+//! # Invariants
+//! - Each entry here has a queued [`CollectionOperation::Flush`](super::collections::CollectionOperation::Flush), so its
+//!   row is fetched together with those of the other tasks, and it reaches the turn before its frame ends.
 
-use std::rc::Rc;
+use std::{cell::RefCell, collections::BTreeMap};
 
-use vatline_model::Key;
+use vatline_model::{CellValue, Key};
 
 use super::{
     Runner, Step,
-    collections::CollectionOperation,
     counters::Attachment,
-    queue::Task,
-    races::Location,
-    scheduler::{Frame, Operation},
+    races::{Access, Location},
 };
 
-/// What has happened to the queued writes that one operation depends on.
+/// The index of a map's attachment, and the key of an entry's row.
+type EntryId = (usize, Key);
+/// `None` deletes the entry.
+type Write = Option<CellValue>;
+
+/// The last write of each entry, unless the turn has it.
 #[derive(Default)]
-struct QueuedWrites {
-    has_written: bool,
-    has_skipped: bool,
-}
+pub struct QueuedWrites(RefCell<BTreeMap<EntryId, Write>>);
 
-impl CollectionOperation {
-    /// Returns `None` for an operation on the whole collection.
-    fn get_key(&self) -> Option<&Key> {
-        match self {
-            Self::Get(key) | Self::Has(key) | Self::Write(key, _) => Some(key),
-            Self::GetSize | Self::Scan(_) => None,
-        }
+impl QueuedWrites {
+    pub fn find_write(&self, map: &Attachment, key: &Key) -> Option<Write> {
+        self.0.borrow().get(&(map.index, key.clone())).cloned()
     }
-}
 
-impl Task {
-    fn may_read_entry(&self, map: &Attachment, key: &Key) -> bool {
-        match &self.operation {
-            Operation::Collection { operation: CollectionOperation::Write(..), .. } => false,
-            Operation::Collection { collection, operation } => {
-                collection.index == map.index && operation.get_key().is_none_or(|other| other == key)
-            }
-            operation => operation.is_call(),
+    fn find_first_key(&self, map: &Attachment) -> Option<Key> {
+        let writes = self.0.borrow();
+        let ((index, key), _) = writes.range((map.index, map.get_entry_prefix().key)..).next()?;
+        (*index == map.index).then(|| key.clone())
+    }
+
+    fn replace_write(&self, id: EntryId, write: Option<Write>) -> Option<Write> {
+        match write {
+            Some(write) => self.0.borrow_mut().insert(id, write),
+            None => self.0.borrow_mut().remove(&id),
         }
     }
 }
 
 impl Runner<'_> {
-    /// Must precede `operation`. Returns whether that depends on queued writes, all of which have now run.
-    pub(super) fn run_preceding_writes(&self, map: &Attachment, operation: &CollectionOperation) -> Step<bool> {
-        if !self.may_have_strands() {
-            return Ok(false);
-        }
-        let mut frames: Vec<_> =
-            std::iter::successors(self.current_frame.borrow().clone(), |frame| frame.caller.clone()).collect();
-        // Within one frame, writes take effect in the order in which they were made.
-        if matches!(operation, CollectionOperation::Write(..)) {
-            frames.remove(0);
-        }
-        let mut writes = QueuedWrites::default();
-        frames.iter().rev().try_for_each(|frame| self.run_writes_of(frame, map, operation, &mut writes))?;
-        Ok(writes.has_written && !writes.has_skipped)
+    /// Lets all following operations see `write`.
+    pub(super) fn publish_write(&self, map: &Attachment, key: &Key, write: Write) {
+        self.record_access(Access::Write, || Location::Entry(map.index, key.clone()));
+        self.record_access(Access::Addition, || Location::Attachment(map.index));
+        self.set_queued_write(map, key, Some(write));
     }
 
-    fn run_writes_of(
-        &self,
-        frame: &Rc<Frame>,
-        map: &Attachment,
-        operation: &CollectionOperation,
-        writes: &mut QueuedWrites,
-    ) -> Step<()> {
-        let queue = frame.queue.borrow();
-        if !queue.may_have_write(operation.get_key()) {
-            return Ok(());
+    fn set_queued_write(&self, map: &Attachment, key: &Key, write: Option<Write>) {
+        let previous_write = self.queued_writes.replace_write((map.index, key.clone()), write);
+        self.record_undo(|| {
+            let id = (map.index, key.clone());
+            move |runner: &Runner| {
+                runner.queued_writes.replace_write(id, previous_write);
+                Ok(())
+            }
+        });
+    }
+
+    /// Passes the write of the entry `key` to the turn, unless an earlier task has done so.
+    pub(super) fn flush_queued_write(&self, map: &Attachment, key: &Key) -> Step<()> {
+        if let Some(write) = self.queued_writes.find_write(map, key) {
+            self.write_entry(map, key, write)?;
+            self.set_queued_write(map, key, None);
         }
-        self.context.budget().check_clock();
-        for (index, task) in queue.tasks.iter().enumerate() {
-            let Operation::Collection { collection, operation: CollectionOperation::Write(key, cell) } =
-                &task.operation
-            else {
-                continue;
-            };
-            if collection.index != map.index || operation.get_key().is_some_and(|other| other != key) {
-                continue;
-            }
-            if task.has_run.get() {
-                writes.has_written = true;
-                continue;
-            }
-            if !self.precedes(task.position, queue.running_position) {
-                writes.has_skipped = true;
-                continue;
-            }
-            let must_miss_write =
-                |other: &Task| other.may_read_entry(map, key) && self.precedes(other.position, task.position);
-            if queue.tasks.iter().take(index).any(must_miss_write) {
-                self.fail_on_race(frame, &Location::Entry(map.index, key.clone()))?;
-            }
-            self.write_entry(map, key, cell)?;
-            task.has_run.set(true);
-            writes.has_written = true;
-            self.record_undo(|| {
-                let (frame, number) = (frame.clone(), queue.get_number(index));
-                move |_: &Runner| {
-                    frame.queue.borrow().get_task(number).iter().for_each(|task| task.has_run.set(false));
-                    Ok(())
-                }
-            });
+        Ok(())
+    }
+
+    /// Must precede each read of the size or of a range of `map`.
+    pub(super) fn flush_queued_writes(&self, map: &Attachment) -> Step<()> {
+        while let Some(key) = self.queued_writes.find_first_key(map) {
+            self.flush_queued_write(map, &key)?;
         }
         Ok(())
     }

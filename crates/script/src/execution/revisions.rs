@@ -60,7 +60,7 @@ impl Runner<'_> {
             revisions.first_with_facets = revisions.current;
         }
         self.save_life_cycle(instance);
-        self.record_status_access(Access::Update, &instance.reference, None);
+        self.record_status_access(Access::Write, &instance.reference, None);
         instance.header.update(|header| Header { revisions, ..header });
         self.write_cell(&instance.row, HEADER_COLUMN, Some(instance.header.get().encode()))?;
         Ok(instance.get_own_reference())

@@ -22,7 +22,6 @@ use super::{
     counters::Attachment,
     objects::{Instance, Placement},
     queue::{Resolver, Task, TaskQueue},
-    races::{Access, Schedule},
     unawaited::Origin,
     upgrades::UpgradeState,
 };
@@ -43,7 +42,6 @@ pub enum Operation {
     Inspect { target: Reference },
     Upgrade { target: Reference },
     ReplaceReference { target: Reference, revokes_facets: bool },
-    StartStrand,
 }
 
 impl Operation {
@@ -70,6 +68,8 @@ pub struct Frame {
     pub blocking: Blocking,
     pub depth: u32,
     pub is_within_upgrade: bool,
+    /// False if the frame cannot write, or if its results are discarded.
+    pub is_checked_for_races: bool,
 }
 
 impl Frame {
@@ -92,14 +92,7 @@ impl Runner<'_> {
     pub(super) fn submit_operation(&self, operation: Operation) -> JsResult<Value> {
         let (promise, resolve) = self.context.new_promise()?;
         self.require_await(&promise, self.get_origin(&operation));
-        let starts_at_once = self.races.replay.schedule == Schedule::Immediate
-            && operation.is_call()
-            && !self.context.is_result_awaited();
-        self.queue_operation(operation, Resolver::Promise { promise: promise.clone(), resolve })?;
-        if starts_at_once {
-            self.run_pending_work();
-            self.context.check_interrupt()?;
-        }
+        self.queue_operation(operation, Resolver::Promise { resolve })?;
         Ok(promise)
     }
 
@@ -109,26 +102,17 @@ impl Runner<'_> {
     }
 
     pub(super) fn queue_operation(&self, operation: Operation, resolver: Resolver) -> JsResult<()> {
-        self.races.has_queued_call.update(|has_call| has_call || operation.is_call());
         let frame = self.get_current_frame()?;
-        if operation.is_call() && !matches!(resolver, Resolver::Variant { .. }) && !self.context.is_result_awaited() {
-            self.record_held_values(&frame);
-        }
-        self.record_caller_arguments();
-        let task = Task::new(operation, resolver, self.reserve_position());
-        if self.races.replay.schedule == Schedule::ParentFirst && matches!(task.resolver, Resolver::None) {
-            // Nothing waits for a write, so its strand can end before it runs. A read of the parent must not overtake it.
-            let mut queue = frame.queue.borrow_mut();
-            queue
-                .release_while(|other| self.has_priority(other, task.position) || !self.precedes(task.position, other));
-            queue.push(task);
-        } else if matches!(self.races.replay.schedule, Schedule::Prioritized | Schedule::ParentFirst)
-            || matches!(task.operation, Operation::StartStrand)
+        // A caller that continues can reach the contents of a field through a variable.
+        if operation.is_call()
+            && !matches!(resolver, Resolver::Variant { .. })
+            && !self.context.is_result_awaited()
+            && frame.instance.has_changeable_object()
         {
-            frame.queue.borrow_mut().defer(task, |first, second| self.has_priority(first, second));
-        } else {
-            frame.queue.borrow_mut().push(task);
+            self.races.start_overtaking(&frame);
         }
+        let position = self.races.submit_operation(&frame, operation.is_call());
+        frame.queue.borrow_mut().push(Task { operation, resolver, position });
         // A task's memory is reused once it has run, so only the largest number of queued tasks counts.
         match self.reusable_task_count.get().checked_sub(1) {
             Some(count) => self.reusable_task_count.set(count),
@@ -141,24 +125,13 @@ impl Runner<'_> {
     pub(super) fn run_next_task(&self, frame: &Frame) -> JsResult<bool> {
         let Some(task) = &mut frame.queue.borrow_mut().pop() else { return Ok(false) };
         self.reusable_task_count.update(|count| count + 1);
-        self.enter_operation(task.position);
-        let concurrent_write = frame.queue.borrow().find_concurrent_write(task);
-        let Task { operation, resolver, has_run, .. } = task;
-        let result = match (concurrent_write, &mut *operation) {
-            (Some(cell), Operation::Collection { collection, operation }) => {
-                self.label_collection_result(collection, operation, |operation| {
-                    Ok(self.finish_lookup(collection, operation, cell, Access::Read)?)
-                })
-            }
-            _ if has_run.get() => Ok(self.context.new_undefined()),
-            (_, operation) => self.run_operation(operation),
-        };
-        self.leave_operation(frame);
+        let Task { operation, resolver, position } = task;
+        self.races.enter_operation(frame, *position);
+        let result = self.run_operation(operation);
+        self.races.leave_operation(frame);
         match (result, resolver) {
             (Err(Stop::Thrown), _) => return Err(Thrown),
-            (Ok(result), Resolver::Promise { resolve, .. } | Resolver::Function(resolve)) => {
-                drop(resolve.apply(&[result])?)
-            }
+            (Ok(result), Resolver::Promise { resolve }) => drop(resolve.apply(&[result])?),
             (Ok(result), Resolver::Variant { position }) => frame.blocking.store_result(*position, result, false),
             (Ok(_), Resolver::Ticket) => self.require_await(&self.context.new_promise()?.0, self.get_origin(operation)),
             // A speculative execution continues with the tasks that do not depend on this one.
@@ -200,16 +173,11 @@ impl Runner<'_> {
             }
             Operation::Facet { target, methods } => self.create_facet(target, methods),
             Operation::Revoke { facet } => self.revoke_facet(facet),
-            Operation::Collection { collection, operation } => {
-                self.label_collection_result(collection, operation, |operation| {
-                    self.run_collection_operation(collection, operation)
-                })
-            }
+            Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),
             Operation::ReplaceReference { target, revokes_facets } => {
                 self.replace_target_reference(target, *revokes_facets)
             }
-            Operation::StartStrand => Ok(self.context.new_undefined()),
             Operation::Inspect { target } => {
                 self.result.set(Some(self.inspect_object(target)?));
                 Ok(self.context.new_undefined())
@@ -221,11 +189,10 @@ impl Runner<'_> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
         self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
             // A variant could not be abandoned at a missing row, and its tickets could not run early.
-            let is_traced = self.races.replay.is_traced || self.has_labels();
-            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative() && !is_traced) {
+            match method.blocking_variant.as_ref().filter(|_| !self.is_speculative()) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
                 None => {
-                    self.races.starting_method.set(method.function.get_identity());
+                    self.races.expect_awaited_call(&method.function);
                     method.function.call(&frame.instance.value, arguments)
                 }
             }
@@ -260,9 +227,11 @@ impl Runner<'_> {
                 self.fail(ErrorCode::LimitExceeded, format!("calls nest beyond max_call_depth={MAX_CALL_DEPTH}"))
             );
         }
+        let is_within_upgrade =
+            matches!(purpose, Purpose::Upgrade(_)) || caller.as_ref().is_some_and(|caller| caller.is_within_upgrade);
         let frame = Rc::new(Frame {
-            is_within_upgrade: matches!(purpose, Purpose::Upgrade(_))
-                || caller.as_ref().is_some_and(|caller| caller.is_within_upgrade),
+            is_within_upgrade,
+            is_checked_for_races: (is_within_upgrade || !self.is_query()) && !self.is_speculative(),
             instance,
             purpose,
             caller,
@@ -291,10 +260,8 @@ impl Runner<'_> {
 
     fn finish_frame(&self, frame: &Frame, completion: &Value, value: &Value) -> JsResult<Value> {
         self.check_awaited(frame, completion)?;
+        while self.run_next_task(frame)? {}
         self.check_races(frame)?;
-        while !frame.queue.borrow().is_empty() {
-            self.run_next_task(frame)?;
-        }
         if frame.is_within_upgrade && self.is_query() {
             // The final flush would take these changes for writes of the query.
             self.flush_fields(&frame.instance)?;
@@ -307,7 +274,6 @@ impl Runner<'_> {
                 let is_stored = self.invocation.kind == InvocationKind::Call;
                 let max_bytes = if is_stored { MAX_STORED_VALUE_BYTES } else { vatline_value::MAX_VALUE_BYTES };
                 self.result.set(Some(self.encode_value(value, max_bytes, &describe_result)?));
-                self.record_result(value);
             }
             (Purpose::Upgrade(_), _) => {}
         }

@@ -54,10 +54,16 @@ impl Runner<'_> {
     /// Returns `{ ok: true, value }` with the result of `run_call`, or undoes it and returns `{ ok: false, error }`.
     #[inline(never)]
     pub(super) fn try_call(&self, run_call: impl FnOnce() -> Step<Value>) -> Step<Value> {
-        let caller = self.current_frame.borrow().clone();
+        let caller_depth = self.current_frame.borrow().as_ref().map(|caller| caller.depth);
         let result = self.run_undoable(run_call, || {
-            caller.iter().for_each(|caller| self.check_failed_calls(caller));
-            self.take_failure(is_recoverable)
+            let failure = self.take_failure(is_recoverable)?;
+            // A race may have caused the failure, which the caller must then not act on.
+            let failed_frame = self.current_frame.borrow().clone();
+            let frames = failed_frame.iter().flat_map(|frame| frame.iter_stack());
+            frames
+                .take_while(|frame| Some(frame.depth) > caller_depth)
+                .try_for_each(|frame| self.check_races(frame))?;
+            Ok(failure)
         })?;
         let outcome = self.context.new_object()?;
         outcome.define_named("ok", self.context.new_boolean(result.is_ok()))?;
@@ -95,13 +101,13 @@ impl Runner<'_> {
             let undone_entries = entries.borrow_mut().split_off(entry_count);
             undone_entries.into_iter().rev().try_for_each(|undo| undo(self))?;
             self.tables.undo_instances(instance_count);
-            caller.iter().for_each(|caller| self.drop_inner_detectors(caller));
+            caller.iter().for_each(|caller| self.races.discard_inner_frames(caller));
             self.current_frame.replace(caller);
             self.unconstructed.take();
         } else if outer_scope == 0 {
             entries.borrow_mut().clear();
         }
-        if heap_scope.is_some_and(|scope| !self.run_unrecorded(|| scope.end(is_undone))) {
+        if heap_scope.is_some_and(|scope| !self.races.run_unrecorded(|| scope.end(is_undone))) {
             return Err(self.fail(ErrorCode::InvalidValue, IRREVERSIBLE_CHANGE_MESSAGE).into());
         }
         result

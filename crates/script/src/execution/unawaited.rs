@@ -34,11 +34,10 @@ impl Runner<'_> {
                 (CollectionOperation::GetSize, _) => "PersistentMap.getSize",
                 (CollectionOperation::Scan(_), Descriptor::Map(_)) => "PersistentMap.scan",
                 (CollectionOperation::Scan(_), _) => "PersistentList.slice",
-                (CollectionOperation::Write(..), _) => return None,
+                (CollectionOperation::Write(..) | CollectionOperation::Flush(_), _) => return None,
             },
             Operation::Revoke { .. }
             | Operation::Inspect { .. }
-            | Operation::StartStrand
             | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => return None,
         }))

@@ -11,7 +11,7 @@ use std::{
 use rquickjs_sys as qjs;
 use smallvec::SmallVec;
 
-use super::{Atom, Context, FlowObserver, JsResult, LocalEvent, ObjectAccess, OwnedAtom, StrandEvent, Thrown, Value};
+use super::{Atom, Context, JsResult, OwnedAtom, StrandEvent, Thrown, Value};
 
 /// The behavior of native functions and host objects. A host object is identified by the `handle` it was created with.
 pub trait Host {
@@ -58,18 +58,10 @@ pub trait Host {
     /// of two [copies of constants](Value::mark_constant_copy). It must not throw.
     fn track_constant_comparison(&self, _constant: &Value, _copy: &Value) {}
 
-    /// Returns the id of a new strand within `parent`, or 0 for none. `function` is undefined for a promise's callback.
-    fn start_strand(&self, _parent: u32, _function: &Value) -> u32 {
+    /// Returns the id of a new strand within `parent`, or 0 for none. `function` is undefined except for an async call.
+    fn start_strand(&self, _parent: u32, _function: &Value, _is_awaited: bool) -> u32 {
         0
     }
-
-    /// Returns whether an async function that has a strand is passed to [`Self::defer_strand`] instead of starting.
-    fn defers_strands(&self) -> bool {
-        false
-    }
-
-    /// The first call of `start` starts the async function of the running strand. It must not be called again.
-    fn defer_strand(&self, _start: &Value) {}
 
     /// Returns the strand in which the following code runs.
     fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {
@@ -78,15 +70,7 @@ pub trait Host {
 
     /// Reports an access of a [watched](Value::watch) object: of the member that `atom` or the object `key` denotes,
     /// or else of all its contents. `key` is undefined except in a `Map` or a `Set`. It must not run JavaScript.
-    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: &Value, _access: ObjectAccess) {}
-
-    /// Reports an event of the variable or object at `address`. `member` is 0 for all of it. It must not run JavaScript.
-    fn track_local(&self, _address: usize, _member: usize, _event: LocalEvent) {}
-
-    /// Returns `None` unless the execution follows labels.
-    fn get_flow_observer(&self) -> Option<&dyn FlowObserver> {
-        None
-    }
+    fn track_access(&self, _object: &Value, _atom: Option<Atom>, _key: &Value, _is_write: bool) {}
 }
 
 pub(super) static HOST_OBJECT_METHODS: qjs::JSClassExoticMethods = qjs::JSClassExoticMethods {

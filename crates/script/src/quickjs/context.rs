@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::{CStr, CString, c_int},
     io,
     mem::ManuallyDrop,
@@ -66,6 +66,7 @@ struct Runtime {
     host: Cell<Option<NonNull<dyn Host>>>,
     /// Modules that have not been imported yet.
     module_sources: RefCell<BTreeMap<String, String>>,
+    package_module_names: RefCell<BTreeSet<String>>,
     /// An owned error that no `catch` or `finally` sees. Creating one for each use would cost a stack trace.
     uncatchable_error: qjs::JSValue,
     live_bytes_after_collection: Cell<usize>,
@@ -126,6 +127,7 @@ impl Context {
                 plain_class,
                 host: Cell::new(None),
                 module_sources: RefCell::default(),
+                package_module_names: RefCell::default(),
                 uncatchable_error,
                 live_bytes_after_collection: Cell::new(0),
             });
@@ -294,11 +296,18 @@ impl Context {
         self.0.module_sources.borrow_mut().insert(name.into(), source);
     }
 
+    /// Declares that a module, which has not been compiled yet, belongs to a package.
+    pub fn mark_package_module(&self, name: &str) {
+        self.0.package_module_names.borrow_mut().insert(name.into());
+    }
+
     pub(super) fn compile_module(&self, name: &CStr) -> JsResult<Value> {
         let source = self.0.module_sources.borrow_mut().remove(&*name.to_string_lossy());
         let mut source = source.ok_or_else(|| self.throw_type_error(&format!("module {name:?} does not exist")))?;
         let length = source.len() as qjs::size_t;
         source.push('\0');
+        // QuickJS creates the functions of a module before it loads its imports.
+        self.set_compiling_package(self.0.package_module_names.borrow_mut().remove(&*name.to_string_lossy()));
         let flags = (qjs::JS_EVAL_TYPE_MODULE | qjs::JS_EVAL_FLAG_COMPILE_ONLY) as c_int;
         // SAFETY: both strings are terminated, and the result is owned.
         unsafe { self.adopt(qjs::JS_Eval(self.as_raw(), source.as_ptr().cast(), length, name.as_ptr(), flags)) }

@@ -18,7 +18,6 @@ pub mod busy_clock;
 mod callbacks;
 mod context;
 mod cpu_clock;
-mod flow_hooks;
 pub mod heap_account;
 pub mod loader;
 mod race_hooks;
@@ -29,9 +28,8 @@ mod write_barrier;
 pub use budget::{Budget, Resource};
 pub use callbacks::Host;
 pub use context::{Context, Snapshot};
-pub use cpu_clock::{read_other_thread_cpu_time, read_thread_cpu_time};
-pub use flow_hooks::{FlowObserver, Role};
-pub use race_hooks::{Instruction, LocalEvent, ObjectAccess, StrandEvent};
+pub use cpu_clock::read_other_thread_cpu_time;
+pub use race_hooks::StrandEvent;
 pub use value::{Atom, Kind, OwnedAtom, Settlement, Value};
 
 /// JavaScript is unwinding.

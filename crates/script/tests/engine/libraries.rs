@@ -2,18 +2,40 @@
 
 use std::{collections::BTreeSet, path::Path};
 
-use vatline_bundle::{DeployMode, DeployPlan, DeployRequest};
-use vatline_model::{DeployNumber, Engine, ErrorCode, admin::directory::MAX_BUNDLE_BYTES};
+use vatline_bundle::{Bundle, DeployMode, DeployPlan, DeployRequest};
+use vatline_model::{DeployNumber, Engine, ErrorCode, InvocationKind, admin::directory::MAX_BUNDLE_BYTES};
 
 use crate::{differential::run_node, harness::*};
 
 fn deploy_libraries() -> Harness {
     let entry_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/libraries/app.ts");
-    let bundle = vatline_compiler::compile_file(&entry_path).unwrap_or_else(|error| panic!("{error}")).encode();
+    deploy_bundle(&vatline_compiler::compile_file(&entry_path).unwrap_or_else(|error| panic!("{error}")))
+}
+
+/// Deploys a `source` that imports installed packages. Its root class is named `Root`.
+pub fn deploy_with_packages(source: &str) -> Harness {
+    let directory = create_project_directory();
+    let entry_path = directory.path().join("app.ts");
+    std::fs::write(&entry_path, source).unwrap();
+    deploy_bundle(&vatline_compiler::compile_file(&entry_path).unwrap_or_else(|error| panic!("{error}")))
+}
+
+/// Requires a root class that is named `Root`.
+pub fn deploy_bundle(bundle: &Bundle) -> Harness {
+    let bundle = bundle.encode();
     assert!(bundle.len() < MAX_BUNDLE_BYTES, "bundle_bytes={}", bundle.len());
     let mut harness = Harness::new("export default class Root extends Persistent {}");
     harness.engine.install_deploy(DeployNumber(2), &bundle).unwrap();
+    harness.store.rows.clear();
+    decode_execution(harness.execute(InvocationKind::CreateRoot, harness.root, "", &[])).unwrap();
     harness
+}
+
+fn create_project_directory() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let packages = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../node_modules");
+    std::os::unix::fs::symlink(packages, directory.path().join("node_modules")).unwrap();
+    directory
 }
 
 #[test]
@@ -33,9 +55,7 @@ fn libraries_give_the_results_of_node() {
 
 #[test]
 fn a_deploy_compares_a_type_that_a_library_infers_by_its_source() {
-    let directory = tempfile::tempdir().unwrap();
-    let packages = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../node_modules");
-    std::os::unix::fs::symlink(packages, directory.path().join("node_modules")).unwrap();
+    let directory = create_project_directory();
     let source = "import { Persistent, PersistentList } from 'vatline'; import { z } from 'zod'; import * as v from 'valibot';
         const Sale = z.object({ sold: z.boolean().default(false) }), Entry = v.object({ sold: v.boolean() });
         const Unrelated = z.object({ count: z.number() });

@@ -32,6 +32,7 @@ fn an_operation_sees_the_writes_that_precede_it_in_serial_order() {
         ("this.credit(700), self.credit(300), self.credit(20)", "[[[1, 1020]], null]"),
         ("this.credit(700), self.credit(300), this.credit(20)", "[[[1, 1020]], null]"),
         ("this.credit(700), tryCall(self).creditAndFail(), this.credit(20)", "[[[1, 720]], null]"),
+        ("this.resetLater(), this.credit(1)", "[[[1, 5]], null]"),
         ("this.credit(700), self.reset()", "[[[1, 5]], null]"),
         ("this.credit(700), tryCall(self).creditAndFail(), 0", "[[[1, 700]], 0]"),
         ("this.sellBySize(1), self.sellBySize(2)", "[[[1, 0]], null]"),
@@ -48,10 +49,11 @@ fn an_operation_sees_the_writes_that_precede_it_in_serial_order() {
 
 #[test]
 fn a_write_that_no_order_of_the_queue_can_serve_is_a_race() {
-    for elements in ["this.swapLater(), self.credit(1)", "this.resetLater(), this.credit(1)"] {
-        println!("elements={elements}");
-        create_harness(elements).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.map[1]");
-    }
+    create_harness("this.swapLater(), self.credit(1)").expect_failure(
+        "run",
+        ErrorCode::UnawaitedCall,
+        "race on Root.map[1]",
+    );
 }
 
 #[test]

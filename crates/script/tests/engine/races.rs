@@ -16,6 +16,8 @@ const SCHEDULES: [&str; 8] = [
     "await Promise.all([1, 2, 3].map((n) => this.generateStep(n).next()));",
     "const started = this.step(1), other = this.generateStep(2).next(); for await (const _ of this.generateStep(3)); await started; await other;",
 ];
+/// The schedules with a callback, a generator or a call that is awaited at once, which must keep call order.
+const ORDERED_SCHEDULE_INDEXES: [usize; 4] = [2, 3, 6, 7];
 /// The replacements of `WAIT`. With the last two, the steps end in reverse order.
 const WAITS: [&str; 4] = [
     "await this.peer.touch()",
@@ -48,6 +50,7 @@ fn format_source(step: &str) -> String {
            async step(n) {{ {step} }}
            private async *generateStep(n) {{ {step} }}
            async runInSequence() {{ for (const n of [1, 2, 3]) await this.step(n); }}
+           async runThroughReference() {{ await Promise.all([1, 2, 3].map((n) => getRef(this).step(n))); }}
            async dump() {{
              const {{ peer, voucher, counter, entries, list, ...values }} = this;
              return [values, await peer.getBalance(), await counter.get(), await entries.scan(), await list.slice()];
@@ -187,12 +190,15 @@ fn test_within_an_update_gives_the_sequential_result_or_aborts() {
 }
 
 #[test]
-fn crossed_updates_of_two_locations_abort_unless_they_commute() {
+fn crossed_updates_of_two_locations_abort() {
     let run = |first: &str, second: &str| {
         create_runner(&format!("if (n === 1) {{ {first} }} if (n === 2) {{ {second} }}"))("run0")
     };
     let first = "this.total += 5; await this.peer.touch(); this.#other += 5;";
-    run(first, "this.#other++; await this.peer.touch(); this.total++;").unwrap();
+    let result = run(first, "this.#other++; await this.peer.touch(); this.total++;");
+    for message_part in ["race on Root.total and Root.#other", "for...of", "getRef(this)", "Counter"] {
+        expect_failure(result.clone(), ErrorCode::UnawaitedCall, message_part);
+    }
     for (first, second) in [
         (first, "const old = this.#other; this.#other -= old; await this.peer.touch(); this.total += old;"),
         ("if (this.isSold) return; await this.peer.touch(); this.total += 5;", "this.isSold = true; this.total *= 0;"),
@@ -202,24 +208,24 @@ fn crossed_updates_of_two_locations_abort_unless_they_commute() {
 }
 
 #[test]
-fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
+fn updates_keep_the_order_of_execution_and_interleaved_sums_abort() {
     for (body, expected) in [
-        ("await Promise.all([1, 2].map(async (n) => { await self.touch(); await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", "12"),
+        ("await Promise.all([1, 2].map(async (n) => { await self.touch(); await (n === 1 && self.touch()); this.total = this.total * 10 + n; }));", Some("21")),
         (
             "const add = (sum, n) => sum + n, addLast = async (n) => { await self.touch(); await self.touch(); this.total = add(this.total, n); };
              await Promise.all([addLast(1), this.addTwice(2), this.addTwice(3)]);",
-            "11",
+            None,
         ),
         (
             "await Promise.all([1, 2].map(async (n) => { await self.touch(); await (n === 1 && self.touch()); this.total += n * (this.rate = (this.rate ?? 1) * 10); }));",
-            "210",
+            Some("120"),
         ),
         (
             "await Promise.all(Array.from({ length: 4000 }, (_, index) => this.addTwice(index < 2000 ? 0.1 : 0.7)));
              this.sum = (this.sum ?? 0) + this.total; this.total = Math.round(this.sum);",
-            "3200",
+            None,
         ),
-        ("await Promise.all([1, 2].map(() => { this.total++; return self.touch().then(() => this.total++); }));", "4"),
+        ("await Promise.all([1, 2].map(() => { this.total++; return self.touch().then(() => this.total++); }));", None),
         (
             "const running = new Set();
              for (const n of [1, 2, 3]) {
@@ -227,15 +233,15 @@ fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
                if (running.add(promise).size > 1) await Promise.race(running);
              }
              await Promise.all(running);",
-            "12",
+            None,
         ),
         (
             "const jobs = [1, 2, 3]; await Promise.all([1, 2].map(async () => { while (jobs.length) await this.addTwice(jobs.pop()); }));",
-            "12",
+            None,
         ),
         (
             "await Promise.all([0.1, 0.2, 0.7, -1].map((n) => this.addTwice(n))); this.total = Math.round(this.total + 1);",
-            "1",
+            None,
         ),
     ] {
         let source = format!(
@@ -245,7 +251,10 @@ fn reordered_sums_commit_in_callbacks_pools_and_fractions() {
                async run() {{ const self = getRef(this); {body} return this.total; }}
              }}"
         );
-        Harness::new(&source).expect_result("run", expected);
+        match expected {
+ Some(expected) => Harness::new(&source).expect_result("run", expected),
+ None => Harness::new(&source).expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.total"),
+}
     }
 }
 
@@ -266,32 +275,13 @@ fn every_builtin_function_reports_what_it_reads_and_writes() {
 }
 
 #[test]
-fn independent_functions_and_atomic_updates_give_the_sequential_result() {
+fn independent_functions_give_the_sequential_result() {
     for step in [
-        "WAIT; this.total += n;",
-        "const store = (sum) => { this.total = sum; }; for (const amount of [n, 0]) { WAIT; store(this.total + amount); }",
-        "for (const amount of [n, 0]) { WAIT; this.total = Math.round(this.total + amount); this.#other -= amount; }",
-        "for (const amount of [n, 0]) { WAIT; let sum = this.numbers[0]; sum += amount; this.numbers[0] = sum; }",
-        "for (const amount of [n, 0]) { WAIT; this.entries.set('k', await this.load('k') + amount); this.bytes[0]++; }",
-        "WAIT; this.nested = { ...this.nested, sum: n + (this.nested.sum ?? 0) };",
-        "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
-        "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
-        "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
         "if (this.isSold) return; this.isSold = true; WAIT; this.total++;",
-        "WAIT; this.isSold = true; this.date = new Date();",
         "const item = this.items[n]; if (item.isSold) return; WAIT; item.isSold = true;",
         "const old = this.numbers[n]; WAIT; this.numbers[n] = old + n;",
         "if (this.nested.byKey[n]) return; WAIT; this.nested.byKey[n] = n;",
-        "WAIT; this.numbers.push(7); this.map.set(0, this.map.get(0) + n); this.set.add(1);",
-        "this.counter.add(n); WAIT; this.counter.add(n); await this.list.append(0);",
         "const old = await this.load(n); WAIT; this.entries.set(n, old + n);",
-        "WAIT; this.entries.set('k', await this.load('k') + n);",
-        "if (this.total < -100) return; this.total -= 10; WAIT; if (n === 2) this.total += 10; else this.total--;",
-        "for (const amount of [n, 10]) { WAIT; await this.peer.withdraw(amount); await tryCall(this.peer).withdraw(999); }",
-        "this.numbers.push(7); WAIT; this.numbers.splice(-1);",
-        "this.numbers.push(7); WAIT; this.numbers.shift();",
-        "for (const _ of [1, 2]) { WAIT; this.numbers.push(0); send(this.peer).touch(); }",
-        "for (const _ of [1, 2]) { const id = this.total++; WAIT; await create(Peer, [], { newVat: true }); this.entries.set(id, 0); }",
         "const key = [0, 1, '1', 1n][n]; if (this.map.has(key)) return; WAIT; this.map.delete(key);",
     ] {
         for wait in WAITS {
@@ -307,6 +297,69 @@ fn independent_functions_and_atomic_updates_give_the_sequential_result() {
             }
         }
     }
+}
+
+#[test]
+fn single_updates_commit_in_any_order_of_async_calls_and_otherwise_in_call_order() {
+    for step in [
+        "WAIT; this.total += n;",
+        "WAIT; this.nested = { ...this.nested, sum: n + (this.nested.sum ?? 0) };",
+        "WAIT; this.isSold = true; this.date = new Date();",
+        "WAIT; this.numbers.push(7); this.map.set(0, this.map.get(0) + n); this.set.add(1);",
+        "this.counter.add(n); WAIT; this.counter.add(n); await this.list.append(0);",
+        "WAIT; this.entries.set('k', await this.load('k') + n);",
+    ] {
+        for (wait_index, wait) in WAITS.into_iter().enumerate() {
+            let mut run = create_runner(&step.replace("WAIT", wait));
+            let expected = run("runInSequence").unwrap();
+            for index in 0..SCHEDULES.len() {
+                let result = run(&format!("run{index}"));
+                if wait_index >= 2 && ORDERED_SCHEDULE_INDEXES.contains(&index) {
+                    expect_failure(result, ErrorCode::UnawaitedCall, "race on");
+                } else {
+                    assert_eq!(result.as_ref(), Ok(&expected), "step={step}, wait={wait}, index={index}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn two_updates_around_an_await_abort_unless_called_through_a_reference() {
+    for step in [
+        "const store = (sum) => { this.total = sum; }; for (const amount of [n, 0]) { WAIT; store(this.total + amount); }",
+        "for (const amount of [n, 0]) { WAIT; this.total = Math.round(this.total + amount); this.#other -= amount; }",
+        "for (const amount of [n, 0]) { WAIT; let sum = this.numbers[0]; sum += amount; this.numbers[0] = sum; }",
+        "for (const amount of [n, 0]) { WAIT; this.entries.set('k', await this.load('k') + amount); this.bytes[0]++; }",
+        "for (const amount of [n, 10]) { WAIT; this.total += amount; this.nested.inner.count++; }",
+        "for (const amount of [n, 10]) { await this.peer.add(amount); WAIT; }",
+        "const left = await this.peer.add(1); WAIT; await this.peer.add(left > 9 ? 0 : 90);",
+        "if (this.total < -100) return; this.total -= 10; WAIT; if (n === 2) this.total += 10; else this.total--;",
+        "for (const amount of [n, 10]) { WAIT; await this.peer.withdraw(amount); await tryCall(this.peer).withdraw(999); }",
+        "this.numbers.push(7); WAIT; this.numbers.splice(-1);",
+        "this.numbers.push(7); WAIT; this.numbers.shift();",
+        "for (const _ of [1, 2]) { WAIT; this.numbers.push(0); send(this.peer).touch(); }",
+        "for (const _ of [1, 2]) { const id = this.total++; WAIT; await create(Peer, [], { newVat: true }); this.entries.set(id, 0); }",
+    ] {
+        for wait in WAITS {
+            let mut run = create_runner(&step.replace("WAIT", wait));
+            for index in 0..SCHEDULES.len() {
+                expect_failure(run(&format!("run{index}")), ErrorCode::UnawaitedCall, "race on");
+            }
+            assert_eq!(run("runThroughReference").unwrap(), run("runInSequence").unwrap(), "step={step}, wait={wait}");
+        }
+    }
+}
+
+#[test]
+fn awaited_function_is_one_unit_beside_a_concurrent_one() {
+    let mut run = create_runner(
+        "const check = async () => this.isSold, sell = async () => { this.isSold = true; };
+         await this.pause(n); if ((await Promise.all([check()]))[0]) return;
+         if (n === 3) await this.pause(0);
+         await Promise.all([sell()]);",
+    );
+    expect_failure(run("run3"), ErrorCode::UnawaitedCall, "race on Root.isSold");
 }
 
 #[test]

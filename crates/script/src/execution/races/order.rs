@@ -1,4 +1,4 @@
-//! The serial order: that in which code would run if each async function were awaited where it is called.
+//! The tree of strands, and **call order**: that in which code would run if each async function were awaited where it is called.
 
 use std::cmp::Ordering;
 
@@ -15,9 +15,10 @@ pub struct Strand {
     ancestor_count: u32,
     /// A skew-binary jump pointer, so that finding an ancestor takes logarithmic time. A pool can nest thousands of strands.
     jump: u32,
-    pub frame_depth: u32,
-    /// Whether it or an ancestor is a callback or a generator's step, and may therefore continue the work of a sibling.
-    pub is_within_callback: bool,
+    /// Identifies the frame that has started it.
+    log_id: u32,
+    /// False for a callback, a step of a generator, and a call that is awaited at once.
+    is_concurrent_call: bool,
 }
 
 /// The tree of strands, without its root.
@@ -25,13 +26,18 @@ pub struct Strand {
 pub struct Strands(Vec<Strand>);
 
 impl Strands {
-    pub fn get(&self, id: u32) -> Option<&Strand> {
+    fn get(&self, id: u32) -> Option<&Strand> {
         self.0.get((id as usize).checked_sub(1)?)
     }
 
-    /// Returns the parent of a strand within a callback, whose work it may continue.
-    pub fn find_callback_parent(&self, id: u32) -> Option<u32> {
-        self.get(id).filter(|strand| strand.is_within_callback).map(|strand| strand.start.strand)
+    pub fn get_log_id(&self, id: u32) -> Option<u32> {
+        self.get(id).map(|strand| strand.log_id)
+    }
+
+    /// Returns whether an async call that is not awaited at once starts at `position`.
+    pub fn is_concurrent_call(&self, position: Position) -> bool {
+        let index = self.0.binary_search_by_key(&position.time, |strand| strand.start.time);
+        index.is_ok_and(|index| self.0[index].is_concurrent_call)
     }
 
     fn count_ancestors(&self, id: u32) -> u32 {
@@ -42,9 +48,8 @@ impl Strands {
         self.get(id).map_or(0, |strand| strand.jump)
     }
 
-    /// Returns the id of a new strand. No other position may have the time of `start`.
-    pub fn add(&mut self, start: Position, frame_depth: u32, is_callback: bool) -> u32 {
-        let is_within_callback = is_callback || self.get(start.strand).is_some_and(|parent| parent.is_within_callback);
+    /// Returns the id of a new strand. `start` is later than all other starts, and no other position has its time.
+    pub fn add(&mut self, start: Position, log_id: u32, is_concurrent_call: bool) -> u32 {
         let parent_jump = self.get_jump(start.strand);
         let measure_jump = |id| self.count_ancestors(id) - self.count_ancestors(self.get_jump(id));
         let jump = if measure_jump(start.strand) == measure_jump(parent_jump) {
@@ -56,8 +61,8 @@ impl Strands {
             start,
             ancestor_count: self.count_ancestors(start.strand) + 1,
             jump,
-            frame_depth,
-            is_within_callback,
+            log_id,
+            is_concurrent_call,
         });
         self.0.len() as u32
     }
@@ -80,23 +85,10 @@ impl Strands {
         positions
     }
 
-    /// The start of a strand is equal to each position in it.
+    /// Compares in call order. The start of a strand is equal to each position in it.
     pub fn compare(&self, first: Position, second: Position) -> Ordering {
         let [first, second] = self.find_branches([first, second]);
         first.time.cmp(&second.time)
-    }
-
-    /// As [`Self::compare`], except that all positions of a strand precede those of its descendants.
-    pub fn compare_parent_first(&self, first: Position, second: Position) -> Ordering {
-        let [first_branch, second_branch] = self.find_branches([first, second]);
-        (first_branch != first, first_branch.time).cmp(&(second_branch != second, second_branch.time))
-    }
-
-    /// Sets `latest` to `position`, unless it is later already. Returns it in that case.
-    pub fn advance(&self, latest: &mut Option<Position>, position: Position) -> Option<Position> {
-        let later = latest.filter(|&latest| self.compare(latest, position).is_gt());
-        *latest = later.or(Some(position));
-        later
     }
 }
 

@@ -124,7 +124,7 @@ impl<'a> Runner<'a> {
             .map(|(migrate, from_version)| self.context.new_array([migrate, self.new_integer(from_version.into())]));
         let steps = self.context.new_array(steps.collect::<JsResult<Vec<_>>>()?)?;
         let run_migrations = &self.application.helpers.run_migrations;
-        self.races.starting_method.set(run_migrations.get_identity());
+        self.races.expect_awaited_call(run_migrations);
         run_migrations.apply(&[instance.value.clone(), steps])
     }
 

@@ -34,17 +34,7 @@ impl LegacyRunner<'_, '_> {
         if !self.has_marked_migration() {
             return Ok(copy);
         }
-        self.run_unrecorded(|| self.copy_nested_marks(source, copy))
-    }
-
-    /// Returns `copy` with the labels of `source`, which are marks too; see `races/flows.rs`.
-    #[inline]
-    pub fn copy_labels(&self, source: &Value, copy: Value) -> JsResult<Value> {
-        if !self.has_labels() {
-            return Ok(copy);
-        }
-        self.record_copied_order(source);
-        self.run_unrecorded(|| self.copy_nested_marks(source, copy))
+        self.races.run_unrecorded(|| self.copy_nested_marks(source, copy))
     }
 
     fn copy_nested_marks(&self, source: &Value, copy: Value) -> JsResult<Value> {
@@ -69,7 +59,7 @@ impl LegacyRunner<'_, '_> {
 
     /// Returns `text`, the JSON of `source`, with a mark by which [`Self::mark_parsed_json`] finds a copy of `source`.
     pub fn mark_json_text(&self, text: &Value, source: &Value) -> JsResult<Value> {
-        let cell = self.has_marked_migration().then(|| self.run_unrecorded(|| self.encode_if_valid(source)));
+        let cell = self.has_marked_migration().then(|| self.races.run_unrecorded(|| self.encode_if_valid(source)));
         let Some(cell) = cell.flatten() else { return Ok(text.clone()) };
         let (mark, copy) = (self.allocate_mark(), self.copy_marks(source, self.decode_value(&cell)?)?);
         self.upgrades.legacy_marks.json_sources.borrow_mut().insert(mark, copy);

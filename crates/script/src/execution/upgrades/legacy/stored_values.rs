@@ -114,7 +114,7 @@ impl LegacyRunner<'_, '_> {
         };
         let mark = stored.marks.iter().next().copied().unwrap_or_else(|| self.allocate_mark());
         let mut marking = Marking { stored, mark, saves_elements, indexes: Vec::new(), is_stale_path };
-        self.run_unrecorded(|| self.mark_leaves(value, &mut marking))
+        self.races.run_unrecorded(|| self.mark_leaves(value, &mut marking))
     }
 
     /// Returns the marked `value`. The children of a container are changed in place.
@@ -232,7 +232,7 @@ impl LegacyRunner<'_, '_> {
 
     /// Returns them in the order of their encodings.
     fn list_children(&self, value: &Value) -> JsResult<Vec<Value>> {
-        self.run_unrecorded(|| match value.get_kind() {
+        self.races.run_unrecorded(|| match value.get_kind() {
             Kind::Plain => value.list_keys()?.iter().map(|key| value.get(key.as_atom())).collect(),
             Kind::Array => value.elements()?.collect(),
             Kind::Map | Kind::Set => {

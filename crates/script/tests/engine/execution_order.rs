@@ -1,0 +1,108 @@
+//! Concurrent async functions run once, in the order of Node.js.
+
+use serde_json::json;
+use vatline_model::ErrorCode;
+use vatline_script::memory::FetchMode;
+use vatline_value::Value;
+
+use crate::{
+    differential::run_node,
+    harness::*,
+    libraries::{deploy_bundle, deploy_with_packages},
+};
+
+const PROGRAMS: &str = include_str!("../concurrency/programs.js");
+
+#[test]
+fn program_has_the_result_and_messages_of_node_or_aborts() {
+    let script = format!(
+        "{}{PROGRAMS}
+         for (const method of Object.getOwnPropertyNames(Root.prototype).filter((name) => /^(abort|commit)/.test(name)))
+           console.log(method, method.startsWith('abort') ? 'abort' : JSON.stringify(await runProgram(Root, method)));",
+        include_str!("../concurrency/node-runtime.js")
+    );
+    let output = run_node(&["--input-type=module", "--eval", &script]);
+    assert_eq!(output.lines().count(), 35);
+    let mut harness = Harness::new(PROGRAMS);
+    let rows = harness.store.rows.clone();
+    for (method, expected) in output.lines().map(|line| line.split_once(' ').unwrap()) {
+        println!("method={method}, expected={expected}");
+        for fetch_mode in [FetchMode::Local, FetchMode::Blocking, FetchMode::Repeating] {
+            (harness.store.rows, harness.store.fetch_mode) = (rows.clone(), fetch_mode);
+            let result = harness.call("run", &[method.into()]);
+            let messages = harness.store.messages.drain(..);
+            let arguments =
+                Vec::from_iter(messages.map(|(message, _)| Value::decode(&message.arguments).unwrap().to_json()));
+            match expected {
+                "abort" => expect_failure(result, ErrorCode::UnawaitedCall, "race on"),
+                _ => assert_eq!(json!([result.unwrap().to_json(), arguments]), parse_json(expected).to_json()),
+            }
+        }
+    }
+}
+
+#[test]
+fn migration_follows_the_same_rules() {
+    let migrate = |step: &str| {
+        let format_source = |members: &str| {
+            format!(
+                "export default class Root extends Persistent {{ total = 0; getTotal() {{ return this.total; }} {members} }}"
+            )
+        };
+        let mut harness = Harness::new(&format_source(""));
+        harness.deploy(&format_source(&format!(
+            "static version = 2;
+             async migrate() {{
+               let net = 0;
+               const pause = async (n) => {{ for (let index = n; index < 4; index++) await null; }};
+               await Promise.all([1, 2, 3].map(async (n) => {{ {step} }}));
+             }}"
+        )));
+        [harness.query("getTotal"), harness.call("getTotal", &[])]
+    };
+    for result in migrate("await pause(n); net += n > 1 ? 10 * n : -n; this.total += net;") {
+        expect_json(result, "129");
+    }
+    for result in migrate("const { total } = this; await pause(n); this.total = total + n;") {
+        expect_failure(result, ErrorCode::UnawaitedCall, "in Root.migrate race on Root.total");
+    }
+}
+
+#[test]
+fn pools_run_many_jobs_that_update_one_field() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent, getRef } from 'vatline'; import pMap from 'p-map'; import pLimit from 'p-limit';
+         const listJobs = () => Array.from({ length: 20_000 }, (_, index) => index);
+         export default class Root extends Persistent {
+           total = 0; touch() {}
+           async pay(n) { for (let index = 0; index <= n % 3; index++) await getRef(this).touch(); this.total++; }
+           async runMap() { await pMap(listJobs(), (n) => this.pay(n), { concurrency: 8 }); return this.total; }
+           async runLimit() { const limit = pLimit(8); await Promise.all(listJobs().map((n) => limit(() => this.pay(n)))); return this.total; }
+           async runChain() { const jobs = listJobs(), next = () => jobs.length && this.pay(jobs.pop()).then(next); await next(); return this.total; }
+         }",
+    );
+    harness.expect_result("runMap", "20000");
+    harness.expect_result("runLimit", "40000");
+    harness.expect_result("runChain", "60000");
+}
+
+#[test]
+fn package_that_imports_the_runtime_is_application_code() {
+    let run = |import: &str| {
+        let application = "import { Persistent } from 'vatline'; import { runJobs } from './node_modules/@scope/pool/index.js';
+            export default class Root extends Persistent {
+              log = [];
+              async run() { await runJobs([1, 2, 3, 4], async (n) => { await null; this.log.push(n); }); return this.log; }
+            }";
+        let pool = "import './lib/other.js';
+            export const runJobs = (jobs, run) => Promise.all([0, 1].map(async () => { while (jobs.length) await run(jobs.shift()); }));";
+        let sources = [
+            ("app.ts", application),
+            ("node_modules/@scope/pool/index.js", pool),
+            ("node_modules/@scope/pool/lib/other.js", import),
+        ];
+        deploy_bundle(&vatline_compiler::compile_sources(&sources).unwrap()).call("run", &[])
+    };
+    expect_json(run("export {};"), "[1, 2, 3, 4]");
+    expect_failure(run("export { getRef } from 'vatline';"), ErrorCode::UnawaitedCall, "race on");
+}
