@@ -4,13 +4,14 @@
 //! - [`cluster`] is the hosts and the network, [`clients`] the clients, and [`Simulation`] the loop over both.
 //! - [`workload`], [`faults`] and [`checker`] know nothing of each other's choices.
 //! - [`scenario`] combines them: [`scenario::run_seed`] is one randomized run.
-//! - [`application`] runs the benchmarks' TypeScript applications on the same hosts.
+//! - [`application`] runs the benchmarks' TypeScript applications on the same hosts, and [`migration`] runs backfills there.
 
 pub mod application;
 pub mod checker;
 pub mod clients;
 pub mod cluster;
 pub mod faults;
+pub mod migration;
 mod queue;
 pub mod scenario;
 mod simulation;

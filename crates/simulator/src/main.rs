@@ -14,7 +14,9 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
-use vatline_simulator::scenario::{PeakOptions, Statistics, run_peak_scenario, run_scale_scenario, run_seed};
+use vatline_simulator::scenario::{
+    PeakOptions, Statistics, run_migration_scenario, run_peak_scenario, run_scale_scenario, run_seed,
+};
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
 #[derive(Parser)]
@@ -40,6 +42,9 @@ struct Arguments {
     /// Run the scale scenario with this many nodes instead.
     #[arg(long, value_name = "NODE_COUNT")]
     scale: Option<u32>,
+    /// Run random deploys with dry runs and backfills instead, on the script engine.
+    #[arg(long = "migrations", conflicts_with = "scale")]
+    has_migrations: bool,
     #[command(flatten)]
     peak: Option<PeakOptions>,
 }
@@ -81,6 +86,7 @@ fn main() -> ExitCode {
                     print!("{run}");
                     Statistics::collect(&run.simulation)
                 }),
+                (None, None) if arguments.has_migrations => run_migration_scenario(seed),
                 (None, None) => run_seed(seed),
             });
             match result {

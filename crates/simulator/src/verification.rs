@@ -97,7 +97,7 @@ impl Simulation {
         }
     }
 
-    fn check_all_quiescent(&mut self) -> Result<(), Violation> {
+    pub(crate) fn check_all_quiescent(&mut self) -> Result<(), Violation> {
         for node in self.cluster.list_nodes() {
             let report = self.cluster.get_report(node);
             let report =

@@ -2,7 +2,8 @@
 
 use std::thread;
 
-use vatline_simulator::scenario::{Statistics, run_scale_scenario, run_seed};
+use rayon::prelude::*;
+use vatline_simulator::scenario::{Statistics, run_migration_scenario, run_scale_scenario, run_seed};
 
 const DEFAULT_SEED_COUNT: u64 = 2000;
 
@@ -25,6 +26,14 @@ fn seeds_keep_every_promise_and_reach_every_counted_path() {
     });
     let unreached: Vec<_> = totals.counters.iter().filter(|(_, count)| **count == 0).map(|(name, _)| name).collect();
     assert!(unreached.is_empty(), "no seed incremented {unreached:?}");
+}
+
+#[test]
+fn migration_seeds_upgrade_each_object_once() {
+    (0..60).into_par_iter().for_each(|seed| {
+        run_migration_scenario(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
+    });
+    assert_eq!(run_migration_scenario(1), run_migration_scenario(1));
 }
 
 #[test]

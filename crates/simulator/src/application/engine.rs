@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatline_model::{Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, Lane, Row, Turn};
+use vatline_bench::schedule::compile_application;
+use vatline_model::{
+    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, Lane, Row, Turn,
+    admin::directory::Application,
+};
 use vatline_script::{Limits, ScriptEngine};
 
 /// Reports no busy time.
@@ -14,6 +18,13 @@ struct DeterministicEngine {
 pub fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
     let limits = Limits { cpu_time: Duration::MAX, ..Limits::for_lane(lane) };
     Box::new(DeterministicEngine { inner: ScriptEngine::with_limits(lane, limits) })
+}
+
+/// Compiles `sources`, and evaluates the `static version` of each class.
+pub(crate) fn build_application(sources: &[(&str, &str)]) -> anyhow::Result<Application> {
+    let (application, mut engine) = (compile_application(sources)?, ScriptEngine::new(Lane::Background));
+    engine.install_deploy(DeployNumber(1), &application.bundle)?;
+    Ok(Application { classes: engine.list_classes(), ..application })
 }
 
 impl Engine for DeterministicEngine {

@@ -7,13 +7,12 @@ use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_bench::schedule::{
-    ANSWER_TIMEOUT, Reply, ScheduleRunner, ScheduledRequest, Traffic, compile_application, is_transient,
-};
+use vatline_bench::schedule::{ANSWER_TIMEOUT, Reply, ScheduleRunner, ScheduledRequest, Traffic, is_transient};
 use vatline_model::{
     NodeId, TimelineId, Token, TransactionId,
     admin::{
         AdminRequest,
+        deploy::DeployResponse,
         directory::{DeployReply, DirectoryRequest},
     },
     client::{Call, CallKind, Request, RequestBody, ResponseBody},
@@ -21,6 +20,7 @@ use vatline_model::{
 use vatline_value::Value;
 
 use self::client::Client;
+pub(crate) use self::engine::build_application;
 pub use self::engine::create_script_engine;
 use crate::{
     cluster::{Cluster, ClusterOptions, Crash, Processor, ProcessorCosts},
@@ -128,14 +128,18 @@ impl ScheduleRunner for ApplicationCluster {
         let deploy = DirectoryRequest::Deploy {
             id: self.rng.random(),
             previous: None,
-            application: compile_application(sources)?,
+            application: build_application(sources)?,
             options: Default::default(),
         };
-        let root = match self
-            .send_operator_request(&RequestBody::Admin(serde_json::to_string(&AdminRequest::Directory(deploy))?))?
-        {
-            ResponseBody::Admin(json) => serde_json::from_str::<DeployReply>(&json)?.root,
-            response => bail!("the deploy got response={response:?}"),
+        let request = RequestBody::Admin(serde_json::to_string(&AdminRequest::Directory(deploy))?);
+        let root = loop {
+            let json = match self.send_operator_request(&request)? {
+                ResponseBody::Admin(json) => json,
+                response => bail!("the deploy got response={response:?}"),
+            };
+            if let DeployResponse::<DeployReply>::Done(reply) = serde_json::from_str(&json)? {
+                break reply.root;
+            }
         };
         let call = Call {
             kind: CallKind::CreateRoot,

@@ -23,6 +23,8 @@ pub enum Promise {
     Atomicity,
     Outcome,
     Messages,
+    /// Each object runs each conversion once, and a class has objects of at most two generations.
+    Migration,
     /// All replicas of a timeline have one digest at each index.
     ReplicaAgreement,
     /// The loss of one timeline does not stop transactions on the others.

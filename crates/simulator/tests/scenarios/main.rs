@@ -20,6 +20,7 @@ mod founding;
 mod group_commit;
 mod large_commits;
 mod messages;
+mod migrations;
 mod object_size;
 mod peak;
 mod queries;
