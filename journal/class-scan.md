@@ -1,0 +1,47 @@
+# The backfill and the dry run are one paced scan
+
+## Problem
+
+An object was upgraded only by an access. So an idle one could skip deploys, and no deploy ran `migrate` on stored data
+first: a migration of 130,000 map entries was accepted, exceeded the commit limit, and made every method of its object fail.
+Both fixes need to visit every object of a class, on any number of vats, while calls continue. The target is Furlong's
+2 million rights in 60 s on 9 nodes, which is 3,700 upgrades per second and node.
+
+## Design
+
+`transaction/src/scan` sweeps the led vats with a cursor, and reads the object rows of at most 32 at a time, in pages of 128.
+A `ScanJob` turns each object into tasks for the executor, of which at most 128 run. `migration/` has the two jobs.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Durable progress | The class counts. A new leader reads the rows again and skips upgraded objects | A cursor row misses the objects that outdated code creates behind it, so the counts are needed anyway |
+| New leaderships, late objects, retries | The sweep repeats, after 100 ms or 100 µs per led vat | A queue of vats needs a hook in each path that changes a count |
+| Objects per transaction | One. The upgrades of a step share a log entry, and those of a pass share an outcome row | In a batch one failure aborts its neighbours, limits apply to the sum, and one hot row takes all into a stream. Not built: see the rate below |
+| Priority | Steps of 250 µs. The next starts after 4 times the cost of the last, or after 32 times if turns are queued | The fair queue shares time between vats, so 32 scanned vats would get 32 shares, and it refuses work under overload |
+| A failed upgrade | It is refused, and stores nothing. The vat's next pass follows after 0.5 s, doubling to 60 s | An abort stores an outcome, an error and a turn for each retry |
+| Who starts it | The directory's leader, with a lease of 5 s | From its own map, a vat that returns after a hotfix would run the faulty `migrate` on all its objects before it hears of the fix |
+| Reads of the dry run | A query's snapshot | On guessed or torn rows, a failure that no state causes could refuse a deploy |
+| Slow migrations | No task starts while two are in the background lane | They would take every thread from calls |
+
+A vat counts as checked only if one leadership lasted for its whole pass. That pass starts after a majority has confirmed the
+leader, and after the attempts that were prepared then are applied. Snapshot reads confirm the leader too, but a deposed leader
+whose rows have no object makes none. The backfill omits this wait: the counts lead to another pass, and one attempt in doubt
+would otherwise stop a whole vat.
+
+An upgrade that fails in a stream's sequencer, or with a footprint that commits in parts, still stores its abort.
+
+## Measurements
+
+`scripts/measure-backfill.sh` with `CLUSTER_SIZE=3 SCALE=0.02 RATE=1000`, once, with a development build on 4 cores that
+tests were using too: the dry run of 40,000 rights took 5.1 s and the backfill 6.2 s, each including the compilation, with no
+violation. That is 2,150 upgrades per second and node. The purchase p99 was about 100 ms in all phases because of the other
+load, so the run says nothing about latency.
+
+## Tests
+
+`tests/scenarios/migrations.rs` and `simulate --migrations` run a TypeScript application whose objects record each of their steps.
+Its migrations call another vat, write a hot cell, send messages, upgrade a peer and need the background lane. Before the final
+reads, a deploy changes the revision that a step records, because a read would otherwise hide an object that the backfill missed.
+
+The first operator model repeated a pending deploy instead of continuing it. Each repeat restarts the progress timeout, so four
+scenarios with a stalled backfill or an unavailable vat never ended. The Rust client continues it, and so does the model now.
