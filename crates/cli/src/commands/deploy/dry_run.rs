@@ -16,6 +16,8 @@ use crate::{commands::migration::describe_status, output::escape_control_charact
 
 /// The interval between lines of progress if standard error is no terminal.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
+/// A shorter wait prints no such line.
+const FIRST_LINE_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(clap::Args)]
 pub struct DryRunArguments {
@@ -36,7 +38,7 @@ impl DryRunArguments {
 
 /// Returns a function that shows progress on standard error. On a terminal, dropping it clears the line.
 pub fn create_progress_display() -> impl Fn(&DeployProgress) + Sync {
-    let (spinner, next_line_time) = (ProgressBar::new_spinner(), Mutex::new(Instant::now()));
+    let (spinner, next_line_time) = (ProgressBar::new_spinner(), Mutex::new(Instant::now() + FIRST_LINE_DELAY));
     move |progress| {
         let line = match progress {
             DeployProgress::Waiting(status) => {
