@@ -108,11 +108,6 @@ pub enum Command {
         count: u32,
     },
     Deploy(Box<PlannedDeploy>),
-    /// Has no effect unless `id` is the highest so far.
-    SetBackfillPause {
-        id: u64,
-        is_paused: bool,
-    },
     MoveTimeline {
         timeline: TimelineId,
         replicas: Vec<NodeId>,
@@ -173,6 +168,11 @@ pub enum Command {
         member: Member,
     },
     OpenCluster,
+    /// Has no effect unless `id` is the highest so far.
+    SetBackfillPause {
+        id: u64,
+        is_paused: bool,
+    },
 }
 
 /// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.
