@@ -150,6 +150,11 @@ fn a_backfill_ends_only_when_no_source_object_is_stored_or_prepared() {
 #[test]
 fn a_backfill_does_not_end_on_an_uncommitted_count() {
     let mut cluster = start_backfill(2);
+    // The directory's leader must still hear the vat's leader after the cut.
+    let directory_leader = cluster.find_leader(TimelineId::DIRECTORY).unwrap();
+    let replicas = (1..=7).map(NodeId).filter(|&node| node != directory_leader).take(3).collect();
+    cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline: VAT, replicas }).unwrap();
+    cluster.wait_until_healthy(10 * SECOND);
     let leader = cluster.find_leader(VAT).unwrap();
     let followers = cluster.get_replicas(VAT).into_iter().filter(|&node| node != leader);
     followers.for_each(|node| cluster.cut_link(leader, node));
