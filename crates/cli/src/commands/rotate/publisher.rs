@@ -141,22 +141,21 @@ impl Publisher {
     }
 
     async fn publish_version(&mut self) -> anyhow::Result<()> {
-        let mut updates = self.rotation.write_node_files(&self.directory)?;
-        let build_request =
-            |node| ServerRequest::InstallSecrets { update: updates.remove(&node).expect("every member is listed") };
-        let mut reports = self.fetch_reports(build_request).await?;
+        let updates = self.rotation.write_node_files(&self.directory)?;
         let start_time = Instant::now();
         let is_busy = |report: &SecretsReport| report.write_result.is_none() || report.outdated_connection_count > 0;
-        while let Some((node, _)) = reports.iter().find(|(_, report)| is_busy(report)) {
+        loop {
+            // Each poll repeats the update, because a node loses it if it restarts before its write has ended.
+            let build_request = |node| ServerRequest::InstallSecrets { update: updates[&node].clone() };
+            let reports = self.fetch_reports(build_request).await?;
+            for (node, report) in &reports {
+                if let Some(Err(cause)) = &report.write_result {
+                    bail!("node={node} cannot store the secrets: {cause}");
+                }
+            }
+            let Some((node, _)) = reports.iter().find(|(_, report)| is_busy(report)) else { break };
             ensure!(start_time.elapsed() < COMPLETION_TIMEOUT, "node={node} is not done after {COMPLETION_TIMEOUT:?}");
             tokio::time::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
-            reports = self.fetch_reports(|_| ServerRequest::GetSecretsReport).await?;
-        }
-        for (node, report) in reports {
-            report
-                .write_result
-                .transpose()
-                .map_err(|cause| anyhow!("node={node} cannot store the secrets: {cause}"))?;
         }
         self.check_coverage().await?;
 

@@ -155,3 +155,32 @@ fn a_sole_node_that_lost_its_secrets_serves_again_with_its_file_or_after_a_rotat
         wait_until(|| fetch_call_status(&cluster, 1, &old_root) == Some(403));
     }
 }
+
+#[test]
+fn a_node_that_restarts_before_it_has_stored_a_version_does_not_confirm_it() {
+    let cluster = TestCluster::new();
+    cluster.run(&["cluster", "init", "--hosts", &format!("localhost:{}", reserve_ports(2))]);
+    let process = start_node(&cluster, 1);
+    let old_root = cluster.run(&["deploy", MARKET_PATH]);
+    cluster.run(&["rotate", "token", &old_root, "--keep-old"]);
+    // Opening a FIFO blocks the node's next write of its secrets.
+    let fifo_path = get_host_directory(&cluster, 1).join("secrets-1.json.new");
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let arguments = ["rotate", "token", &old_root, "--finish"];
+    let (_process, output) = std::thread::scope(|scope| {
+        let command = scope.spawn(|| cluster.try_run(&arguments));
+        wait_until(|| fetch_call_status(&cluster, 1, &old_root) == Some(403));
+        drop(process);
+        fs::remove_file(&fifo_path).unwrap();
+        (start_node(&cluster, 1), command.join().unwrap())
+    });
+    // The restart can exceed the command's timeout for one node.
+    if !output.status.success() {
+        cluster.run(&arguments);
+    }
+    wait_until(|| {
+        let status = fetch_call_status(&cluster, 1, &old_root);
+        assert_ne!(status, Some(200));
+        status == Some(403)
+    });
+}
