@@ -35,6 +35,7 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 static IS_THREAD_MISSING: AtomicBool = AtomicBool::new(true);
 static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
+static HANG_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
 static LATE_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
 static HAS_BACKGROUND_THREAD_ENDED: AtomicBool = AtomicBool::new(false);
 
@@ -81,6 +82,7 @@ impl Engine for StuckEngine {
                 std::thread::sleep(Duration::from_millis(20));
             }
         }
+        HANG_EXECUTION_COUNT.fetch_add(u32::from(invocation.method == "hang"), Ordering::SeqCst);
         while invocation.method == "hang" && !IS_TEST_FINISHED.load(Ordering::Relaxed) {
             std::hint::spin_loop();
         }
@@ -127,6 +129,19 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
 
     // A job is not charged for the CPU time of other threads.
     assert_eq!(client.call(root, "sleep", &[]).await.unwrap().as_i64(), Some(2));
+
+    // A call whose timeout passes during its first execution also gets its outcome, so a repeat abandons no thread.
+    let mut expired_call =
+        client.with_timeout(STUCK_TIMEOUT / 2).prepare_call(root, "hang", &[], CallOptions::default()).unwrap();
+    let max_execution_count = HANG_EXECUTION_COUNT.load(Ordering::SeqCst) + 2;
+    loop {
+        let result = expired_call.send().await;
+        assert!(HANG_EXECUTION_COUNT.load(Ordering::SeqCst) <= max_execution_count, "{result:?}");
+        match result {
+            Err(Error::Aborted(failure)) => break assert_eq!(failure.code, ErrorCode::LimitExceeded),
+            result => assert_eq!(result.map_err(|error| error.code()), Err(ErrorCode::Timeout)),
+        }
+    }
 
     // A job that gets no thread is refused, and its id stays usable.
     let mut refused_call = client.prepare_call(root, "lackThread", &[], CallOptions::default()).unwrap();

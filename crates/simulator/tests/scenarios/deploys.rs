@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use vatline_model::{DeployNumber, ErrorCode, client::RequestBody};
+use vatline_model::{
+    DeployNumber, ErrorCode,
+    client::{RequestBody, ResponseBody},
+};
 use vatline_simulator::{
     Simulation,
     clients::Route,
     get_deploy_request,
-    workload::{METHOD, Step, encode_payload, get_target},
+    workload::{METHOD, Program, Step, decode_failure, encode_payload, get_target},
 };
 
 use crate::support::*;
@@ -70,4 +73,55 @@ fn query_reports_a_failed_upgrade_while_its_other_upgrades_end() -> TestResult {
     simulation.run_for(TIMEOUT)?;
     assert_eq!(sum_reports(&simulation, None, |report| report.running_transaction_count), 0);
     simulation.verify()
+}
+
+/// The first round of upgrades fails, a write then makes it unnecessary, and the query starts another round.
+#[test]
+fn late_upgrade_of_a_failed_round_does_not_end_the_next_round() -> TestResult {
+    let (mut simulation, mut result_count) = (start_cluster()?, 0);
+    for index in 0..40 {
+        // Each scan takes a round trip.
+        let scan =
+            |start| Step::Scan { timeline: C, start, end: start + 1, limit: 1, is_reverse: false, is_removing: false };
+        let if_unequal = |timeline, steps| Step::IfUnequal {
+            fields: [get_field(timeline, index), get_field(timeline, 100 + index)],
+            steps,
+        };
+        let task = simulation.submit_call(A, vec![append(A, index), append(B, index)]).1;
+        expect_commit(&mut simulation, task)?;
+        let Simulation { generator, clients, cluster, .. } = &mut simulation;
+        let [early_failure, late_failure, valid_upgrade, write] = [
+            vec![Step::Throw],
+            (0..12).map(scan).chain([Step::Throw]).collect(),
+            (0..24).map(scan).chain([if_unequal(A, vec![append(A, 100 + index)])]).collect(),
+            vec![append(B, 100 + index)],
+        ]
+        .map(|steps| Program { is_prefetching: false, ..generator.create_program(steps) });
+        let query = generator.create_program(vec![
+            read(A, 199),
+            read(C, 199),
+            if_unequal(B, vec![Step::RequireUpgrades(vec![early_failure, late_failure])]),
+            if_unequal(A, vec![Step::RequireUpgrades(vec![valid_upgrade])]),
+        ]);
+        // Only a query that overlaps with writes needs a validation.
+        for (write_index, timeline) in (0..60).zip([A, C].into_iter().cycle()) {
+            let program = generator.create_program(vec![append(timeline, 199)]);
+            clients.submit_call(cluster, cluster.time() + Duration::from_micros(100 * write_index), timeline, &program);
+        }
+        clients.submit_call(cluster, cluster.time() + Duration::from_micros(300) * index.into(), B, &write);
+        let (target, arguments) = (cluster.key.issue_token(get_target(A)), encode_payload(&query));
+        let body = RequestBody::Query { target, method: METHOD.into(), arguments, timeout_ms: 5000 };
+        let task = clients.submit_request(cluster.time() + Duration::from_millis(1), Route::Leader(A), body);
+        match simulation.wait_for_task(task, TIMEOUT)? {
+            ResponseBody::QueryResult(_) => result_count += 1,
+            ResponseBody::Aborted { failure, .. } => {
+                assert_eq!(decode_failure(&failure).map(|reads| reads.len()), Some(0), "index={index}")
+            }
+            body => panic!("index={index}, body={body:?}"),
+        }
+        simulation.run_for(Duration::from_millis(200))?;
+    }
+    assert!(result_count > 0);
+    assert_eq!(sum_reports(&simulation, None, |report| report.running_transaction_count), 0);
+    Ok(())
 }

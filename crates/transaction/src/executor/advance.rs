@@ -186,7 +186,7 @@ impl Executor {
                     // The background lane waits for the end of the backlog.
                     return self.handle_execution(context, transaction, Execution::OverBudget, workspace, freshness);
                 }
-                if let Err(failure) = self.admit_commit(context, &transaction, written_bytes) {
+                if let Err(failure) = self.admit_commit(context, &mut transaction, written_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
                 self.attempt_windows.record_used_timelines(&transaction, &workspace);
@@ -241,9 +241,12 @@ impl Executor {
     pub(super) fn admit_commit(
         &mut self,
         context: &Context,
-        transaction: &Transaction,
+        transaction: &mut Transaction,
         written_bytes: usize,
     ) -> Result<(), Failure> {
+        if transaction.as_call_mut().is_some_and(|call| std::mem::take(&mut call.is_confirming_limit)) {
+            transaction.check_deadline(context.host)?;
+        }
         let (memory, is_running) = (&context.services.settings.memory, |task: &_| self.waiting.contains_key(task));
         let is_admitted = self.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running);
         if is_admitted { Ok(()) } else { Err(memory.describe_shortage()) }

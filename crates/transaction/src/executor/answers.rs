@@ -30,6 +30,9 @@ impl Executor {
         });
         if !is_locked && transaction.reads.snapshot_read.as_ref().is_none_or(|read| read.has_guessed) {
             transaction.reads.snapshot_read.get_or_insert_default();
+            if let Kind::Call(call @ Call { origin: Origin::Client(_), .. }) = &mut transaction.kind {
+                call.is_confirming_limit = failure.code == ErrorCode::LimitExceeded;
+            }
             return self.resume(context, transaction);
         }
         if transaction.is_delivery() && failure.code == ErrorCode::TimelineUnavailable {
@@ -146,7 +149,9 @@ impl Executor {
                     );
                 }
             },
-            Kind::Call(Call { origin: Origin::Upgrade { query }, .. }) => self.finish_upgrade(context, query, body),
+            Kind::Call(Call { origin: Origin::Upgrade { query, round }, .. }) => {
+                self.finish_upgrade(context, query, round, body)
+            }
             Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::ScanQuery => {
                 self.scan_results.push((transaction.id, body))
             }

@@ -273,7 +273,7 @@ impl Executor {
         let LargeResult { verdict, written_bytes, footprints } = result;
         if context.leaders.get(&transaction.get_root()).is_none_or(|leader| leader.epoch != transaction.epoch) {
             self.interrupt(context, transaction);
-        } else if let Err(failure) = self.admit_commit(context, &transaction, written_bytes) {
+        } else if let Err(failure) = self.admit_commit(context, &mut transaction, written_bytes) {
             self.refuse(context, transaction, failure);
         } else {
             self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new());

@@ -26,6 +26,8 @@ pub(super) enum Origin {
     /// The upgrade of an object that `query` needs.
     Upgrade {
         query: TaskId,
+        /// Identifies one round of its upgrades.
+        round: u32,
     },
     /// A [`super::ScanTask`].
     Scan,
@@ -39,6 +41,9 @@ pub(super) struct Call {
     pub idempotency_key: String,
     /// An attempt that included it may still commit.
     pub is_in_doubt: bool,
+    /// An execution has exceeded a limit, and none has returned since. The next one confirms that even after the deadline,
+    /// or else a call whose limit is longer than its timeout would exceed it in every repeat, and get no outcome.
+    pub is_confirming_limit: bool,
     /// A complete execution that is submitted again once its channels are reserved.
     pub pending_commit: Option<Box<(Verdict, Footprints)>>,
     pub stream_history: StreamHistory,
@@ -54,6 +59,7 @@ impl Call {
             claim,
             idempotency_key: String::new(),
             is_in_doubt: false,
+            is_confirming_limit: false,
             pending_commit: None,
             stream_history: StreamHistory::default(),
             repeats: None,

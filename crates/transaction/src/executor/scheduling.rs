@@ -43,9 +43,9 @@ impl Transaction {
         TURN_LOG_BYTES + self.invocation.arguments.len()
     }
 
-    /// Fails once the client has stopped waiting.
+    /// Fails once the client has stopped waiting, except while [`super::Call::is_confirming_limit`].
     pub(super) fn check_deadline(&self, host: &Host) -> Result<(), Failure> {
-        if host.now.monotonic <= self.deadline {
+        if host.now.monotonic <= self.deadline || self.as_call().is_some_and(|call| call.is_confirming_limit) {
             return Ok(());
         }
         Err(Failure::new(ErrorCode::Timeout, "the request did not finish within its timeout"))

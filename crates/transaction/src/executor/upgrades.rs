@@ -37,6 +37,7 @@ impl Executor {
         arguments: Vec<Bytes>,
     ) {
         query.invalidate_reads();
+        query.reads.round += 1;
         self.release_reservations(context, &mut query);
         let mut session = SessionId([0; 16]);
         self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
@@ -44,12 +45,12 @@ impl Executor {
         self.continue_upgrades(context, query, Box::new(upgrades));
     }
 
-    /// Passes the answer of an upgrade to its query, unless that has ended.
-    pub(super) fn finish_upgrade(&mut self, context: &mut Context, query: TaskId, answer: ResponseBody) {
+    /// Passes the answer of an upgrade to its query, unless that has left `round`.
+    pub(super) fn finish_upgrade(&mut self, context: &mut Context, query: TaskId, round: u32, answer: ResponseBody) {
         let Some(mut query) = self.waiting.remove(&query) else { return };
         let mut upgrades = match std::mem::replace(&mut query.phase, Phase::Ready) {
-            Phase::Upgrading(upgrades) => upgrades,
-            // An earlier upgrade has failed, and the query may be validating or repeating its reads.
+            Phase::Upgrading(upgrades) if query.reads.round == round => upgrades,
+            // An earlier upgrade has failed, and the query may be validating, repeating its reads or in a later round.
             phase => {
                 query.phase = phase;
                 return drop(self.waiting.insert(query.id, query));
@@ -73,7 +74,7 @@ impl Executor {
             let claim = Claim::Outcome { id, retention: Retention::UntilAcknowledged };
             let (kind, reference) = (InvocationKind::Upgrade, query.invocation.target);
             let target = Target { kind, reference, method: "migrate".into(), arguments };
-            let call = Call::new(Origin::Upgrade { query: query.id }, claim);
+            let call = Call::new(Origin::Upgrade { query: query.id, round: query.reads.round }, claim);
             transactions.push(self.create_transaction(context, query.epoch, target, Kind::Call(call), timeout));
         }
         upgrades.running_count += transactions.len();
