@@ -6,6 +6,7 @@
 mod classes;
 mod enumerations;
 mod fields;
+mod recovery;
 mod transitions;
 mod versions;
 
@@ -15,6 +16,7 @@ pub use vatline_model::admin::deploy::DeployMode;
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 
 use self::classes::{ClassView, list_classes};
+pub use self::recovery::request_conversion;
 use crate::{
     Backfill, Bundle, ClassGenerations, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision, Schema,
     UnreadableMessages, legacy,
@@ -112,7 +114,8 @@ impl DeployPlan {
         let kept_classes: Vec<_> =
             classes.iter().filter_map(|(name, class)| Some((active_classes.get(name)?, class))).collect();
         planner.compare_enumerations(active_schema, candidate_schema, &kept_classes);
-        let generations = planner.plan_generations(active_schema, &active_classes, &classes);
+        let mut generations = planner.plan_generations(active_schema, &active_classes, &classes);
+        planner.add_requested_sources(candidate_schema, &classes, &mut generations);
         let legacy = planner.retain_legacy_schema(active_schema, &kept_classes);
         let source_enumerations = match planner.request.mode {
             DeployMode::Hotfix => active_schema.source_enumerations.clone(),
@@ -133,6 +136,7 @@ impl DeployPlan {
         if let Some(mut bundle) = candidate {
             bundle.schema =
                 Schema { generations, source_enumerations, removed_classes, messages, legacy, ..bundle.schema };
+            bundle.schema.requested_sources.clear();
             (application.bundle, backfills) = (bundle.encode(), bundle.list_backfills());
         }
         Ok(Self { application, backfills, unreadable_generations, unreadable_messages })

@@ -175,7 +175,12 @@ impl Planner<'_> {
         (source.generation.id, Some(self.plan_conversion(stored, *stored_fields, class)))
     }
 
-    fn plan_conversion(&self, generation: &Generation, stored_fields: StoredFields, class: &ClassView) -> Source {
+    pub(super) fn plan_conversion(
+        &self,
+        generation: &Generation,
+        stored_fields: StoredFields,
+        class: &ClassView,
+    ) -> Source {
         let FieldDifferences { initialized_fields, removed_fields, checked_fields, .. } =
             FieldDifferences::new(stored_fields, class, &self.class_ids);
         let steps = class.lineage.iter().filter(|owner| owner.has_migration).filter_map(|owner| {

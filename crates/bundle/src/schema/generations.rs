@@ -76,6 +76,13 @@ pub struct LegacyConversion {
     pub checked_fields: BTreeSet<String>,
 }
 
+/// The argument of one `vatline deploy --convert`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestedSource {
+    pub generation: Generation,
+    pub fields: Vec<FieldShape>,
+}
+
 /// A class whose stored objects need a dry run and a backfill.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backfill {
@@ -91,6 +98,12 @@ impl GenerationId {
             Self(0) => class_name.to_owned(),
             Self(id) => format!("{class_name}@{id}"),
         }
+    }
+
+    /// Returns the class name and the generation of a result of [`Self::format_count_column`].
+    pub fn parse_count_column(column: &str) -> Option<(&str, Self)> {
+        let (class_name, id) = column.split_once('@').unwrap_or((column, "0"));
+        Some((class_name, Self(id.parse().ok()?)))
     }
 }
 

@@ -33,6 +33,9 @@ pub struct Schema {
     pub generations: BTreeMap<String, ClassGenerations>,
     /// The `enumerations` with which the objects of the source generations were written.
     pub source_enumerations: Vec<Enumeration>,
+    /// Each has the name of its class. Only a candidate has any: its plan moves them to `generations`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requested_sources: Vec<(String, RequestedSource)>,
     /// The names of the classes that only earlier deploys had.
     pub removed_classes: BTreeSet<String>,
     pub messages: MessageHistory,

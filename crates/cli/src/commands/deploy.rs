@@ -50,6 +50,10 @@ pub struct Arguments {
     /// Confirm a change that the cluster cannot verify, by the name in its refusal. It can be repeated.
     #[arg(long = "accept-change", value_name = "NAME")]
     accepted_changes: Vec<String>,
+    /// Convert the unreadable objects that a salvage has listed. EARLIER.ts is the application that stored them. It can be
+    /// repeated for other classes.
+    #[arg(long = "convert", value_name = "GENERATION=EARLIER.ts")]
+    conversions: Vec<String>,
     #[command(flatten)]
     dry_run: DryRunArguments,
     #[command(flatten)]
@@ -69,9 +73,15 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.build_options();
-    let Arguments { entry_path, is_check, is_token_printed, cluster, .. } = arguments;
+    let Arguments { entry_path, is_check, is_token_printed, conversions, cluster, .. } = arguments;
     let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
-    let application = build_application(&compile_with_warnings(&entry_path).result?)?;
+    let mut application = build_application(&compile_with_warnings(&entry_path).result?)?;
+    for conversion in &conversions {
+        let (generation, earlier_path) = (conversion.split_once('='))
+            .with_context(|| format!("--convert {conversion} must have the form GENERATION=EARLIER.ts"))?;
+        let earlier = build_application(&compile_with_warnings(Path::new(earlier_path)).result?)?;
+        application = vatline_bundle::request_conversion(application, generation, &earlier)?;
+    }
     if is_check {
         let result = Deployer::new(&client, options, &create_progress_display()).check_deploy(application).await;
         return print_check(result.map_err(explain_error)?, cluster.is_json);

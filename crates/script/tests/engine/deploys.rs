@@ -179,7 +179,11 @@ fn an_object_that_escaped_the_search_is_not_misread() {
     let plan = cluster.plan_deploy(&format_item("isSold = false;")).unwrap();
     let item = cluster.create_item();
     cluster.install_plan(plan);
-    expect_failure(cluster.harness.call_on(item, "read", &[]), ErrorCode::MethodNotAllowed, "another deploy changed");
+    expect_failure(
+        cluster.harness.call_on(item, "read", &[]),
+        ErrorCode::MethodNotAllowed,
+        "--convert 'Item=EARLIER.ts'",
+    );
 }
 
 #[test]
