@@ -16,6 +16,7 @@ mod s3;
 mod salvage;
 mod sources;
 mod take;
+mod unreadable;
 
 pub use cut::BackupMode;
 pub use format::{ChunkRecord, Manifest, TimelineRecord};
@@ -24,6 +25,7 @@ pub use partial::PartialTransaction;
 pub use restore::{Backup, RestoredNode};
 pub use salvage::{DescribeRun, SalvageReport};
 pub use take::{BackupOptions, BackupProgress, TakenBackup, take_backup};
+pub use unreadable::UnreadableObjects;
 
 /// The file in which a backup in a directory keeps the cluster key.
 pub const CLUSTER_KEY_FILE: &str = "cluster.key";

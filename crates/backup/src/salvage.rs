@@ -18,12 +18,15 @@ use vatline_model::{
     },
 };
 use vatline_replication::HistoryRun;
-use vatline_transaction::{CommittedTurns, decide_salvaged_attempts, decode_prepared_turns};
+use vatline_transaction::{
+    CommittedTurns, decide_salvaged_attempts, decode_prepared_turns, remove_branches_after_gaps,
+};
 
 use crate::{
     Manifest,
     latest_map::find_latest_map,
     partial::{Classifier, PartialTransaction, format_tag, get_tag, iter_partners},
+    unreadable::{UnreadableObjects, list_unreadable_objects},
 };
 
 const NODE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,6 +52,7 @@ pub struct SalvageReport {
     /// The timelines of which some turns could not be read. They can have further partial transactions. So can the salvaged
     /// vats without turns, which are listed unless the whole record was read.
     pub unsearched_timelines: Vec<TimelineId>,
+    pub unreadable_objects: Vec<UnreadableObjects>,
 }
 
 /// The last log entries of each salvaged replica, consecutive and not empty.
@@ -71,8 +75,8 @@ impl CommittedTurns for SearchResult {
     }
 }
 
-/// Changes `commit_rows` as [`decide_salvaged_attempts`] does, and reports what a restore of those leaves partial. The
-/// cluster of `client` must be the one that `manifest` was salvaged from.
+/// Changes `commit_rows` with [`decide_salvaged_attempts`] and [`remove_branches_after_gaps`], and reports what a restore of
+/// those leaves partial. The cluster of `client` must be the one that `manifest` was salvaged from.
 pub(crate) async fn resolve_transactions(
     client: &Client,
     manifest: &Manifest,
@@ -101,26 +105,32 @@ pub(crate) async fn resolve_transactions(
     };
     let classifier = &create_classifier(commit_rows);
     let search_timeline = |timeline| async move {
-        let mut turns = Vec::new();
-        let visit = |turn: RecordedTurn| turns.extend(classifier.needs_turn(&turn).then_some(turn));
+        let (mut turns, mut clock) = (Vec::new(), Timestamp::default());
+        let visit = |turn: RecordedTurn| {
+            clock = clock.max(turn.clock);
+            turns.extend(classifier.needs_turn(&turn).then_some(turn));
+        };
         let unread_index = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
-        let Some(unread_index) = unread_index else { return (timeline, None, turns) };
+        let Some(unread_index) = unread_index else { return (timeline, None, turns, clock) };
         let next_timestamp = if unread_index < count_turns(timeline) {
             reader.read_timestamp(timeline, unread_index + 1).await
         } else {
             None
         };
         let unread_until = next_timestamp.map_or(u64::MAX, |next| next.0 + MAX_DECISION_DELAY.as_nanos() as u64);
-        (timeline, Some(Timestamp(unread_until)), turns)
+        (timeline, Some(Timestamp(unread_until)), turns, clock)
     };
     let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !salvaged.is_empty());
     let mut searches = stream::iter(timelines).map(search_timeline).buffered(MAX_CONCURRENT_TIMELINES);
     // For each timeline with unread turns, a timestamp that none of them exceeds.
     let (mut unread_bounds, mut transactions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     let mut result = SearchResult { commits: BTreeSet::new(), complete_since: BTreeMap::new() };
-    while let Some((timeline, unread_until, turns)) = searches.next().await {
+    let mut salvaged_clocks = BTreeMap::new();
+    while let Some((timeline, unread_until, turns, clock)) = searches.next().await {
         unread_bounds.extend(unread_until.map(|bound| (timeline, bound)));
-        if !salvaged.contains(&timeline) {
+        if salvaged.contains(&timeline) {
+            salvaged_clocks.insert(timeline, clock);
+        } else {
             result.complete_since.insert(timeline, unread_until.unwrap_or_default().max(searched_since));
         }
         for turn in turns {
@@ -129,11 +139,19 @@ pub(crate) async fn resolve_transactions(
         }
     }
     decide_salvaged_attempts(commit_rows, &result);
+    remove_branches_after_gaps(commit_rows, &salvaged_clocks);
     let [partial_transactions, uncertain_transactions] =
         create_classifier(commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
     let unsearched = unread_bounds.into_keys().chain(empty_vats.into_iter().filter(|_| !is_scan_complete));
     let unsearched_timelines = BTreeSet::from_iter(unsearched).into_iter().collect();
-    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }
+    let unreadable_objects = list_unreadable_objects(manifest, commit_rows);
+    SalvageReport {
+        partial_transactions,
+        uncertain_transactions,
+        searched_since,
+        unsearched_timelines,
+        unreadable_objects,
+    }
 }
 
 /// Reads turns from whichever node has them. Unlike a scan, it needs no leader, and does not wait for lost nodes again.

@@ -32,6 +32,10 @@ const CHUNK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_TIMELINES: usize = 64;
 const MAX_CONCURRENT_CHUNKS: usize = 4;
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// A salvage writes the rows of these key spaces only after [`resolve_transactions`] has changed them.
+const RESOLVED_SPACES: &[KeySpace] = &[KeySpace::Prepared, KeySpace::Acceptor, KeySpace::StreamRecovery];
+/// It also reads these.
+const INSPECTED_SPACES: &[KeySpace] = &[KeySpace::Mirror, KeySpace::Stream, KeySpace::ClassCount];
 
 pub struct BackupOptions {
     /// Authenticates the manifest.
@@ -189,7 +193,7 @@ async fn attempt_backup(
     Ok(TakenBackup { manifest: Manifest { chunks: writer.chunks, ..manifest }, salvage_report })
 }
 
-/// Sends and counts the acceptor rows that [`RowReader::read_timeline`] has withheld, and the recovered batches.
+/// Sends and counts the rows that [`RowReader::read_timeline`] has withheld, and the recovered batches.
 async fn send_resolved_rows(
     commit_rows: Vec<Vec<(Key, Row)>>,
     salvaged_timelines: &[TimelineId],
@@ -198,7 +202,7 @@ async fn send_resolved_rows(
 ) -> Result<()> {
     let mut batch_rows = vatline_transaction::recover_lost_batches(&commit_rows, salvaged_timelines);
     for (timeline, mut rows) in (0..).map(TimelineId).zip(commit_rows) {
-        rows.retain(|(key, _)| key.is_in(KeySpace::Acceptor));
+        rows.retain(|(key, _)| is_in_any(key, RESOLVED_SPACES));
         rows.extend(batch_rows.remove(&timeline).unwrap_or_default());
         records[timeline.0 as usize].row_count += rows.len() as u64;
         if !rows.is_empty() {
@@ -227,6 +231,10 @@ async fn read_timelines(
     Ok(records.into_iter().unzip())
 }
 
+fn is_in_any(key: &Key, spaces: &[KeySpace]) -> bool {
+    spaces.iter().any(|&space| key.is_in(space))
+}
+
 struct RowReader<'a> {
     pins: &'a Pins,
     sender: mpsc::Sender<Page>,
@@ -234,7 +242,7 @@ struct RowReader<'a> {
 }
 
 impl RowReader<'_> {
-    /// For a salvage, it also returns the rows of the commit protocol, and withholds those of acceptors and mirrors.
+    /// For a salvage, it also returns the rows of the commit protocol, and withholds [`RESOLVED_SPACES`] and mirrors.
     async fn read_timeline(&self, id: TimelineId, timeline: &CutTimeline) -> Result<(TimelineRecord, Vec<(Key, Row)>)> {
         let requested_replica_count = timeline.entry.requested_replica_count;
         let mut record = TimelineRecord { requested_replica_count, ..TimelineRecord::default() };
@@ -252,10 +260,10 @@ impl RowReader<'_> {
             record.position = page.position;
             next_start = rows.last().filter(|_| !page.is_last).map(|(key, _)| key.get_successor());
             if self.is_salvage {
-                let spaces = [KeySpace::Prepared, KeySpace::Acceptor, KeySpace::Mirror, KeySpace::Stream];
-                let is_commit_row = |(key, _): &&(Key, Row)| spaces.iter().any(|&space| key.is_in(space));
+                let is_commit_row =
+                    |(key, _): &&(Key, Row)| is_in_any(key, RESOLVED_SPACES) || is_in_any(key, INSPECTED_SPACES);
                 commit_rows.extend(rows.iter().filter(is_commit_row).cloned());
-                rows.retain(|(key, _)| !key.is_in(KeySpace::Acceptor) && !key.is_in(KeySpace::Mirror));
+                rows.retain(|(key, _)| !is_in_any(key, RESOLVED_SPACES) && !key.is_in(KeySpace::Mirror));
                 page.rows = postcard::to_stdvec(&rows)?.into();
             }
             record.row_count += rows.len() as u64;

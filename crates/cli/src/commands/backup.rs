@@ -8,7 +8,8 @@ use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
 use serde_json::json;
 use vatline_backup::{
-    BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport, take_backup,
+    BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport, UnreadableObjects,
+    take_backup,
 };
 use vatline_record::{ClassNames, describe_history};
 use vatline_server::ClusterDirectory;
@@ -77,11 +78,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         eprintln!("Keep a copy of {} elsewhere: a restore needs it for tokens to work.", path.display());
     }
     backup.salvage_report.iter().for_each(warn_of_partial_transactions);
+    backup.salvage_report.iter().flat_map(|report| &report.unreadable_objects).for_each(warn_of_unreadable_objects);
     print_summary(&cluster, &location, &backup.manifest, backup.salvage_report.as_ref())
 }
 
 fn warn_of_partial_transactions(
-    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines }: &SalvageReport,
+    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines, .. }: &SalvageReport,
 ) {
     for partial in partial_transactions {
         let turn = &partial.turns[0];
@@ -111,6 +113,15 @@ fn warn_of_partial_transactions(
          from or to a salvaged timeline are lost or repeated.",
         partial_transactions.len(),
         format_wall_time(searched_since.0 / 1_000_000)
+    );
+}
+
+fn warn_of_unreadable_objects(UnreadableObjects { generation, object_count, timelines }: &UnreadableObjects) {
+    eprintln!(
+        "warning: the deployed code cannot read {object_count} object(s) of generation={generation} in timelines={}. After \
+         the restore, convert them with `vatline deploy APP.ts --convert '{generation}=EARLIER.ts'`, where EARLIER.ts is \
+         the application that stored them.",
+        format_list(timelines, 20)
     );
 }
 

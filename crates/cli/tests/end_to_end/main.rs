@@ -27,5 +27,6 @@ mod record_rollback;
 mod record_search;
 mod rotation;
 mod salvage;
+mod salvaged_generations;
 mod undecided;
 mod upgrades;

@@ -200,7 +200,7 @@ pub enum ParticipantMessage {
         stream: Arc<Stream>,
         proposal: Proposal,
     },
-    /// Asks for [`SequencerMessage::Applied`], if the chosen `attempt` is no longer prepared.
+    /// Asks for [`SequencerMessage::Applied`], if neither the chosen `attempt` nor a branch that can precede it is prepared.
     Confirm {
         stream: Arc<Stream>,
         attempt: AttemptId,

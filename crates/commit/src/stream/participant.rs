@@ -200,7 +200,9 @@ impl Participant {
             }
             ParticipantMessage::Propose { stream, proposal } => self.handle_proposal(&stream, proposal, effects),
             ParticipantMessage::Confirm { stream, attempt, slot } => {
-                if !self.prepared.contains_key(&attempt) {
+                // A salvaged timeline can lack `attempt`, and still have to apply earlier commits.
+                let oldest_vote = self.streams.get(&stream.id).and_then(|state| state.vote_timestamps.first());
+                if !self.prepared.contains_key(&attempt) && oldest_vote.is_none_or(|vote| *vote > slot.timestamp) {
                     effects.push(self.report_applied(&stream, slot));
                 }
             }
@@ -269,5 +271,27 @@ impl Participant {
     fn report_applied(&self, stream: &Stream, slot: Slot) -> ParticipantEffect {
         let message = SequencerMessage::Applied { stream: stream.id, participant: self.timeline, slot };
         ParticipantEffect::Send(Envelope::Sequencer(stream.sequencer, message), Gate::DeferredCommit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn an_unknown_attempt_is_not_confirmed_while_a_possible_predecessor_is_prepared() {
+        let create_id = |start| AttemptId { start: Timestamp(start), executor: NodeId(1), incarnation: 0 };
+        let stream = Stream { id: create_id(1), sequencer: TimelineId(1), mirror: None, first_opened_at: Timestamp(1) };
+        let stream = Arc::new(stream);
+        let vote = BranchVote { attempt: create_id(2), stream: stream.clone(), timestamp: Timestamp(5) };
+        let mut participant = Participant::new(TimelineId(2), Timestamp(5), [vote], [], []);
+        for (timestamp, expected_count) in [(Timestamp(4), 1), (Timestamp(6), 0)] {
+            let (slot, mut effects) = (Slot { timestamp, index: 0 }, Vec::new());
+            let message = ParticipantMessage::Confirm { stream: stream.clone(), attempt: create_id(3), slot };
+            participant.handle_message(message, &mut effects);
+            assert_eq!(effects.len(), expected_count, "slot={slot:?}");
+        }
     }
 }

@@ -30,11 +30,12 @@ use vatline_simulator::{
 use vatline_storage::{Checkpoint, LogSequence};
 use vatline_transaction::{
     CommittedTurns, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns, recover_lost_batches,
+    remove_branches_after_gaps,
 };
 
 use crate::{
-    stream_faults::{get_replicas, start_separated_cluster, submit_purchases, wait_for_batch},
-    streams::{HOT, get_parties, submit_purchase},
+    stream_faults::{get_replicas, start_separated_cluster, submit_calls, submit_purchases, wait_for_batch},
+    streams::{HOT, get_buyer, get_parties, submit_purchase},
     support::*,
 };
 
@@ -42,6 +43,8 @@ const ID: BackupId = BackupId(1);
 /// Pair `n` appends to object `n` of both timelines: in one transaction, or by a message if the flag is set.
 const PAIRS: [(TimelineId, TimelineId, bool); 6] =
     [(A, B, false), (B, C, false), (C, A, false), (B, A, true), (C, B, true), (A, C, true)];
+
+type Rows = Vec<(Key, Row)>;
 
 #[derive(Clone)]
 pub struct Backup {
@@ -585,11 +588,19 @@ fn all_participants_of_a_salvaged_attempt_apply_one_decision() -> TestResult {
 
 #[test]
 fn a_salvaged_sequencer_recovers_its_lost_batches_from_the_mirror() -> TestResult {
+    let delays = (50_000..54_000).step_by(250).map(Duration::from_micros);
+    let is_halved = delays.map(check_lost_batches).collect::<Result<Vec<_>, _>>()?;
+    assert!(is_halved.contains(&true), "the lost batches halve no payment");
+    Ok(())
+}
+
+/// Checks a salvage after `delay`, and returns whether it would have a partial payment without the recovered batches.
+fn check_lost_batches(delay: Duration) -> Result<bool, Violation> {
     const PURCHASE_COUNT: u8 = 240;
     let mut simulation = start_separated_cluster()?;
     let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
     submit_purchases(&mut simulation, PURCHASE_COUNT.into(), Duration::from_millis(1));
-    simulation.run_for(Duration::from_millis(50))?;
+    simulation.run_for(delay)?;
     let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |_| {})?;
     let mut rows = Vec::new();
     for (&timeline, entry) in backup.pages.keys().zip(&backup.catalog.timelines) {
@@ -611,10 +622,85 @@ fn a_salvaged_sequencer_recovers_its_lost_batches_from_the_mirror() -> TestResul
     };
     assert!(recover_lost_batches(&rows, &[]).is_empty());
     let (unrecovered, added_rows) = (read_payments(0, &[]), recover_lost_batches(&rows, &[HOT]).remove(&HOT).unwrap());
-    assert!(unrecovered.iter().any(|[payer, payee]| payer != payee), "the lost batches halve no payment");
     for seed in [0, 2] {
         let payments = read_payments(seed, &added_rows);
         assert!(payments.iter().all(|[payer, payee]| payer == payee), "seed={seed}, payments={payments:?}");
     }
+    Ok(unrecovered.iter().any(|[payer, payee]| payer != payee))
+}
+
+/// Returns a salvage through `nodes`, and its rows with those of mirrors.
+fn take_salvage(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+    catalog: Catalog,
+) -> Result<(Backup, Vec<Rows>), Violation> {
+    let mut broadcast = |request: BackupRequest| {
+        let replies = nodes.iter().map(|&node| ask_node::<serde_json::Value>(simulation, node, request.clone()));
+        replies.filter_map(Result::transpose).collect::<Result<Vec<_>, _>>()
+    };
+    broadcast(BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION })?;
+    let clocks = broadcast(BackupRequest::Hold { id: ID, nodes: nodes.to_vec(), timeout_ms: 400 })?;
+    let cut = Timestamp(clocks.iter().filter_map(serde_json::Value::as_u64).max().unwrap());
+    broadcast(BackupRequest::SetCut { id: ID, cut })?;
+    let (mut pages, mut rows) = (BTreeMap::new(), Vec::new());
+    for (timeline, entry) in (0..).map(TimelineId).zip(&catalog.timelines) {
+        let node = *entry.replicas.iter().find(|node| nodes.contains(node)).unwrap();
+        let (start, offset) = (Bytes::new(), 0);
+        let request =
+            BackupRequest::ReadRows { id: ID, timeline, start, is_salvage: true, includes_mirror: true, offset };
+        let page: RowPage = ask_node(simulation, node, request)?.unwrap();
+        assert!(page.is_last);
+        rows.push(decode_rows(&page));
+        pages.insert(timeline, page);
+    }
+    Ok((Backup { cut, catalog, pages, is_ordered: false }, rows))
+}
+
+/// Each call appends to one shared register of the salvaged vat, and to one of its own there.
+#[test]
+fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> TestResult {
+    const CALL_COUNT: u8 = 120;
+    let (vat, mut inconsistent_count, mut kept_count) = (get_buyer(1), 0, 0);
+    for (delay_us, lag_us) in (4000..16_000).step_by(750).zip([1000, 3000, 6000, 10_000].into_iter().cycle()) {
+        let mut simulation = start_separated_cluster()?;
+        let (catalog, lost_nodes) = (read_catalog(&mut simulation)?, &get_replicas(&simulation, vat)[..2]);
+        submit_calls(&mut simulation, CALL_COUNT.into(), Duration::from_micros(150), |index| {
+            let root = [vat, get_buyer(0), get_buyer(2)][usize::from(index % 3)];
+            (root, vec![append(HOT, 0), append(vat, 100), append(vat, 100 + index)])
+        });
+        simulation.run_for(Duration::from_micros(delay_us))?;
+        let survivor = get_replicas(&simulation, vat)[2];
+        lost_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(node, survivor));
+        simulation.run_for(Duration::from_micros(lag_us))?;
+        lost_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::Process));
+        simulation.run_for(Duration::from_secs(3))?;
+        let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
+        let (salvage, mut rows) = take_salvage(&mut simulation, &nodes, catalog)?;
+        let count_appends = |rows: &[Rows]| {
+            let mut salvage = salvage.clone();
+            for (page, rows) in salvage.pages.values_mut().zip(rows) {
+                let rows = Vec::from_iter(rows.iter().filter(|(key, _)| !key.is_in(KeySpace::Mirror)));
+                page.rows = postcard::to_stdvec(&rows).unwrap().into();
+            }
+            let mut restored = restore_backup(delay_us / 750, salvage).unwrap();
+            restored.run_for(TIMEOUT).unwrap();
+            assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
+            let mut lengths = (0..=CALL_COUNT).map(|index| get_length(&mut restored, vat, 100 + index).unwrap());
+            (lengths.next().unwrap(), lengths.sum::<u32>())
+        };
+        let (shared_count, own_count) = count_appends(&rows);
+        inconsistent_count += u32::from(shared_count != own_count);
+        remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
+        let was_consistent = shared_count == own_count;
+        let (expected_count, (shared_count, own_count)) = (own_count, count_appends(&rows));
+        let has_branches = !decode_prepared_turns(&rows[vat.0 as usize]).is_empty();
+        kept_count += u32::from(was_consistent && has_branches && own_count == expected_count);
+        assert_eq!(shared_count, own_count, "delay_us={delay_us}");
+    }
+    assert!(
+        inconsistent_count > 0 && kept_count > 0,
+        "inconsistent_count={inconsistent_count}, kept_count={kept_count}"
+    );
     Ok(())
 }

@@ -29,7 +29,7 @@ use crate::{
 /// Follows the id in the key of a [`BranchRecord`], in [`KeySpace::Prepared`].
 pub(super) const BRANCH_TAG: u8 = 1;
 /// Follow the id of a stream and of an attempt, in [`KeySpace::StreamRecovery`].
-const PROMISE_TAG: u8 = 1;
+pub(super) const PROMISE_TAG: u8 = 1;
 const EXCLUSION_TAG: u8 = 2;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub(super) struct BranchRecord {
     ranges: Vec<KeyRange>,
 }
 
-fn get_branch_key(attempt: AttemptId) -> Key {
+pub(super) fn get_branch_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[BRANCH_TAG])
 }
 

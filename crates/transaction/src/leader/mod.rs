@@ -27,6 +27,7 @@ mod read_validation;
 mod recovery;
 mod reversals;
 mod salvaged_attempts;
+mod salvaged_branches;
 mod snapshot_reads;
 mod validate;
 
@@ -45,6 +46,7 @@ pub(crate) use participant::get_record_key;
 pub(crate) use recovery::probe_recipients;
 use rustc_hash::FxHashMap;
 pub use salvaged_attempts::{CommittedTurns, decide_salvaged_attempts};
+pub use salvaged_branches::remove_branches_after_gaps;
 use smallvec::SmallVec;
 pub(crate) use validate::{Freshness, Obstacle};
 use vatline_commit::{

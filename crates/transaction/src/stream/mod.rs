@@ -25,6 +25,7 @@ pub(crate) use amendment::Amendment;
 pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
+pub(crate) use salvage::list_known_batches;
 pub use salvage::recover_lost_batches;
 pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers};
 use serde::{Deserialize, Serialize};

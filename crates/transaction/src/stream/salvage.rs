@@ -35,6 +35,13 @@ pub fn recover_lost_batches(
     added_rows
 }
 
+/// Returns the batches of all sequencers, closures and mirrors, with duplicates.
+pub(crate) fn list_known_batches(rows: &[Vec<(Key, Row)>]) -> Vec<Arc<Batch>> {
+    let vat_rows = rows.iter().skip(1).flat_map(|rows| select_rows(rows, KeySpace::Stream));
+    let stored = vat_rows.filter_map(|(_, row)| Some(decode_row::<StoredBatch>(row)?.batch));
+    stored.chain(list_chosen_batches(rows).into_iter().flat_map(|(_, batches)| batches)).collect()
+}
+
 /// Returns the closure of each stream, or else its mirror's copy. A released stream has no batches.
 fn list_chosen_batches(rows: &[Vec<(Key, Row)>]) -> Vec<(Arc<Stream>, Vec<Arc<Batch>>)> {
     let directory_rows = select_rows(&rows[TimelineId::DIRECTORY.0 as usize], KeySpace::Stream);
