@@ -24,4 +24,4 @@ Hosting the old replicas under the old incarnation and new ones under another wo
 
 **Tests.** The three tests `old_disk_does_not_refute_a_node_*` in `crates/replication/tests/cluster/disks.rs` each failed before their change.
 
-**Superseded.** [One disk state](disk-state.md) has since replaced these checks, and `vatline node accept-rollback` ends the outages.
+Since [one disk state](disk-state.md), a detected copy starts a new incarnation. Lineages remain for old disks that pass every local check, and the tests run both kinds.

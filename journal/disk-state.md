@@ -48,8 +48,8 @@ Raft assumes that nobody forgets, so reinstating alone would let replicas diverg
 
 ## Wrong guesses
 
-- The lineages of `returned_disk` seemed to need a replacement. They did not: a file-level copy has a new incarnation before any late objection
-  arrives. Two undetectable rollbacks of different nodes can now end in an outage that the command resolves.
+- The lineages of `returned_disk` seemed unnecessary, because a file-level copy has a new incarnation before any late objection arrives. But without them
+  two undetectable rollbacks stopped every timeline, although the first node had caught up before the second failed. [They are back](changed-tests.md).
 - The directory's loss check existed because a copy kept its registration. A new incarnation registers as recovering by itself.
 - A node without other replicas used to refuse to start on an old log, which left the witness intact. Now it starts, so that `status` works, and
   its syncs would have made the current directory look abandoned. The first fix suspended the witness of such a node until the acceptance.

@@ -19,8 +19,16 @@ pub(crate) struct Boot {
     pub incarnation: Incarnation,
     /// Increases, and is at least the wall time in milliseconds after the first, so that it also orders the boots of copies.
     pub number: u64,
-    /// Random, so that a boot from an old disk differs from the lost boot with the same number.
+    /// The low half is random, so that a boot from an old disk differs from the lost boot with the same number. The
+    /// high half is the lineage.
     pub id: u64,
+}
+
+impl Boot {
+    /// Returns a random value that each boot inherits from the previous one, except at [`BootHistory::start_lineage`].
+    fn get_lineage(self) -> u64 {
+        self.id >> 32
+    }
 }
 
 /// States that `boot` had `record_count` durable records.
@@ -53,15 +61,36 @@ impl BootHistory {
     }
 
     pub fn with_next_boot(mut self, rng: &mut SmallRng, record_count: u64, wall_time: Duration) -> Self {
+        let id = self.get_current_boot().get_lineage() << 32 | rng.random::<u64>() >> 32;
+        self.push_boot(id, record_count, wall_time);
+        self
+    }
+
+    /// Adds a boot that [`Self::is_outside_lineage`] can tell from all earlier ones, whatever the clocks say.
+    pub fn start_lineage(&mut self, rng: &mut SmallRng, record_count: u64) {
+        self.push_boot(rng.random(), record_count, Duration::ZERO);
+    }
+
+    fn push_boot(&mut self, id: u64, record_count: u64, wall_time: Duration) {
         let previous = self.get_current_boot();
         let number = (previous.number + 1).max(wall_time.as_millis() as u64);
-        self.0.push_back(Witness { boot: Boot { number, id: rng.random(), ..previous }, record_count });
+        self.0.push_back(Witness { boot: Boot { number, id, ..previous }, record_count });
         self.0.drain(..self.0.len().saturating_sub(MAX_REMEMBERED_BOOT_COUNT));
-        self
     }
 
     pub fn get_current_boot(&self) -> Boot {
         self.0[self.0.len() - 1].boot
+    }
+
+    pub fn is_first_boot(&self) -> bool {
+        self.get_current_boot().number == 1
+    }
+
+    /// Returns true if `boot`, on this disk or on a copy of it, does not descend from the boot `first_number`, which
+    /// started a lineage.
+    pub fn is_outside_lineage(&self, boot: Boot, first_number: u64) -> bool {
+        let mut earlier = self.0.iter().map(|start| start.boot).take_while(|earlier| earlier.number < first_number);
+        boot.number < first_number || earlier.any(|earlier| earlier.get_lineage() == boot.get_lineage())
     }
 
     /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.

@@ -131,9 +131,10 @@ impl Replicator {
         self.boot_history.get_current_boot().incarnation
     }
 
-    /// Declares that no earlier disk of this node has had a replica of the directory timeline.
+    /// Declares that no earlier disk of this node has had a replica of the directory timeline. It has no effect
+    /// if this disk has the replicas of an earlier incarnation, which has spent the node's founding permit.
     pub fn cover_directory(&mut self) {
-        self.creations.coverage.includes_directory = true;
+        self.creations.coverage.includes_directory = self.refuted_replicas.is_empty();
     }
 
     /// Declares that no other disk of this node has had a replica of one of `vats`, and that any earlier vat may have been
@@ -152,7 +153,7 @@ impl Replicator {
     pub fn has_stored_replica(&self) -> bool {
         match self.creations.first_install_sequence {
             Some(sequence) => sequence <= self.context.outbox.durable_sequence,
-            None => !self.replicas.is_empty() || !self.tombstones.is_empty(),
+            None => !self.replicas.is_empty() || !self.tombstones.is_empty() || !self.refuted_replicas.is_empty(),
         }
     }
 

@@ -43,8 +43,7 @@ pub(super) struct StoredDiskState {
 
 impl StoredDiskState {
     /// The node values of the checks in release 0.3.0.
-    pub const OBSOLETE_KEYS: [&[u8]; 5] =
-        [b"\x7fcopied", b"\x7fgenerations", b"\x7fmet-disks", b"\x7freturned", b"\x7fverified"];
+    pub const OBSOLETE_KEYS: [&[u8]; 4] = [b"\x7fcopied", b"\x7fgenerations", b"\x7fmet-disks", b"\x7fverified"];
 
     pub fn get_key() -> Key {
         Key::from(&b"\x7fdisk-state"[..])
@@ -123,7 +122,7 @@ impl Replicator {
     /// Takes what `peer` has witnessed of this node.
     pub(super) fn check_witnesses(&mut self, peer: NodeId, witnesses: &[Witness]) {
         let find_refutation = |history: &BootHistory| witnesses.iter().find(|witness| history.is_refuted_by(witness));
-        if let Some(witness) = find_refutation(&self.boot_history) {
+        if let Some(witness) = witnesses.iter().find(|witness| self.is_refuted_by(witness)) {
             let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
             self.disk.has_unreported_revocation |= witness.is_revoked();
             if witness.is_revoked() {
@@ -142,7 +141,7 @@ impl Replicator {
                 self.disk.state
             });
         } else {
-            return;
+            return self.detect_return(witnesses);
         }
         self.end_consultation();
     }
@@ -180,6 +179,7 @@ impl Replicator {
         self.context.counters.old_disk_detections_total += u64::from(is_stale);
         // A copy of a stale disk is stale too.
         self.set_disk_state(if matches!(self.disk.state, DiskState::Stale(_)) { self.disk.state } else { state });
+        self.reset_returned_disk();
         self.log_boot();
         self.broadcast_heartbeat();
     }

@@ -241,6 +241,7 @@ impl Replicator {
         if self.context.is_ready {
             self.send_inquiries();
             self.send_copy_probes();
+            self.review_pending_return();
         }
         self.creations.handle_tick();
         self.tick_consultation();

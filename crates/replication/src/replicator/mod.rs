@@ -11,6 +11,7 @@ mod readiness;
 mod recovery;
 mod refuted;
 mod removal;
+mod returned_disk;
 mod rows;
 mod self_assessment;
 mod snapshot;
@@ -59,6 +60,7 @@ pub struct Replicator {
     refuted_replicas: BTreeMap<TimelineId, Arc<refuted::RefutedReplica>>,
     inbox: Vec<(NodeId, Bundle)>,
     boot_history: BootHistory,
+    returned_disk: returned_disk::ReturnedDisk,
     disk: disk_state::StoredDiskState,
     /// Only for [`LogHandle::abandon_other_copies`].
     log: LogHandle,

@@ -13,7 +13,7 @@ use vatline_storage::{DiskCondition, LogHandle, LogSequence, StateStore, Storage
 
 use super::{
     Replicator, checkpoint::Checkpoints, disk_state::StoredDiskState, history::DetachedRuns, refuted::RefutedReplica,
-    snapshot::get_full_range,
+    returned_disk::ReturnedDisk, snapshot::get_full_range,
 };
 use crate::{
     Config,
@@ -195,6 +195,7 @@ impl Replicator {
         let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
         node_values.remove(&FenceCeiling::get_key());
         let disk = all_values.remove(&StoredDiskState::get_key()).unwrap_or_default();
+        let returned_disk = all_values.remove(&ReturnedDisk::get_key()).unwrap_or_default();
         let mut obsolete_keys = StoredDiskState::OBSOLETE_KEYS.map(Key::from).to_vec();
         obsolete_keys.retain(|key| all_values.remove(key).is_some_and(|row| !row.is_empty()));
         let mut checkpoints = Checkpoints::new(store.get_log_start()?, node_values, detached_runs);
@@ -210,6 +211,7 @@ impl Replicator {
                 None => BootHistory::new(&mut context.rng, record_count),
             },
             disk: disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default(),
+            returned_disk: returned_disk.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default(),
             log: log.clone(),
             context,
             replicas: FxHashMap::default(),

@@ -184,6 +184,21 @@ fn accepted_copies_do_not_revive_a_timeline_that_has_moved() {
     verify_after_power_loss(cluster);
 }
 
+/// New hosts can get the configuration that `cluster init` wrote, with its permits, and copies of the data directories.
+#[test]
+fn founding_permits_beside_copies_do_not_found_the_directory_again() {
+    let (mut cluster, nodes) = (start_idle_cluster(3, 1, |_| {}), [NODE_1, NODE_2, NODE_3]);
+    commit_steps(&mut cluster);
+    nodes.into_iter().for_each(|node| install_copy(&mut cluster, node, None));
+    cluster.heal_faults();
+    nodes.into_iter().for_each(|node| cluster.get_replicator(node).cover_directory());
+    assert_leaderless(&mut cluster);
+    assert!(cluster.replicators().all(|(_, replicator)| replicator.has_stored_replica()));
+    let step_count = get_step_count(&cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
 #[test]
 fn copy_that_an_earlier_release_has_not_finished_checking_is_unverified() {
     let mut cluster = start_idle_cluster(3, 1, |_| {});

@@ -203,6 +203,13 @@ fn copied_disk_catches_up_while_a_minority_of_the_other_voters_is_down() {
 
 /// `handle_return` follows the start of node 1 on its old disk.
 fn check_return_of_two_old_disks(clock_lag: Duration, handle_return: fn(&mut Cluster)) {
+    for are_copies in [false, true] {
+        return_two_old_disks(are_copies, clock_lag, handle_return);
+    }
+}
+
+/// Unless the old disks `are_copies`, they pass every local check.
+fn return_two_old_disks(are_copies: bool, clock_lag: Duration, handle_return: fn(&mut Cluster)) {
     let mut cluster = start_cluster(3, 3, |_| {});
     let old_disks = [NODE_1, NODE_2].map(|node| {
         let disk = cluster.get_machine(node).disk.duplicate();
@@ -216,7 +223,7 @@ fn check_return_of_two_old_disks(clock_lag: Duration, handle_return: fn(&mut Clu
     for (index, (node, disk)) in empty_disks.into_iter().chain(old_disks).enumerate() {
         let is_return = index == 3;
         cluster.crash_node(node);
-        (cluster.get_machine(node).disk, cluster.get_machine(node).is_disk_copied) = (disk, index >= 3);
+        (cluster.get_machine(node).disk, cluster.get_machine(node).is_disk_copied) = (disk, are_copies && index >= 3);
         cluster.get_machine(node).start_clock_lag = if is_return { clock_lag } else { Duration::ZERO };
         cluster.start_node(node);
         if is_return {
