@@ -157,6 +157,45 @@ fn an_unconverted_entry_is_never_read_even_after_later_deploys() {
 }
 
 #[test]
+fn a_removed_collection_is_not_read_as_the_unchanged_field_that_it_replaces() {
+    let members = "grants = new PersistentMap<number, number>(); get() { return this.grants.get(1); }";
+    let (mut cluster, item) = store_item(&format!(
+        "{members} notes = new PersistentMap<number, string>(); constructor() {{ super(); this.notes.set(1, ''); }}"
+    ));
+    cluster.deploy(&format_version(2, members, "const { notes } = this; delete this.notes; this.grants = notes;"));
+    expect_failure(cluster.harness.call_on(item, "get", &[]), ErrorCode::InvalidValue, "declare a union");
+}
+
+#[test]
+fn a_property_that_moves_to_another_path_must_lose_its_value() {
+    let layouts = [
+        "a: { sold?: true; b: { n?: 1 } } = { sold: true, b: {} }; c: { n?: 1 } = {};",
+        "a: { b: { n?: 1 } } = { b: {} }; c: { n?: 1 } = {}; sold = true;",
+        "a: { b: { n?: 1 } } = { b: {} }; c: { n?: 1; sold?: true } = { sold: true };",
+        "a: { b: { n?: 1; sold?: true } } = { b: { sold: true } }; c: { n?: 1 } = {};",
+    ];
+    for old_members in layouts {
+        for new_members in layouts.into_iter().filter(|&other| other != old_members) {
+            let (mut cluster, item) = store_item(old_members);
+            cluster.expect_refusal(&format_item(new_members), "set `static version = 2` in Item");
+            cluster.deploy(&format_version(2, new_members, ""));
+            cluster.expect_invalid_upgrade(item, "sold");
+        }
+    }
+}
+
+#[test]
+fn a_deleted_field_stays_deleted_while_its_class_declares_it() {
+    let members = "credit?: number = 100; redeem() { delete this.credit; } get() { return this.credit ?? 0; }";
+    let (mut cluster, item) = store_item(members);
+    cluster.harness.call_on(item, "redeem", &[]).unwrap();
+    for (version, members) in (2..).zip([members, &members.replace(" = 100", ""), members]) {
+        cluster.deploy(&format_version(version, members, ""));
+        expect_json(cluster.harness.call_on(item, "get", &[]), "0");
+    }
+}
+
+#[test]
 fn converted_entries_are_read() {
     let (mut cluster, item) = store_item("m = new PersistentMap<string, string>(); fill() { this.m.set('1', '5'); }");
     cluster.harness.call_on(item, "fill", &[]).unwrap();

@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, process::Command, thread};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use vatline_bundle::{Bundle, DeployMode};
+use vatline_bundle::{Bundle, DeployMode, DeployPlan};
 use vatline_model::{
     ClassId, DeployNumber, Engine, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row, RowAddress,
     TimelineId, admin::directory::Application,
 };
 use vatline_script::{layout::HEADER_COLUMN, memory::MemoryStore};
 
-use crate::{backfills::describe_bundle, harness::*};
+use crate::{backfills::describe_bundle, cluster::Cluster, harness::*};
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/legacy/release-0.3.0.xz");
 const THREAD_COUNT: usize = 4;
@@ -132,28 +132,60 @@ fn a_confirmed_backfill_has_the_outcome_and_stores_the_values_of_the_release() {
     });
 }
 
+const EARLIER_SOURCE: &str = include_str!("../earlier_formats/app.ts");
+/// Releases 0.1.0 and 0.2.0 have compiled these from [`EARLIER_SOURCE`].
+const EARLIER_BUNDLES: [&[u8]; 2] =
+    [include_bytes!("../earlier_formats/format-1.bin"), include_bytes!("../earlier_formats/format-2.bin")];
+
+/// Creates an object and a timer under `bundle`, and finishes the backfill that `vatline migration resume` starts.
+fn store_earlier_item(bundle: &'static [u8]) -> (Harness, Reference) {
+    let mut harness = Harness::new("export default class Root extends Persistent {}");
+    install_stored_bundle(&mut harness, DeployNumber(1), bundle.into());
+    let item = harness.call_for_reference("make", &[]);
+    harness.call_on(item, "start", &[]).unwrap();
+    let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &[]).unwrap();
+    harness.install_application(plan.application);
+    harness.finish_backfill().unwrap();
+    (harness, item)
+}
+
+fn plan_first_deploy(harness: &Harness, source: &str) -> Result<DeployPlan, String> {
+    let candidate = describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap());
+    harness.plan_deploy(&candidate, DeployMode::Ordinary, &["Action".into(), "Use".into()])
+}
+
 #[test]
 fn the_first_deploy_over_format_1_or_2_checks_all_values() {
-    let source = include_str!("../earlier_formats/app.ts");
-    for bundle in
-        [&include_bytes!("../earlier_formats/format-1.bin")[..], include_bytes!("../earlier_formats/format-2.bin")]
-    {
-        let mut harness = Harness::new("export default class Root extends Persistent {}");
-        install_stored_bundle(&mut harness, DeployNumber(1), bundle.into());
-        let item = harness.call_for_reference("make", &[]);
-        harness.call_on(item, "start", &[]).unwrap();
+    for bundle in EARLIER_BUNDLES {
+        let (mut harness, _) = store_earlier_item(bundle);
         harness.store.messages.clear();
-        let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &[]).unwrap();
-        harness.install_application(plan.application);
-        harness.finish_backfill().unwrap();
-        let mut check_deploy = |source: &str| {
-            let candidate = describe_bundle(&vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap());
-            let plan = harness.plan_deploy(&candidate, DeployMode::Ordinary, &["Action".into(), "Use".into()]).unwrap();
-            harness.perform_dry_run(&plan)
-        };
-        let samples = check_deploy(source).unwrap();
+        let mut check_deploy = |source: &str| harness.perform_dry_run(&plan_first_deploy(&harness, source).unwrap());
+        let samples = check_deploy(EARLIER_SOURCE).unwrap();
         assert!(samples.len() == 1 && samples[0].before == samples[0].after, "{samples:?}");
-        let failure = check_deploy(&source.replace("Registry<string>", "Registry<number>")).unwrap_err();
-        assert!(failure.message.contains("Item.keys[0]: expected number"), "{failure:?}");
+        for (old, new, expected) in [
+            ("Registry<string>", "Registry<number>", "Item.keys[0]: expected number"),
+            ("isSold", "isTaken", "Item.state"),
+        ] {
+            let failure = check_deploy(&EARLIER_SOURCE.replace(old, new)).unwrap_err();
+            assert!(failure.message.contains(expected), "{failure:?}");
+        }
+    }
+}
+
+#[test]
+fn a_timer_of_format_1_or_2_keeps_its_meaning_through_deploys_of_its_source() {
+    for bundle in EARLIER_BUNDLES {
+        let (mut harness, item) = store_earlier_item(bundle);
+        let expected = harness.call_on(item, "read", &[]).unwrap();
+        let plan = plan_first_deploy(&harness, &EARLIER_SOURCE.replace("  Renew,", "  Refund, Renew,"));
+        assert!(plan.is_err_and(|refusal| refusal.contains("messages or timers to it are pending")));
+        for _ in 0..2 {
+            harness.install_application(plan_first_deploy(&harness, EARLIER_SOURCE).unwrap().application);
+            harness.finish_backfill().unwrap();
+            assert_eq!(harness.call_on(item, "read", &[]).as_ref(), Ok(&expected));
+        }
+        let (message, _) = harness.store.messages.remove(0);
+        let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+        expect_json(cluster.deliver_message(message), r#"["Renew", "open", 1]"#);
     }
 }

@@ -95,7 +95,6 @@ fn an_untyped_value_is_readable_if_it_has_the_new_type_or_is_converted() {
     }
 }
 
-/// The bundles are those that releases 0.1.0 and 0.2.0 compile from the source.
 #[test]
 fn a_merged_interface_needs_evident_properties() {
     let declarations = "type Element<T> = T extends (infer E)[] ? E : never; type State = Element<{ a: number }[]>;";

@@ -1,7 +1,9 @@
 //! Compares the engine with a plain in-memory model, on seeded random programs. `PROPTEST_CASES` sets their number.
 
+mod edits;
 mod interpreter;
 mod program;
+mod strand_trees;
 mod strands;
 mod upgrades;
 
