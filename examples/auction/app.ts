@@ -9,6 +9,8 @@ import { Persistent, PersistentList, create, facet, getRef, send, type Ref } fro
 export const EXTENSION_MS = 60_000;
 
 export class Member extends Persistent {
+  static queries = ["getStatement"];
+
   items: string[] = [];
   notices = new PersistentList<string>();
 
@@ -51,6 +53,8 @@ interface Bid {
 }
 
 export class Auction extends Persistent {
+  static queries = ["getStatus"];
+
   highestBid?: Bid;
   closeTime?: Date;
 

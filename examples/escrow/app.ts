@@ -34,6 +34,8 @@ export class Payment extends Persistent {
 }
 
 export class Wallet extends Persistent {
+  static queries = ["getQuantity"];
+
   #quantities = new Map<string, number>();
 
   // The guard of `Ref<Payment>` refuses every other class, so a forged payment cannot get in.
@@ -105,6 +107,8 @@ export class Offer extends Persistent {
 
 /** The root reference can mint, so it stays with the operator. Traders get `createTraderFacet()`. */
 export default class Exchange extends Persistent {
+  static queries = ["listOffers"];
+
   #offers = new PersistentMap<number, Terms & { offer: Ref<Offer> }>();
   #nextOfferId = 1;
 

@@ -8,6 +8,8 @@ export function checkAmount(amount: number) {
 
 /** The money of a buyer or an artist, in cents. */
 export class Account extends Persistent {
+  static queries = ["getBalance", "getState"];
+
   balance = new Counter(0, { min: 0 });
   statementCount = 0;
   statementTotal = 0;

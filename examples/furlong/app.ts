@@ -4,6 +4,8 @@ import { Persistent, PersistentMap, create, type Ref } from "vatline";
 import { Label } from "./label.ts";
 
 export default class Marketplace extends Persistent {
+  static queries = ["sumBalances", "readDocument"];
+
   /** Documents that clients share, such as the list of labels. */
   documents = new PersistentMap<string, Uint8Array>();
 

@@ -4,6 +4,8 @@ import { checkAmount } from "./account.ts";
 
 /** The sales of a set of rights. After a hit release, one catalog is in a large share of all purchases. */
 export class Catalog extends Persistent {
+  static queries = ["getTotals"];
+
   salesLimit = 1_000_000_000_000;
   salesCount = 0;
   revenue = 0;

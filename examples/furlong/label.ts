@@ -6,6 +6,8 @@ import { Right } from "./right.ts";
 
 /** A record label: one vat with a catalog, accounts and rights. */
 export class Label extends Persistent {
+  static queries = ["listObjects", "readCatalogAndAccounts", "readRights", "sumBalances"];
+
   catalog?: Ref<Catalog>;
   accounts: Ref<Account>[] = [];
   rights: Ref<Right>[] = [];

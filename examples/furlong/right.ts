@@ -10,6 +10,8 @@ function computeShare(price: number, payeeCount: number, payeeIndex: number) {
 
 /** The right to one music sample. It has one valid license at a time. */
 export class Right extends Persistent {
+  static queries = ["download", "auditSale", "getState"];
+
   playCount = 0;
   saleCount = 0;
   /** A facet that allows only `download`. */

@@ -41,6 +41,8 @@ export class Track extends Persistent {
 }
 
 export default class Shop extends Persistent {
+  static queries = [];
+
   addArtist(bankAccount: string) {
     return create(Artist, [bankAccount], { newVat: true });
   }

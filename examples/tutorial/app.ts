@@ -1,6 +1,8 @@
 import { Counter, Persistent, PersistentMap, create, facet, getRef, revoke, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
+  static queries = ["getBalance"];
+
   balance = new Counter(0, { min: 0 });
 
   constructor(public name: string) {
@@ -29,6 +31,8 @@ function checkAmount(amount: number) {
 export const RENTAL_MS = 48 * 3_600_000;
 
 export class Film extends Persistent {
+  static queries = ["watch"];
+
   rentalCount = 0;
 
   constructor(
@@ -59,6 +63,8 @@ export class Film extends Persistent {
 }
 
 export default class Market extends Persistent {
+  static queries = ["findFilm"];
+
   films = new PersistentMap<string, Ref<Film>>();
 
   openAccount(name: string) {

@@ -99,6 +99,18 @@ pub struct Method {
     pub parameters: Vec<Parameter>,
     /// Checks the arguments after `parameters`, as one array. `None` means that there is no rest parameter.
     pub rest: Option<Parameter>,
+    /// `None` if a client may run it as a query, as it may every method of formats 1 to 3.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub query_refusal: Option<QueryRefusal>,
+}
+
+/// The reason why a query of a method is refused before it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueryRefusal {
+    /// The application has a `static queries`, and neither the class nor an ancestor lists the method.
+    Unlisted,
+    /// The application has no `static queries`, and the method writes to `this`.
+    WritesToThis,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

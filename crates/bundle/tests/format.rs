@@ -21,7 +21,12 @@ fn create_bundle() -> Bundle {
             parent: None,
             module_index: 0,
             export_name: "__class_Root".into(),
-            methods: vec![Method { name: "pay".into(), parameters: vec![parameter.clone()], rest: Some(parameter) }],
+            methods: vec![Method {
+                name: "pay".into(),
+                parameters: vec![parameter.clone()],
+                rest: Some(parameter),
+                query_refusal: None,
+            }],
             fields: vec![Field { name: "#Root.total".into(), initializer: Some("#initialize".into()) }],
         }],
         root_class: id,

@@ -1,6 +1,8 @@
 import { Counter, Persistent, create, type Ref } from "vatline";
 
 export class Account extends Persistent {
+  static queries = ["getBalance"];
+
   // Every field persists. There is no save code.
   balance = new Counter(0, { min: 0 });
 

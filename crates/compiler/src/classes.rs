@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, ptr};
 
 use oxc::{ast::ast::*, span::Span};
-use vatline_bundle::{Field, ValueType, compute_class_id, format_initializer_name};
+use vatline_bundle::{Field, Method, ValueType, compute_class_id, format_initializer_name};
 use vatline_model::ClassId;
 
 use crate::{
     diagnostics::Report,
     graph::{Definition, Graph, Meaning},
     guards::GuardBuilder,
+    queries::QueryLists,
     syntax::{list_fields, list_methods, list_parameter_properties},
 };
 
@@ -135,12 +136,16 @@ impl<'a> ClassTable<'a> {
 
     /// Returns the bundle's classes and guards.
     pub fn describe_classes(&self, graph: &Graph<'a>, report: &mut Report) -> (Vec<vatline_bundle::Class>, ValueType) {
+        let query_lists = QueryLists::collect(graph, self, report);
         let mut guards = GuardBuilder::new(graph, self, report);
         let mut classes = Vec::new();
         for class in &self.classes {
             guards.enter_class(class);
             let methods = class.find_callable_methods().into_iter();
-            let methods = methods.map(|(name, (owner, function))| guards.describe_method(name, owner, function));
+            let methods = methods.map(|(name, (owner, function))| {
+                let query_refusal = query_lists.find_refusal(class, &name);
+                Method { query_refusal, ..guards.describe_method(name, owner, function) }
+            });
             classes.push(vatline_bundle::Class {
                 name: class.name.to_owned(),
                 id: class.id,

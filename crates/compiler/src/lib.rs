@@ -2,8 +2,8 @@
 //!
 //! The passes run in this order:
 //! 1. `sources` and `graph` read and parse the entry module and its imports, and resolve names across modules.
-//! 2. `module_state`, `persistence` and `lost_updates` refuse code that cannot work. `failure_handlers` warns.
-//! 3. `classes` collects the subclasses of `Persistent`, and `guards` derives their argument guards.
+//! 2. `module_state`, `persistence`, `compiled_classes` and `lost_updates` refuse code that cannot work. `failure_handlers` warns.
+//! 3. `classes` collects the subclasses of `Persistent`, `guards` derives their argument guards, and `queries` their queries.
 //! 4. `shapes` describes what each class stores, which a deploy compares.
 //! 5. `emit` removes the types and generates JavaScript.
 //!
@@ -11,6 +11,7 @@
 
 mod blocking;
 mod classes;
+mod compiled_classes;
 mod corrections;
 mod counter_bounds;
 mod diagnostics;
@@ -24,9 +25,11 @@ mod migrations;
 mod module_state;
 mod name_uses;
 mod persistence;
+mod queries;
 mod shapes;
 mod sources;
 mod syntax;
+mod this_writes;
 
 use std::path::{Path, PathBuf};
 
@@ -86,6 +89,7 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     let mut report = Report::default();
     let class_table = classes::ClassTable::collect(&graph, &mut report);
     let root_class = class_table.find_root_class(&graph, &mut report);
+    compiled_classes::check_classes(&graph, &class_table, &mut report);
     let has_library_state = module_state::check_modules(&graph, &mut report);
     for module in graph.list_runtime_modules() {
         persistence::check_module(&graph, module, &mut report);

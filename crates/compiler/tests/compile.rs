@@ -447,3 +447,112 @@ fn only_libraries_may_have_module_level_state() {
         assert!(error.to_string().contains("state"), "{error}");
     }
 }
+
+#[test]
+fn query_list_has_only_literal_names_of_public_methods() {
+    for list in
+        ["static queries = NAMES;", "static queries = [...NAMES];", "static queries: string[];", "static queries() {}"]
+    {
+        check_refusal(
+            "const NAMES = ['read'];",
+            &format!("{list} read() {{}}"),
+            3,
+            "must be an array of string literals",
+        );
+    }
+    for method in ["", "private read() {}", "get read() { return 1; }", "static read() {}"] {
+        check_refusal("", &format!("static queries = ['read']; {method}"), 3, "no public method");
+    }
+}
+
+#[test]
+fn application_without_query_lists_refuses_methods_that_write_to_this() {
+    let is_refused = |body: &str| {
+        let source = format!(
+            "{HEADER}
+             class Base extends Persistent {{
+               count = 0; state: any; peer?: Ref<Root> | null;
+               constructor(readonly owner?: Ref<Root>) {{ super(); this.count++; }}
+               reset() {{ this.count = 0; }} runHook() {{ this.hook(); }} hook() {{}} #step() {{}} runStep() {{ this.#step(); }}
+             }}
+             export default class Root extends Base {{
+               #secret = 0; counter = new Counter();
+               reset() {{}} hook() {{ this.count++; }} #step() {{ this.count++; }} get next() {{ return ++this.count; }} add() {{}}
+               async run(key: string) {{ {body} }}
+             }}"
+        );
+        let bundle = compile_sources(&[("app.ts", &source)]).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(Bundle::decode(&bundle.encode()).unwrap(), bundle);
+        bundle.get_class(bundle.root_class).unwrap().get_method("run").unwrap().query_refusal.is_some()
+    };
+    for body in [
+        "this.count++;",
+        "this.#secret ??= 1;",
+        "(this as any).state[key].count! += 1;",
+        "[this.count] = [1];",
+        "({ count: this.count } = { count: 1 });",
+        "for (this.count of [1]);",
+        "delete this.state?.[key];",
+        "this.counter.add(1);",
+        "this.state?.log.push(key);",
+        "Object.assign(this, { count: 1 });",
+        "[1].forEach(() => this.count--);",
+        "this.#step();",
+        "this.runHook();",
+        "super.reset();",
+        "return this.next;",
+    ] {
+        assert!(is_refused(body), "body={body}");
+    }
+    for body in [
+        "let { count } = this; count++; return this.counter.get();",
+        "const copy = {}; copy[this.count] = 1; return Object.assign(copy, this.state);",
+        "return [...this.state].sort().concat(this.state.slice().reverse());",
+        "this.reset(); this.runStep(); this.add(); super.hook();",
+        "return key && this.run(key.slice(1)) + this.constructor.name;",
+        "await this.peer?.add(); await this.owner!.add();",
+        "return { count: 0, increment() { this.count++; } }.increment();",
+    ] {
+        assert!(!is_refused(body), "body={body}");
+    }
+}
+
+#[test]
+fn compiled_persistent_class_is_refused_and_its_source_is_accepted() {
+    let directory = tempfile::tempdir().unwrap();
+    let package_directory = directory.path().join("node_modules/model");
+    fs::create_dir_all(&package_directory).unwrap();
+    let format_class = |members| {
+        format!("import {{ Persistent }} from 'vatline'; export class Account extends Persistent {{ {members} }}")
+    };
+    for (name, text) in [
+        ("source.ts", format_class("add(amount: number) {} private reset() {}")),
+        ("chunk.js", format_class("add(amount) {} reset() {}")),
+        ("main.js", "export * from './chunk.js';".into()),
+        ("types.d.ts", format_class("add(amount: number): void; private reset;")),
+        ("sibling.js", format_class("add(amount) {} reset() {}")),
+        ("sibling.d.ts", format_class("add(amount: number): void; private reset;")),
+    ] {
+        fs::write(package_directory.join(name), text).unwrap();
+    }
+    let entry_path = directory.path().join("app.ts");
+    fs::write(&entry_path, "import { Account } from 'model'; export default class Root extends Account {}").unwrap();
+    let compile_with_exports = |exports: &str| {
+        fs::write(package_directory.join("package.json"), format!(r#"{{"type": "module", "exports": {exports}}}"#))
+            .unwrap();
+        compile_file(&entry_path)
+    };
+    for exports in [
+        r#"{"types": "./types.d.ts", "import": "./main.js"}"#,
+        r#"{"types": "./source.ts", "import": "./chunk.js"}"#,
+        r#""./sibling.js""#,
+    ] {
+        let error = compile_with_exports(exports).expect_err(exports).to_string();
+        assert!(error.contains("class Account is compiled JavaScript") && error.contains(".ts file"), "{error}");
+    }
+    let bundle = compile_with_exports(r#""./source.ts""#).unwrap();
+    assert_eq!(describe_parameters(&bundle, "add"), "number");
+    assert!(bundle.get_class(bundle.root_class).unwrap().get_method("reset").is_none());
+    // JavaScript without types declares nothing that the engine would omit.
+    compile_with_exports(r#""./main.js""#).unwrap();
+}

@@ -16,6 +16,8 @@ const CONDITIONAL_SALE_STRIDE = 199;
 const MIGRATION_ITERATION_COUNT = 150_000;
 
 export class Account extends Persistent {
+  static queries = ["preview", "read", "audit", "scanLog", "scanCreditLog", "describe"];
+
   static version = REVISION;
 
   /** The number of entries in `log`. */
@@ -166,6 +168,8 @@ export class IdleObject extends Persistent {
 }
 
 export class IdleGroup extends Persistent {
+  static queries = ["listMigrations"];
+
   constructor(public members: Ref<IdleObject>[]) {
     super();
   }

@@ -4,6 +4,8 @@ import { Counter, Persistent, PersistentMap, create, destroy, getRef, send, tryC
 
 /** Has no collection, and nearly all objects have equal fields, so callers execute on guessed rows. */
 export class Tally extends Persistent {
+  static queries = ["getTotal", "readTotals"];
+
   total: Counter;
 
   constructor(
@@ -39,6 +41,8 @@ export class Tally extends Persistent {
 }
 
 export class Child extends Persistent {
+  static queries = ["getUseCount"];
+
   useCount = 0;
 
   addUse() {
@@ -58,6 +62,8 @@ export class Child extends Persistent {
 
 /** Counts how often each labeled effect has occurred: in a map, a plain field and a counter. */
 export class Ledger extends Persistent {
+  static queries = ["describe"];
+
   effects = new PersistentMap<string, number>();
   effectCount = 0;
   effectTotal = new Counter();
@@ -126,6 +132,8 @@ const ROW_BYTES = 500;
 
 /** One transaction rewrites all rows of a group of tables. */
 export class Table extends Persistent {
+  static queries = ["readTables"];
+
   generation = 0;
   rows = new PersistentMap<number, string>();
 
@@ -156,6 +164,8 @@ const EXCESS_VAT_COUNT = 3000;
 
 /** The two cursors of a pair are in different vats, and have equal positions in every committed state. */
 export class Cursor extends Persistent {
+  static queries = ["getPosition", "comparePair"];
+
   position = 0;
 
   getPosition() {

@@ -7,6 +7,12 @@ export abstract class Persistent {
   /** Raise it to have `migrate` run once on each stored object of the class. The default is 1. */
   static version: number;
 
+  /**
+   * The public methods that clients may run as queries, as an array of string literals. It adds to the lists of the base
+   * classes. Once any class of the application has a list, a query of an unlisted method of any class is refused.
+   */
+  static queries?: readonly string[];
+
   /** Exists only in the type. It keeps an object from being passed where a reference is expected. */
   readonly [objectType]: "object";
 

@@ -4,6 +4,8 @@ import { executeOrder, type Order } from "./order.ts";
 import type { Product } from "./product.ts";
 
 export class Account extends Persistent {
+  static queries = ["audit", "getState"];
+
   orderCount = 0;
   /** Orders read it, and only `raisePrice` writes it. */
   price = 0;

@@ -6,6 +6,8 @@ import { Product, type Storage } from "./product.ts";
 
 /** The first object of a vat. */
 export class Branch extends Persistent {
+  static queries = ["readAccounts"];
+
   accounts: Ref<Account>[] = [];
 
   async createAccounts(count: number) {

@@ -9,6 +9,8 @@ const INITIAL_STOCK = 1_000_000_000_000;
 
 /** A hot object. */
 export class Product extends Persistent {
+  static queries = ["getState", "readOrderIds"];
+
   // `storage` selects one of these four. All but the list restart from 0 at a reset.
   salesCount = 0;
   salesCounter = new Counter(0);

@@ -5,6 +5,8 @@ import { getRevision } from "./revision.ts";
 import { Shard, sumShards } from "./shard.ts";
 
 export default class Probes extends Persistent {
+  static queries = ["sumBalances", "getRevision"];
+
   createShards(count: number) {
     return Promise.all(Array.from({ length: count }, () => create(Shard, [], { newVat: true })));
   }

@@ -12,6 +12,8 @@ export async function sumShards(shards: Ref<Shard>[]): Promise<number> {
 
 /** The first object of a vat. */
 export class Shard extends Persistent {
+  static queries = ["readWallets", "sumBalances", "readBlob", "getMessageCounts"];
+
   wallets: Ref<Wallet>[] = [];
   blob?: Uint8Array;
   receivedCount = 0;

@@ -2,6 +2,8 @@ import { Persistent, getRef, type Ref } from "vatline";
 
 /** An account with plain fields only. */
 export class Wallet extends Persistent {
+  static queries = ["getState"];
+
   balance = 0;
   /** The sum of the serial numbers of its purchases: a result of the hot object that flows into another timeline. */
   serialTotal = 0;
@@ -38,6 +40,8 @@ export class Wallet extends Persistent {
 
 /** The hot object: conditional, non-commutative code on plain fields. */
 export class Release extends Persistent {
+  static queries = ["getState"];
+
   salesLimit = 1_000_000_000_000;
   salesCount = 0;
   revenue = 0;

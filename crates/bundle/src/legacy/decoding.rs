@@ -163,7 +163,7 @@ fn convert_class((name, id, parent, module_index, export_name, methods, fields):
 fn convert_method((name, parameters, rest): StoredMethod) -> Method {
     let convert_parameter = |(name, guard)| Parameter { name, guard };
     let parameters = parameters.into_iter().map(convert_parameter).collect();
-    Method { name, parameters, rest: rest.map(convert_parameter) }
+    Method { name, parameters, rest: rest.map(convert_parameter), query_refusal: None }
 }
 
 fn add_member_details(declaration: &mut Declaration, member_name: String, member: StoredMember) {

@@ -10,6 +10,7 @@ const SOURCE: &str = r#"
 import { Persistent, PersistentMap, create, type Ref } from "vatline";
 
 export class Position extends Persistent {
+  static queries = ["logPair"];
   value = 0;
   rows = new PersistentMap<number, number>();
   addAmount(amount: number) { return amount === 0 ? this.value : (this.value += amount); }

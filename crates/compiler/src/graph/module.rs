@@ -125,7 +125,7 @@ pub(crate) struct SourceModule<'a> {
     /// The index of the module that each specifier denotes. Modules that the runtime provides are absent.
     pub dependencies: BTreeMap<&'a str, usize>,
     /// The declaration files of those dependencies that are JavaScript.
-    pub(super) type_dependencies: BTreeMap<&'a str, usize>,
+    pub type_dependencies: BTreeMap<&'a str, usize>,
     pub(super) bindings: BTreeMap<&'a str, Vec<Binding<'a>>>,
     pub(super) exports: BTreeMap<&'a str, Binding<'a>>,
     pub(super) star_exports: Vec<&'a str>,

@@ -172,7 +172,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             let guard = self.defer_annotation(get_annotation(&rest.type_annotation), &scope);
             Parameter { name: get_name(&rest.rest.argument, parameters.len()), guard: self.export_slot(guard) }
         });
-        Method { name, parameters, rest }
+        Method { name, parameters, rest, query_refusal: None }
     }
 
     /// Makes the next [`Self::finish`] independent of the earlier ones, including the enum members that it finds.

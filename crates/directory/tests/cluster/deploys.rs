@@ -216,7 +216,7 @@ pub fn build_sender_application(method_name: &str) -> Application {
         parent: None,
         module_index: 0,
         export_name: String::new(),
-        methods: vec![Method { name: method_name.into(), parameters: Vec::new(), rest: None }],
+        methods: vec![Method { name: method_name.into(), parameters: Vec::new(), rest: None, query_refusal: None }],
         fields: Vec::new(),
     };
     let bundle = Bundle {

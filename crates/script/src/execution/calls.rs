@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use vatline_bundle::QueryRefusal;
 use vatline_model::{ErrorCode, Execution, InvocationKind, Message, Reference};
 
 use super::{
@@ -95,12 +96,30 @@ impl<'a> Runner<'a> {
             self.check_facet(&instance, target, &[self.describe_key(name)])?;
         }
         let method = self.find_method(class, name)?;
+        self.check_query(class, method)?;
         self.check_arguments(class, &method.signature, arguments)?;
         if self.upgrade_object(&instance)? {
             // The migration may have destroyed the object or revoked the facet.
             return self.resolve_call(target, name, arguments);
         }
         Ok((instance, method))
+    }
+
+    /// Fails if `method` is the one that a client has queried, and the application does not allow that.
+    fn check_query(&self, class: &Class, method: &Method) -> JsResult<()> {
+        let is_queried = self.invocation.kind == InvocationKind::Query
+            && self.current_frame.borrow().is_none()
+            && !self.is_speculative();
+        let Some(refusal) = method.signature.query_refusal.filter(|_| is_queried) else { return Ok(()) };
+        let (code, cause) = match refusal {
+            QueryRefusal::Unlisted => (ErrorCode::MethodNotAllowed, "is not listed as a query"),
+            QueryRefusal::WritesToThis => (ErrorCode::ReadOnly, "writes to `this`"),
+        };
+        let message = format!(
+            "a query cannot run {0}.{1}, which {cause}: make a call, or list it in `static queries` of {0} if it only reads",
+            class.name, method.signature.name
+        );
+        Err(self.fail_unless_outdated(code, message))
     }
 
     pub(super) fn find_method(&self, class: &'a Class, name: Atom) -> JsResult<&'a Method> {

@@ -117,6 +117,8 @@ fn query_fails_at_each_kind_of_write() {
            createObject() { return create(Root, []); }
            createFacet() { return facet(this, []); }
            destroySelf() { destroy(this); }
+           static queries = ['read', 'assign', 'mutate', 'add', 'replaceCounter', 'setEntry', 'append', 'sendMessage',
+             'createObject', 'createFacet', 'destroySelf'];
          }",
     );
     expect_json(harness.query("read"), "[1, [1]]");

@@ -28,6 +28,7 @@ mod misuse;
 mod model;
 mod modules;
 mod pending_messages;
+mod queries;
 mod queued_writes;
 mod races;
 mod revisions;
