@@ -30,6 +30,15 @@ would otherwise stop a whole vat.
 
 An upgrade that fails in a stream's sequencer, or with a footprint that commits in parts, still stores its abort.
 
+## A wrong guess: unvalidated failures
+
+The first version refused a failed upgrade without validating its reads, on the assumption that the next pass would correct a
+false failure. But a node keeps its copy of a hot row for 60 s, and only a failed validation refreshes it. Under a fault load on
+real processes, a `migrate` that read a hot parent saw its header of two deploys earlier, and the backfill stalled for 60 to 120 s,
+in 2 of 2 runs. 700 simulator seeds had passed, because no step of their application depended on a value that it read from
+another vat. A failure is now reported only from the root's current rows or from a snapshot, and that application throws on a
+stale serial number.
+
 ## Measurements
 
 `scripts/measure-backfill.sh` with `CLUSTER_SIZE=3 SCALE=0.02 RATE=1000`, once, with a development build on 4 cores that
@@ -45,3 +54,7 @@ reads, a deploy changes the revision that a step records, because a read would o
 
 The first operator model repeated a pending deploy instead of continuing it. Each repeat restarts the progress timeout, so four
 scenarios with a stalled backfill or an unavailable vat never ended. The Rust client continues it, and so does the model now.
+
+Four seeded bugs checked the scenarios: no confirmation before a pass, a vat counted as checked when its leadership ends, no
+second page of entries, and no yielding to calls. The first and the third passed at first, and all four fail now. The leader's
+followers are now partitioned from it instead of stopped, and the ill-typed entry is no longer the last of its collection.

@@ -14,6 +14,7 @@ export class Ledger extends Persistent {
   async countContendedEffect(id: number) {
     this.serial += 1;
     await this.countEffect(id);
+    return this.serial;
   }
 
   listEffectCounts() {
@@ -25,6 +26,7 @@ export class Item extends Persistent {
   static version = $VERSION;
   steps: { fromVersion: number; toVersion: number; revision: number; timeMs: number }[] = [];
   callCount = new Counter();
+  lastSerial = 0;
 
   constructor(
     public id: number,
@@ -39,7 +41,11 @@ export class Item extends Persistent {
     this.steps.push({ fromVersion, toVersion: $VERSION, revision: $REVISION, timeMs: Date.now() });
     const kind = this.id % 16;
     if (kind === 1) await this.ledger.countEffect(this.id);
-    if (kind === 2) await this.ledger.countContendedEffect(this.id);
+    if (kind === 2) {
+      const serial = await this.ledger.countContendedEffect(this.id);
+      if (serial <= this.lastSerial) throw new Error(`serial=${serial} comes from a stale row`);
+      this.lastSerial = serial;
+    }
     if (kind === 3) send(this.ledger).countEffect(this.id);
     // This upgrades an item of another vat too.
     if (kind === 4 && this.peer) await this.peer.describe();

@@ -10,7 +10,6 @@ use vatline_model::{
         deploy::{DeployMode, DeployOptions, MigrationState},
         directory::DirectoryRequest,
     },
-    client::ResponseBody,
     migration::MIGRATION_LEASE_DURATION,
 };
 use vatline_simulator::{
@@ -149,32 +148,23 @@ fn leader_change_during_dry_run_omits_no_object() -> TestResult {
     Ok(())
 }
 
-/// The deposed leader's rows have no item, so it needs no snapshot read that would reveal its successor.
+/// A successor could have stored items. The leader's own rows have none, so no snapshot read confirms its leadership.
 #[test]
-fn deposed_leader_does_not_report_its_vat_as_checked() -> TestResult {
+fn unconfirmed_leader_does_not_report_its_vat_as_checked() -> TestResult {
     let (mut cluster, nodes) = start_with_separate_shard([0, 0])?;
-    let shard = cluster.shards[1];
-    let leader = find_leader(&mut cluster, shard.timeline)?;
-    let followers: Vec<_> = nodes.into_iter().filter(|&node| node != leader).collect();
-    // No other vat may lose its majority with the followers.
+    // No other vat may lose its majority.
     let placement = cluster.simulation.clients.placement.clone();
     for (vat, replicas) in (0..).map(TimelineId).zip(&placement) {
-        if vat != shard.timeline && followers.iter().all(|node| replicas.contains(node)) {
+        if vat != cluster.shards[1].timeline && replicas.iter().filter(|node| nodes.contains(node)).count() > 1 {
             start_move(&mut cluster, vat, placement[0][..3].to_vec())?;
         }
     }
     cluster.run_for(Duration::from_secs(2))?;
-    cluster.simulation.cluster.set_paused(leader, true);
-    cluster.simulation.cluster.report_disconnect_to_peers(leader);
-    let creation = cluster.submit_creation(Duration::ZERO, shard);
-    assert!(matches!(cluster.wait_for_task(creation)?, ResponseBody::Committed { .. }));
-
-    followers.iter().for_each(|&node| cluster.simulation.cluster.crash_node(node, Crash::PowerLoss));
-    cluster.run_for(Duration::from_millis(10))?;
-    cluster.simulation.cluster.discard_network_inputs(leader);
-    cluster.simulation.cluster.set_paused(leader, false);
+    for &sender in &nodes {
+        nodes.iter().for_each(|&receiver| cluster.simulation.cluster.network.block_link(sender, receiver));
+    }
     let options = DeployOptions { progress_timeout_ms: 3000, ..Default::default() };
-    let failure = cluster.try_deploy(build_failing_code(0), options)?.unwrap_err();
+    let failure = cluster.try_deploy(Code::new(2), options)?.unwrap_err();
     assert!(failure.message.contains("unavailable"), "{failure}");
     cluster.verify().map(drop)
 }
@@ -198,6 +188,19 @@ fn new_leader_continues_the_backfill() -> TestResult {
         cluster.check_generation_count(&items)?;
     }
     Ok(())
+}
+
+/// The first backfill leaves copies of the hot ledger on the shards' nodes, with which the next migration throws.
+#[test]
+fn stale_copy_of_a_hot_row_fails_no_upgrade() -> TestResult {
+    let mut cluster = MigrationSimulation::start(1, ClusterOptions::new(5), &[600; 4])?;
+    for version in 2..=4 {
+        cluster.deploy_code(Code::new(version), build_unchecked_options())?;
+        let status =
+            cluster.wait_for_status(|status| status.state == MigrationState::Stable || status.failed_count > 0)?;
+        assert_eq!(status.failures, []);
+    }
+    cluster.verify().map(drop)
 }
 
 #[test]
@@ -357,7 +360,7 @@ fn run_request(cluster: &mut ApplicationCluster, request: Request) -> anyhow::Re
     Ok(())
 }
 
-/// Returns the refusal of `members` as version 2 of a class with a map of `listing_count` entries, whose last price is text.
+/// Returns the refusal of `members` as version 2 of a class with a map of `listing_count` entries, of which a late one has a text price.
 fn refuse_catalog_deploy(listing_count: u32, members: &str) -> anyhow::Result<String> {
     let format_source = |members: &str| {
         format!(
@@ -368,7 +371,7 @@ fn refuse_catalog_deploy(listing_count: u32, members: &str) -> anyhow::Result<St
     let mut cluster = ApplicationCluster::new(1, ClusterOptions::new(1));
     let first_members = r#"listings = new PersistentMap<number, { price: number | string }>();
         addListings(start: number, end: number) {
-          for (let id = start; id < start + 10_000; id++) this.listings.set(id, { price: id + 1 < end ? 5 : "free" });
+          for (let id = start; id < start + 10_000; id++) this.listings.set(id, { price: id === end - 2000 ? "free" : 5 });
         }"#;
     let root = cluster.deploy_sources(&[("app.ts", &format_source(first_members))])?;
     for start in (0..listing_count).step_by(10_000) {
@@ -393,8 +396,8 @@ fn dry_run_refuses_a_migration_that_is_too_large_to_commit() -> anyhow::Result<(
 }
 
 #[test]
-fn dry_run_checks_the_last_page_of_a_retyped_collection() -> anyhow::Result<()> {
+fn dry_run_checks_every_page_of_a_retyped_collection() -> anyhow::Result<()> {
     let refusal = refuse_catalog_deploy(30_000, "listings = new PersistentMap<number, { price: number }>();")?;
-    assert!(refusal.contains("dry run") && refusal.contains("price"), "{refusal}");
+    assert!(refusal.contains("dry run") && refusal.contains("28000"), "{refusal}");
     Ok(())
 }

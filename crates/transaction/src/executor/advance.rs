@@ -262,8 +262,7 @@ impl Executor {
         freshness: Freshness,
     ) {
         if let (Some(Origin::Scan), Err(failure)) = (transaction.get_origin(), &verdict) {
-            // A scan repeats its failed tasks without end, and each abort would store an outcome and a turn.
-            return self.refuse(context, transaction, failure.clone());
+            return self.fail_scan_task(context, transaction, &workspace, freshness, failure.clone());
         }
         // Reservations for each call that needs a lost timeline would delay the calls that do not.
         let is_unavailable = verdict.as_ref().is_err_and(|failure| failure.code == ErrorCode::TimelineUnavailable);

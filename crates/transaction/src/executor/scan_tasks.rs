@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatline_model::{InvocationKind, Lane, Reference, client::ResponseBody};
+use vatline_model::{Failure, InvocationKind, Lane, Reference, client::ResponseBody};
 
-use super::{Call, Executor, Kind, Origin, Target};
-use crate::{claim::Claim, context::Context, wire::TaskId};
+use super::{Call, Executor, Kind, Origin, Target, Transaction};
+use crate::{cells::Workspace, claim::Claim, context::Context, leader::Freshness, wire::TaskId};
 
 const TASK_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -31,6 +31,26 @@ impl Executor {
         let id = transaction.id;
         self.advance(context, transaction);
         id
+    }
+
+    /// Ends a committing task without an outcome, because a scan can repeat it without end.
+    ///
+    /// So no commit validates its reads, which can be stale copies of hot rows. Unless they are the root's current rows,
+    /// [`Self::fail`] first repeats the execution on a snapshot.
+    pub(super) fn fail_scan_task(
+        &mut self,
+        context: &mut Context,
+        transaction: Box<Transaction>,
+        workspace: &Workspace,
+        freshness: Freshness,
+        failure: Failure,
+    ) {
+        let has_current_reads = freshness == Freshness::Current && workspace.is_confined_to(transaction.get_root());
+        if has_current_reads || transaction.forced_failure.is_some() {
+            self.refuse(context, transaction, failure)
+        } else {
+            self.fail(context, transaction, failure)
+        }
     }
 
     /// Prevents further executions of a task. An attempt that it has started can still commit.
