@@ -78,13 +78,15 @@ impl DevelopmentServer {
     }
 
     #[track_caller]
-    fn wait_for_output(&self, expected: &str) {
+    /// Returns the lines since the last call, up to the one with `expected`.
+    fn wait_for_output(&self, expected: &str) -> String {
         let mut output = String::new();
         while !output.contains(expected) {
             let line = self.lines.recv_timeout(OUTPUT_TIMEOUT);
             output += &line.unwrap_or_else(|error| panic!("{error}: expected={expected:?}, output={output}"));
             output.push('\n');
         }
+        output
     }
 }
 
@@ -203,7 +205,8 @@ fn dev_refuses_or_repairs_a_broken_migration() {
     save_members("price = 1;");
     let server = DevelopmentServer::start(directory, &[]);
     save_members(&format_members(2, "throw new Error('broken step');"));
-    server.wait_for_output("broken step, at migrate (app.ts:2");
+    let output = server.wait_for_output("broken step, at migrate (app.ts:2");
+    assert_eq!(output.matches("broken step").count(), 1, "{output}");
     assert!(run_vatline(directory, &["query", "root", "read"], true).contains("\"price\": 1"));
 
     // Only a deploy without a dry run can leave a backfill that fails.
@@ -217,7 +220,8 @@ fn dev_refuses_or_repairs_a_broken_migration() {
     deploy_broken_version(3);
     let reverted_members = format_members(4, "this.price = -1;");
     save_members(&reverted_members);
-    server.wait_for_output("Deployed version 5");
+    server.wait_for_output("or use `--revert`");
+    run_vatline(directory, &["deploy", "--revert", "app.ts"], true);
     save_members(&format!("{reverted_members} label = 'new field';"));
     server.wait_for_output("Deployed version 6");
     let output = run_vatline(directory, &["query", "root", "read"], true);

@@ -16,7 +16,9 @@ use crate::commands::{
     migration::fetch_status,
 };
 
-/// Deploys `application` after the backfill. If that is paused or has failed objects, deploys it as a hotfix or a revert.
+/// Deploys `application` after the backfill. If that is paused or has failed objects, deploys it as a hotfix.
+///
+/// It is never a revert: that can have the same declarations as a further step, which the unconverted objects would skip.
 pub async fn deploy_saved_code(
     client: &Client,
     application: Application,
@@ -35,12 +37,8 @@ pub async fn deploy_saved_code(
             )
         });
     }
-    eprintln!("The backfill of the last deploy cannot finish, so this one must be a hotfix or a revert.");
-    match deploy_in_mode(DeployMode::Hotfix).await {
-        Ok(reply) => Ok(reply),
-        Err(hotfix_error) => (deploy_in_mode(DeployMode::Revert).await)
-            .map_err(|revert_error| anyhow!("as a hotfix: {hotfix_error:#}\nas a revert: {revert_error:#}")),
-    }
+    eprintln!("The backfill of the last deploy is paused or has failed objects, so this one is a hotfix.");
+    deploy_in_mode(DeployMode::Hotfix).await
 }
 
 /// Returns false if the backfill is paused or has failed objects. It leaves an unavailable node to the deploy, which retries.

@@ -85,7 +85,10 @@ impl Engine for DevelopmentEngine {
             self.engine.publish_console_lines(std::mem::take(&mut self.lines));
             return Execution::OverBudget;
         }
-        if let Execution::Failed(failure) | Execution::MethodMissing(failure) = &execution {
+        // The refusal of the deploy lists the failures of its dry run.
+        if let Execution::Failed(failure) | Execution::MethodMissing(failure) = &execution
+            && invocation.kind != InvocationKind::DryRun
+        {
             self.report_failure(invocation, failure);
         }
         execution
