@@ -48,7 +48,7 @@ Surveys repeat at an eighth of the time so far, between 20 ms and 1 s, so a smal
 - **Their dry run omits unavailable vats,** after 3 s without progress. Requiring `--check-limit 0` would also drop the check of all other vats, in the deploy that is written in the greatest hurry.
 - **Objects of an earlier release need a confirmation only if the dry run changes one.** Counts cannot tell: those releases kept outdated objects in the current generation.
   A sample cannot tell either, so that dry run ignores `--check-limit` unless the operator confirms.
-- **`vatline dev` chooses the mode itself.** It waits for a healthy backfill, and otherwise tries a hotfix and then a revert. The planner accepts a raised version only as a revert, and an unchanged one only as a hotfix.
+- **`vatline dev` chooses the mode itself.** It waits for a healthy backfill, and otherwise deploys a hotfix. Falling back to a revert was a wrong guess: a further step can have the same declarations, and the remaining objects then [skipped both steps](deploy-testing.md).
 
 ## Tests under faults
 

@@ -290,6 +290,8 @@ pub struct MigrationAnswer {
     pub led_vats: Vec<TimelineId>,
     /// During a backfill, the sum of each count column over `led_vats`.
     pub object_counts: BTreeMap<Vec<u8>, u64>,
+    /// Those of the generations that the node's own map does not convert, in any state.
+    pub unconverted_counts: BTreeMap<String, u64>,
     pub report: BackfillReport,
 }
 

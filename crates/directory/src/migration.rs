@@ -93,13 +93,18 @@ pub fn describe_migration(
     let mut answer = MigrationAnswer {
         led_vats: context.list_led_vats(),
         object_counts: Default::default(),
+        unconverted_counts: Default::default(),
         report: reports.get_backfill_report(context.map.deploy_number()),
     };
-    for &vat in answer.led_vats.iter().take_while(|_| context.map.get_backfill().is_some()) {
+    for &vat in &answer.led_vats {
         for (column, cell) in read_counts(timelines, vat).columns() {
             *answer.object_counts.entry(column.to_vec()).or_default() += decode_count(Some(cell));
         }
     }
+    answer.unconverted_counts = (answer.object_counts.iter())
+        .map(|(column, &count)| (String::from_utf8_lossy(column).into_owned(), count))
+        .filter(|(column, count)| *count > 0 && context.map.omits_generation(column))
+        .collect();
     Answer::Migration(Box::new(answer))
 }
 

@@ -111,7 +111,7 @@ pub fn describe_state(state: MigrationState) -> &'static str {
 /// Returns the state and the progress in one line.
 pub fn describe_status(status: &MigrationStatus) -> String {
     let mut text = describe_state(status.state).to_owned();
-    if status.classes.is_empty() {
+    if status.classes.is_empty() || status.state == MigrationState::Unconfirmed {
         return text;
     }
     let current_count = status.count_current_objects();
@@ -147,6 +147,12 @@ fn print_status(status: &MigrationStatus) -> anyhow::Result<()> {
         print_line(format_args!("\nFailed objects, {} of {}", status.failures.len(), status.failed_count))?;
         print_table(&["OBJECT", "ERROR"], rows)?;
         print_line("\nThey are unchanged, and their calls abort. Use `vatline deploy --hotfix` or `--revert`.")?;
+    }
+    for (generation, object_count) in &status.unconverted_counts {
+        print_line(format_args!(
+            "\nA salvage or a rollback has left object_count={object_count} in generation={generation}, which has no \
+             backfill. Run `vatline deploy APP.ts --convert '{generation}=EARLIER.ts'`."
+        ))?;
     }
     Ok(())
 }

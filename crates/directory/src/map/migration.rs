@@ -60,6 +60,13 @@ impl ClusterMap {
         self.migration().filter(|migration| migration.state.has_backfill())
     }
 
+    /// Returns true if `count_column` is neither a target nor a source of an unfinished backfill.
+    pub fn omits_generation(&self, count_column: &str) -> bool {
+        let mut sources = self.get_backfill().into_iter().flat_map(|migration| &migration.sources);
+        self.migration().is_some_and(|migration| migration.target_columns.values().all(|column| column != count_column))
+            && sources.all(|source| source.count_column != count_column)
+    }
+
     pub fn get_migration_state(&self) -> MigrationState {
         match (&self.migration, &self.deploy) {
             (Some(migration), _) => migration.state,

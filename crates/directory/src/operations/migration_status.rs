@@ -26,7 +26,14 @@ fn iter_answers(answers: &Answers) -> impl Iterator<Item = &MigrationAnswer> {
 
 pub fn build_migration_status(context: &Context, answers: &Answers) -> MigrationStatus {
     let led_vats: BTreeSet<_> = iter_answers(answers).flat_map(|answer| &answer.led_vats).collect();
+    let mut unconverted_counts = BTreeMap::<String, u64>::new();
+    // The map of a node can precede the deploy that has started a generation.
+    let counts = iter_answers(answers).flat_map(|answer| &answer.unconverted_counts);
+    for (column, count) in counts.filter(|(column, _)| context.map.omits_generation(column)) {
+        *unconverted_counts.entry(column.clone()).or_default() += count;
+    }
     let status = MigrationStatus {
+        unconverted_counts,
         deploy: context.map.deploy_number(),
         state: context.get_migration_state(),
         unavailable_vats: context.map.iter_vats().filter(|vat| !led_vats.contains(vat)).collect(),

@@ -148,6 +148,21 @@ fn a_backfill_ends_only_when_no_source_object_is_stored_or_prepared() {
 }
 
 #[test]
+fn the_status_lists_objects_that_return_after_their_backfill() {
+    let mut cluster = start_backfill(1);
+    assert_eq!(get_status(&mut cluster).unconverted_counts, [].into());
+    set_class_count(&mut cluster, VAT, "Root@2", 100);
+    wait_until_stable(&mut cluster);
+    assert_eq!(get_status(&mut cluster).unconverted_counts, [].into());
+
+    // An accepted rollback of the vat has this effect.
+    set_class_count(&mut cluster, VAT, "Root", 100);
+    assert_eq!(get_status(&mut cluster).unconverted_counts, [("Root".into(), 100)].into());
+    deploy(&mut cluster, 3, DeployMode::Ordinary).unwrap();
+    assert_eq!(get_status(&mut cluster).unconverted_counts, [("Root".into(), 100)].into());
+}
+
+#[test]
 fn a_backfill_does_not_end_on_an_uncommitted_count() {
     let mut cluster = start_backfill(2);
     // The directory's leader must still hear the vat's leader after the cut.

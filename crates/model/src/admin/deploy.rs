@@ -1,5 +1,7 @@
 //! The options and the progress of a deploy, and the status of its migration.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -129,6 +131,8 @@ pub struct MigrationStatus {
     pub failures: Vec<ObjectFailure>,
     /// The vats that no reachable node leads.
     pub unavailable_vats: Vec<TimelineId>,
+    /// The objects of each generation that is outdated and has no backfill, after a salvage or an accepted rollback.
+    pub unconverted_counts: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
