@@ -1,6 +1,11 @@
 //! Dry runs and backfills, `vatline migration`, hotfixes and reverts.
 
-use std::{fs, thread};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+    thread,
+};
 
 use serde_json::{Value as Json, json};
 
@@ -131,6 +136,20 @@ fn a_deploy_waits_for_failed_objects_until_a_hotfix_converts_them() {
     });
     wait_until_stable(&cluster);
     assert_eq!(count_values(&cluster), json!({",501,to cents": 200}));
+}
+
+#[test]
+fn a_waiting_deploy_is_refused_after_a_revert_with_its_version() {
+    let (cluster, _) = start_cluster(1);
+    start_failing_backfill(&cluster);
+    let path = write_items(&cluster, &REVERTED_MEMBERS.replace("/ 100", "/ 50"));
+    let mut child = cluster.build_command(&["deploy", "--timeout=120", &path]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("Waiting for version 2")));
+    cluster.run(&["deploy", "--revert", &write_items(&cluster, REVERTED_MEMBERS)]);
+    let output = Vec::from_iter(lines).join("\n");
+    assert!(!child.wait().unwrap().success() && output.contains("Item.version from 2 to 3"), "{output}");
+    assert_eq!(fetch_status(&cluster)["deploy"], 3);
 }
 
 /// Deploys `members` with `option` while a vat with both generations is unavailable, and returns the final values.

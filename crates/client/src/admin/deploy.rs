@@ -116,6 +116,9 @@ impl<'a> Deployer<'a> {
     ) -> Result<DeployReply, Error> {
         let request = AdminRequest::Directory(DirectoryRequest::DescribeDeploy);
         let latest: Option<DeployDescription> = self.client.send_admin_request(Destination::AnyNode, &request).await?;
+        let classes = latest.iter().flat_map(|latest| &latest.classes);
+        let versions = classes.map(|class| (class.name.clone(), class.version));
+        self.options.expected_versions.get_or_insert_with(|| versions.collect());
         let (mut previous, state) = latest.map(|latest| (latest.version, latest.migration_state)).unwrap_or_default();
         let (application, options) = (application.clone(), self.options.clone());
         if state == MigrationState::Unconfirmed && options.mode == DeployMode::Ordinary {

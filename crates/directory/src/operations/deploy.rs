@@ -7,7 +7,12 @@
 //! An ordinary deploy is planned only after the backfill of that one has ended, so no class gets a third generation. A
 //! deploy that has a backfill of its own passes a [`DryRun`] first.
 
-use std::{collections::BTreeSet, hash::BuildHasher, sync::mpsc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    sync::mpsc,
+    time::Duration,
+};
 
 use rand::Rng;
 use rustc_hash::FxBuildHasher;
@@ -138,6 +143,18 @@ pub fn check_application(application: &Application, previous: Option<&Deploy>) -
         Some(class) => Ok(class.id),
         None => refuse_request(format!("root_class={root_class} is not one of the application's classes")),
     }
+}
+
+/// Refuses a deploy that another migration has overtaken. With the same `version`, its own `migrate` would never run.
+fn check_active_versions(active: &Application, expected_versions: &BTreeMap<String, u32>) -> Result<(), Failure> {
+    active.classes.iter().try_for_each(|class| match expected_versions.get(&class.name) {
+        Some(&expected) if expected != class.version => refuse_request(format!(
+            "nothing was deployed, because another deploy has changed {}.version from {expected} to {} since this one \
+             began; base the code and its `version` on that deploy, and deploy again",
+            class.name, class.version
+        )),
+        _ => Ok(()),
+    })
 }
 
 impl Deployment {
@@ -421,6 +438,9 @@ impl Deployment {
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
         let active = context.map.deploy().map(|deploy| deploy.application.clone());
+        if let Some((active, expected_versions)) = active.as_ref().zip(self.options.expected_versions.as_ref()) {
+            check_active_versions(active, expected_versions)?;
+        }
         let state = context.map.get_migration_state();
         let (candidate, mode);
         (candidate, mode, self.kind) = match (&self.candidate, self.options.mode, state) {

@@ -34,6 +34,8 @@ pub struct DeployOptions {
     pub check_limit: Option<u64>,
     /// The deploy is refused if its dry run, or the backfill for which it waits, makes no progress for this long.
     pub progress_timeout_ms: u64,
+    /// The active `version` of each class when the client began. The deploy is refused if another one has changed any.
+    pub expected_versions: Option<BTreeMap<String, u32>>,
 }
 
 impl Default for DeployOptions {
@@ -43,6 +45,7 @@ impl Default for DeployOptions {
             accepted_changes: Vec::new(),
             check_limit: None,
             progress_timeout_ms: DEFAULT_PROGRESS_TIMEOUT_SECONDS * 1000,
+            expected_versions: None,
         }
     }
 }
