@@ -7,6 +7,7 @@ mod classes;
 mod enumerations;
 mod fields;
 mod recovery;
+mod reverts;
 mod transitions;
 mod versions;
 
@@ -168,10 +169,13 @@ impl Planner<'_> {
         for (&name, active) in active_classes {
             let mut generations = active.read_generations(active_schema, self.request.number, &self.class_ids);
             generations.source.take_if(|_| self.request.mode == DeployMode::Ordinary);
-            match classes.get(name) {
-                Some(class) => drop(planned.insert(name.to_owned(), self.plan_transition(active, generations, class))),
-                None => self.plan_removal(name, &generations),
-            }
+            let Some(class) = classes.get(name) else {
+                self.plan_removal(name, &generations);
+                continue;
+            };
+            let next_generations = self.plan_transition(active, generations.clone(), class);
+            self.refusals.extend(reverts::list_unmatched_steps(class, active_classes, &generations, &next_generations));
+            planned.insert(name.to_owned(), next_generations);
         }
         for (&name, class) in classes.iter().filter(|(name, _)| !active_classes.contains_key(*name)) {
             // The generations of a removed class stay retired.

@@ -73,7 +73,7 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.build_options();
-    let Arguments { entry_path, is_check, is_token_printed, conversions, cluster, .. } = arguments;
+    let Arguments { entry_path, is_check, is_hotfix, is_token_printed, conversions, cluster, .. } = arguments;
     let client = cluster.create_operator_client()?.with_timeout(DEPLOY_TIMEOUT);
     let mut application = build_application(&compile_with_warnings(&entry_path).result?)?;
     for conversion in &conversions {
@@ -93,6 +93,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     if reply.migration_state.has_backfill() && !reply.migration_state.is_paused() {
         eprintln!("A backfill is upgrading the stored objects; `vatline migration status` shows its progress.");
+    }
+    if is_hotfix {
+        eprintln!("A hotfix upgrades no object again. To correct the upgraded ones, deploy the next `version`.");
     }
     if reply.version != DeployNumber(1) && !is_token_printed {
         eprintln!(

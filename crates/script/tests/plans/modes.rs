@@ -65,6 +65,32 @@ fn a_revert_needs_the_fields_of_the_source_and_the_next_version() {
 }
 
 #[test]
+fn a_revert_undoes_exactly_the_steps_of_a_hierarchy() {
+    let format_source = |base_version: u32, version: u32, base_field: &str, field: &str| {
+        format!(
+            "class Base extends Persistent {{ static version = {base_version}; migrate() {{}} {base_field} }}
+             class Item extends Base {{ static version = {version}; migrate() {{}} {field} }}"
+        )
+    };
+    let first = Deploy::new(&format_source(1, 1, "", ""));
+
+    let active = first.deploy_source(&format_source(2, 2, "", ""), &[]);
+    active.expect_refusal(&format_source(2, 3, "", ""), &["--revert"], "keeps the step of Base");
+    active.expect_refusal(&format_source(3, 2, "", ""), &["--revert"], "keeps the step of Item");
+    let revert = active.deploy_source(&format_source(3, 3, "", ""), &["--revert"]);
+    revert.deploy_source(&format_source(3, 3, "", ""), &["--revert"]);
+    revert.deploy_source(&format_source(4, 4, "", ""), &["--revert"]);
+
+    let active = first.deploy_source(&format_source(1, 2, "", "fee = 0;"), &[]);
+    active.expect_refusal(&format_source(2, 3, "", ""), &["--revert"], "adds a step of Base");
+    active.deploy_source(&format_source(1, 3, "", ""), &["--revert"]);
+
+    // Removing a new field takes a step, although adding it took none.
+    let active = first.deploy_source(&format_source(1, 2, "fee = 0;", ""), &[]);
+    active.deploy_source(&format_source(2, 3, "", ""), &["--revert"]);
+}
+
+#[test]
 fn a_revert_needs_the_enums_of_the_source() {
     for field in ["state?: State;", "state: any;"] {
         let format_source = |members, version| format!("enum State {{ {members} }} {}", format_version(version, field));
