@@ -17,7 +17,10 @@ fn deploys_calls_and_observes() {
     let root = cluster.deploy_bank();
     let upgrade_path = cluster.temporary_directory.path().join("upgrade.ts");
     fs::write(&upgrade_path, fs::read_to_string(BANK_PATH).unwrap().replace("\"note:", "\"new note:")).unwrap();
-    assert_eq!(cluster.run_json(&["deploy", upgrade_path.to_str().unwrap()]), json!({"root": root, "version": 2}));
+    assert_eq!(
+        cluster.run_json(&["deploy", upgrade_path.to_str().unwrap()]),
+        json!({"root": root, "version": 2, "migration_state": "stable"})
+    );
 
     let (payer, payee) = (cluster.open_account(100), cluster.open_account(0));
     assert_eq!(cluster.run(&["call", &payer, "transfer", &payee, "40", "--id", "key"]), "40");
