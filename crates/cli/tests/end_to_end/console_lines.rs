@@ -126,6 +126,7 @@ fn call_has_no_line_until_a_majority_has_logged_it() {
 
     (1..=3).filter(|&node| node != leader).for_each(|node| cluster.pause_node(node));
     assert_ne!(send_call(leader, "proposed"), 200);
+    cluster.allow_salvage();
     let lines = cluster.run(&["logs", "--node", &leader.to_string()]);
     assert!(lines.contains("committed") && !lines.contains("proposed"), "lines={lines}");
 }

@@ -75,7 +75,7 @@ fn data_directories_of_the_second_release_open_whole() {
         json!({"id": id, "http_address": format!("127.0.0.1:{port}"), "data_directory": data_directory})
     }));
     fs::write(cluster.path.join("cluster.json"), json!({"nodes": nodes}).to_string()).unwrap();
-    cluster.run(&["cluster", "start"]);
+    crate::disk_state::start_and_accept_rollback(&cluster);
     check_cluster(&cluster, fixture.path(), "data.serial");
 }
 

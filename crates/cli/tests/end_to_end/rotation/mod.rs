@@ -88,7 +88,10 @@ fn tokens_are_replaced_while_stored_references_and_call_ids_keep_working() {
     cluster.run(&["query", &cluster.run(&["rotate", "token", &viewer]), "getBalance"]);
 
     assert_eq!(cluster.run(&["deploy", MARKET_PATH, "--print-token"]), root);
-    assert_eq!(cluster.run_json(&["deploy", MARKET_PATH]), json!({"root": root, "version": 3}));
+    assert_eq!(
+        cluster.run_json(&["deploy", MARKET_PATH]),
+        json!({"root": root, "version": 3, "migration_state": "stable"})
+    );
     let output = cluster.try_run(&["deploy", MARKET_PATH]);
     assert!(output.status.success() && !format!("{output:?}").contains("vt1_"));
     load.stop_and_verify(&cluster);
