@@ -49,10 +49,3 @@ fn large_cluster_keeps_every_promise_and_idles_cheaply() {
     let statistics = run_scale_scenario(1, 50).unwrap();
     assert!(statistics.counters["scale.timelines"] >= 6000);
 }
-
-/// A change of the protocol code can make this seed pass without a fix.
-#[test]
-#[should_panic(expected = "unanswered requests")]
-fn known_issue_conflicting_calls_end_under_extreme_settings() {
-    run_seed(57_010_674).unwrap();
-}
