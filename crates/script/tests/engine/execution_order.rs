@@ -22,7 +22,7 @@ fn program_has_the_result_and_messages_of_node_or_aborts() {
         include_str!("../concurrency/node-runtime.js")
     );
     let output = run_node(&["--input-type=module", "--eval", &script]);
-    assert_eq!(output.lines().count(), 35);
+    assert_eq!(output.lines().count(), 36);
     let mut harness = Harness::new(PROGRAMS);
     let rows = harness.store.rows.clone();
     for (method, expected) in output.lines().map(|line| line.split_once(' ').unwrap()) {
