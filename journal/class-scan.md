@@ -17,7 +17,7 @@ A `ScanJob` turns each object into tasks for the executor, of which at most 128 
 | Durable progress | The class counts. A new leader reads the rows again and skips upgraded objects | A cursor row misses the objects that outdated code creates behind it, so the counts are needed anyway |
 | New leaderships, late objects, retries | The sweep repeats, after 100 ms or 100 µs per led vat | A queue of vats needs a hook in each path that changes a count |
 | Objects per transaction | One. The upgrades of a step share a log entry, and those of a pass share an outcome row | In a batch one failure aborts its neighbours, limits apply to the sum, and one hot row takes all into a stream. Not built: see the rate below |
-| Priority | Steps of 250 µs. The next starts after 4 times the cost of the last, or after 32 times if turns are queued | The fair queue shares time between vats, so 32 scanned vats would get 32 shares, and it refuses work under overload |
+| Priority | Steps of 250 µs. The next starts after 7 times the cost of the last, or after 32 times if turns are queued | The fair queue shares time between vats, so 32 scanned vats would get 32 shares, and it refuses work under overload |
 | A failed upgrade | It is refused, and stores nothing. The vat's next pass follows after 0.5 s, doubling to 60 s | An abort stores an outcome, an error and a turn for each retry |
 | Who starts it | The directory's leader, with a lease of 5 s | From its own map, a vat that returns after a hotfix would run the faulty `migrate` on all its objects before it hears of the fix |
 | Reads of the dry run | A query's snapshot | On guessed or torn rows, a failure that no state causes could refuse a deploy |
@@ -45,6 +45,23 @@ stale serial number.
 tests were using too: the dry run of 40,000 rights took 5.1 s and the backfill 6.2 s, each including the compilation, with no
 violation. That is 2,150 upgrades per second and node. The purchase p99 was about 100 ms in all phases because of the other
 load, so the run says nothing about latency.
+
+At full scale, with a quarter of the protocol thread (commit dcecb896): a release build, 9 nodes on an idle 32-core EPYC, 20,000
+transactions per second, three runs and no violation. The p99 is that of purchases in the median interval of 2 s.
+
+| Phase | Seconds | p99 in ms |
+|---|---|---|
+| Before | | 11.3, 11.3, 11.8 |
+| Dry run | 33.1, 32.0, 31.0 | 17.4, 18.4, 17.4 |
+| Backfill | 32.4, 32.2, 30.5 | 20.5 in each run, and 24.6 in the worst interval |
+
+That meets the 60 s, and misses the latency target: 1.8 times instead of 1.5. The guess that a call only waits for one step at
+each hop was wrong, since 250 µs per hop cannot add 9 ms. The dry run logs nothing and adds 6 ms, so the disk is not the main cause.
+By reading, it is `server/src/pacing.rs`: above a utilization of 0.5, and again above 0.75, the event loop pauses for longer, and
+every hop pays for that. So the share matters, and shorter steps would only add log entries.
+
+The share is now a seventh. A linear extrapolation, which is no measurement, gives 53 to 57 s and 1.46 times. Not built: a share
+that follows the loop's utilization. It would also be faster on an idle node, and needs that figure as an input of the core.
 
 ## Tests
 

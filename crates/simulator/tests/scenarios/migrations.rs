@@ -349,7 +349,7 @@ fn backfill_yields_to_calls_without_starving() -> TestResult {
     }
     let overloaded_count = count_upgrades(&mut cluster)?;
     // The node has time for about 2,000 executions.
-    assert!((350..=650).contains(&idle_count), "idle_count={idle_count}");
+    assert!((200..=370).contains(&idle_count), "idle_count={idle_count}");
     assert!((30..=100).contains(&overloaded_count), "overloaded_count={overloaded_count}");
     cluster.verify().map(drop)
 }
