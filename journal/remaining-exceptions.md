@@ -30,12 +30,17 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 | Old copies of two disks from one stop, beside a third replica that has been down since | [Reproduced, and a known issue](bug-two-old-copies.md) |
 | A copy from before the cluster's founding, beside an empty disk, founds the directory again | Not reproduced on three nodes, in one run each before and after [the fix](bug-empty-disk-confirms-old-copy.md). The copy had its permit and its log's witness, and the third node first its own data and then none. The directory stayed unavailable. A founding needs all nodes, none with a replica, and half of them with a permit |
 | `status` does not show a copied disk that waits for a voter that it has not met | True by reading. [It now counts no such replica](bug-empty-disk-confirms-old-copy.md), if its own log names that voter |
+| A replaced token committed after `rotate token --finish` | [Reproduced in two ways](bug-rotation-trusts-restarted-node.md). One is fixed, and a call that is already running is a stated limit |
+| A salvaged count disagreed with its entries | [Reproduced and fixed](bug-salvage-applies-branch-after-gap.md) |
+| A call that the watchdog had ended got no outcome | [Reproduced and fixed](bug-watchdog-failure-without-outcome.md) |
+| A late upgrade of a failed round counts for the next | [Reproduced and fixed](bug-late-upgrade-ends-next-round.md) |
+| A salvage has objects of neither generation | [Reproduced and fixed](bug-salvage-has-forgotten-generation.md) |
 
 ## Gaps without a script
 
 Each was found by reading, and nobody has reproduced it.
 
-- `finish_upgrade` does not identify its round, so a late upgrade of a failed round may count for the next one.
+- A salvaged vat may still [apply a branch without its predecessor](bug-salvage-applies-branch-after-gap.md#what-remains), if a later vote has overtaken that branch.
 - Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
 - Queries that fail on a lost vat may count as slow, and so start the limit on queries.
 - A migration may pass its check by copying one stale field into another, or through a union without a discriminant.
@@ -49,10 +54,10 @@ Each was found by reading, and nobody has reproduced it.
 
 Testers, which are models, saw each of these at a6e7f8a. Nobody has traced them.
 
-- Once, a replaced token committed after `rotate token --finish`, in a cluster that changed between one and two nodes. About 375 further replacements did not repeat that.
-- Once, a salvage after an upgrade from 0.2.0 left an object with a count of 39 and 38 entries. Once, a query in a restored salvage timed out for 40 s.
-- Once, a call that the watchdog had ended got no outcome.
+- Once, a query in a restored salvage timed out for 40 s. [Further restores](bug-salvage-applies-branch-after-gap.md#search) did not repeat that.
 - With syncs of 800 ms in a hot vat, calls got `timeline_unavailable` although every node ran.
+
+In 1 of 39 runs, an earlier version of a test [reported three unlisted partial payments](bug-salvage-halves-payment-of-healthy-vats.md). That test had a bug, which is not confirmed as the cause.
 
 ## The testers' loads
 
