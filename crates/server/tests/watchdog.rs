@@ -25,6 +25,7 @@ const SOURCE: &str = r#"
 import { Persistent } from "vatline";
 export default class Root extends Persistent {
   hang() {}
+  hangOnce() {}
   finishLate() { return 3; }
   sleep() { return 2; }
   lackThread() { return 1; }
@@ -36,6 +37,7 @@ const STUCK_TIMEOUT: Duration = Duration::from_secs(1);
 static IS_THREAD_MISSING: AtomicBool = AtomicBool::new(true);
 static IS_TEST_FINISHED: AtomicBool = AtomicBool::new(false);
 static HANG_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
+static HANG_ONCE_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
 static LATE_EXECUTION_COUNT: AtomicU32 = AtomicU32::new(0);
 static HAS_BACKGROUND_THREAD_ENDED: AtomicBool = AtomicBool::new(false);
 
@@ -73,6 +75,12 @@ impl Engine for StuckEngine {
             }
             while !HAS_BACKGROUND_THREAD_ENDED.load(Ordering::SeqCst) {
                 std::thread::sleep(Duration::from_millis(20));
+            }
+        }
+        if invocation.method == "hangOnce" {
+            HANG_ONCE_EXECUTION_COUNT.fetch_add(1, Ordering::SeqCst);
+            while HANG_ONCE_EXECUTION_COUNT.load(Ordering::SeqCst) == 1 {
+                std::hint::spin_loop();
             }
         }
         if invocation.method == "sleep" {
@@ -142,6 +150,19 @@ async fn a_stuck_execution_is_aborted_and_its_thread_replaced() {
             result => assert_eq!(result.map_err(|error| error.code()), Err(ErrorCode::Timeout)),
         }
     }
+
+    // If the second execution returns instead, it does not commit after the deadline.
+    let mut expired_call =
+        client.with_timeout(STUCK_TIMEOUT / 2).prepare_call(root, "hangOnce", &[], CallOptions::default()).unwrap();
+    while HANG_ONCE_EXECUTION_COUNT.load(Ordering::SeqCst) == 0 {
+        assert_eq!(expired_call.send().await.map_err(|error| error.code()), Err(ErrorCode::Timeout));
+    }
+    while HANG_ONCE_EXECUTION_COUNT.load(Ordering::SeqCst) == 1 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    // The node has one background thread, so this call follows that execution.
+    assert_eq!(client.call(root, "getAnswer", &[]).await.unwrap().as_i64(), Some(42));
+    assert_eq!(client.get_outcome(root, expired_call.id()).await, Ok(Outcome::Aborted));
 
     // A job that gets no thread is refused, and its id stays usable.
     let mut refused_call = client.prepare_call(root, "lackThread", &[], CallOptions::default()).unwrap();
