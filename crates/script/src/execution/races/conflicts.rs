@@ -301,7 +301,7 @@ mod tests {
                 positions.push(position);
             }
             let draw_access = |_| (positions[draw(positions.len())], Access::ALL[draw(3)]);
-            let accesses: Vec<Vec<_>> = (0..=draw(3)).map(|_| (0..2 + draw(4)).map(draw_access).collect()).collect();
+            let accesses: Vec<Vec<_>> = (0..=draw(3)).map(|_| (0..=draw(5)).map(draw_access).collect()).collect();
             let mut histories = Vec::from_iter(accesses.iter().map(|_| History::default()));
             for (history, accesses) in histories.iter_mut().zip(&accesses) {
                 for &(position, access) in accesses {
