@@ -13,6 +13,7 @@ progress_log=$work_directory/progress.log
 report=$work_directory/report.txt
 plot=${CARGO_TARGET_DIR:-target}/demo.svg
 
+# shellcheck disable=SC2317 # The EXIT trap calls it.
 stop_demo() {
   # shellcheck disable=SC2046 # One argument per job.
   kill $(jobs -p) 2>/dev/null || true

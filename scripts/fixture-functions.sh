@@ -1,7 +1,9 @@
+# shellcheck shell=bash
 # Sourced by the generators of fixtures, which set `vatline` and `base_port`. It enters a temporary directory.
 
+: "${vatline:?}" "${base_port:?}"
 work_directory=$(mktemp -d)
-cd "$work_directory"
+cd "$work_directory" || exit
 export VATLINE_CLUSTER=$work_directory/cluster
 trap '"$vatline" cluster stop; rm -rf "$work_directory"' EXIT
 

@@ -11,6 +11,7 @@ base_port=7400
 fixture_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/killed_cluster")
 node_count=9
 pair_count=54
+# shellcheck source=scripts/fixture-functions.sh
 source "$(dirname "$0")/fixture-functions.sh"
 
 "$vatline" cluster start --nodes $node_count --base-port $base_port

@@ -9,6 +9,7 @@ vatline=$(realpath "$1")
 base_port=${2:-7400}
 fixture_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/undecided")
 node_count=24
+# shellcheck source=scripts/fixture-functions.sh
 source "$(dirname "$0")/fixture-functions.sh"
 
 start_load() {

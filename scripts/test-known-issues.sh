@@ -26,10 +26,7 @@ build_release() {
 scripts/install-tools.sh
 npm run build
 cargo build --workspace --locked --bin vatline --bin vatline-faults
-build_release c142fa1 &
 build_release 08092b6
-wait $!
 export VATLINE_SOURCE=$PWD VATLINE_BINARY=$target_directory/debug/vatline
-export VATLINE_OLD_BINARY=$target_directory/releases/vatline-c142fa1
 export VATLINE_PREVIOUS_BINARY=$target_directory/releases/vatline-08092b6
 reproductions/run --known-issues --timeout 240 --jobs $((($(nproc) + 1) / 2))
