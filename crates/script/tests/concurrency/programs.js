@@ -170,7 +170,8 @@ export default class Root extends Persistent {
   }
   abortCycleThroughCallOrderOfCallbacks(peer) {
     const copy = async () => { await makeCalls(peer, 2); this.other = this.total; };
-    return Promise.all([makeCalls(peer, 3).then(() => this.other), makeCalls(peer, 1).then(() => { this.total = 5; }), copy()]);
+    const append = async () => { await makeCalls(peer, 3); this.log.push(this.other); };
+    return Promise.all([append(), makeCalls(peer, 4).then(() => this.log[0]), makeCalls(peer, 1).then(() => { this.total = 5; }), copy()]);
   }
   abortBatchesForOnePayee(peer) {
     return Promise.all([[1, 2], [3]].map(async (batch) => { for (const cents of batch) await peer.deposit(cents); }));
