@@ -204,6 +204,17 @@ fn stale_copy_of_a_hot_row_fails_no_upgrade() -> TestResult {
 }
 
 #[test]
+fn full_outbox_fails_no_upgrade() -> TestResult {
+    let mut options = ClusterOptions::new(3);
+    options.settings.transaction.max_outbox_messages = 1;
+    let mut cluster = MigrationSimulation::start(1, options, &[600])?;
+    cluster.deploy_code(Code::new(2), build_unchecked_options())?;
+    let status = cluster.wait_for_status(|status| status.state == MigrationState::Stable || status.failed_count > 0)?;
+    assert_eq!(status.failures, []);
+    cluster.verify().map(drop)
+}
+
+#[test]
 fn failed_object_is_reported_and_retried_with_backoff_until_a_hotfix() -> TestResult {
     let mut cluster = MigrationSimulation::start(1, ClusterOptions::new(3), &[300])?;
     cluster.deploy_code(build_failing_code(16), build_unchecked_options())?;

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
-    DeployNumber, InvocationKind, Reference, SessionId, TimelineId,
+    DeployNumber, ErrorCode, InvocationKind, Reference, SessionId, TimelineId,
     client::ResponseBody,
     migration::{BackfillReport, MAX_REPORTED_FAILURE_COUNT, ObjectFailure},
 };
@@ -120,6 +120,8 @@ impl ScanJob for Backfill {
         answer: ResponseBody,
     ) -> Continuation {
         let failure = match answer {
+            // Backpressure, such as that of a full outbox, says nothing about the object.
+            ResponseBody::Refused(failure) if failure.code == ErrorCode::Overloaded => return Continuation::Retry,
             ResponseBody::Refused(failure) => {
                 pass.unused_claims.extend(task.claim);
                 failure
