@@ -31,7 +31,7 @@ The epoch first came from the generator of election timeouts. That shifted the s
 adopting whatever the timeline has. A rollback that 0.3.0 itself has already overwritten is no longer detected, so followers should run once before the upgrade.
 
 **Pages.** An epoch verifies a position, and not the content of a page. A node that was absent during an accepted rollback kept discarded turns in its files, and would have
-served them for the reused indexes. Its first checkpoint after it learns of the rollback now sets the files aside. An epoch in each stored turn would
-also cover the time before that, and an archive that outlives a rollback. That changes the format of turns, and was not built.
+served them for the reused indexes. Its first checkpoint after it learns of the rollback now sets the files aside. That left the time before, and an archive that outlives a rollback, so
+[stored turns now have their epoch](bug-discarded-turns.md).
 
 **Tests.** `record_rollback.rs`, `record.test.ts`, and `only_the_first_turn_of_a_leader_writes_an_epoch` in the simulator.

@@ -3,6 +3,7 @@
 //! ```text
 //! turn    = timestamp root object method ending
 //! ending  = 0 | 1 error_code | 2 error_code? details:bytes     release 0.1.0 wrote no details
+//!         | 3 epoch:u64le error_code? details:bytes   the first turn of an entry, after release 0.3.0
 //! details = time? TurnOrigin TurnEffect*                       release 0.2.0 wrote no time
 //! time    = 2 wall_time_ms:u64le                               an origin starts with 0 or 1
 //! ```
@@ -53,6 +54,7 @@ enum Ending<'a> {
     Committed,
     Aborted(ErrorCode),
     Detailed(Option<ErrorCode>, #[serde(with = "serde_bytes")] &'a [u8]),
+    WithEpoch([u8; 8], Option<ErrorCode>, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The transaction that a turn belongs to. It does not depend on the result, so a stream's branches can prepare it.
@@ -174,6 +176,14 @@ impl<'a> TurnView<'a> {
         decode_sequence(encoded)
     }
 
+    /// Takes the turns of one log entry, and returns their [`TurnId::epoch`](crate::admin::record::TurnId::epoch).
+    pub fn decode_epoch(encoded: &'a [u8]) -> u64 {
+        match Self::decode_all(encoded).next() {
+            Some(Self { ending: Ending::WithEpoch(epoch, ..), .. }) => u64::from_le_bytes(epoch),
+            _ => 0,
+        }
+    }
+
     /// Returns the time that users see, which is the same in all turns of a transaction. It never exceeds `timestamp`, so
     /// a timeline's hybrid clock bounds the times of its turns. The turns of releases 0.1.0 and 0.2.0 have only that clock.
     pub fn get_time(&self) -> Timestamp {
@@ -185,12 +195,12 @@ impl<'a> TurnView<'a> {
         match self.ending {
             Ending::Committed => None,
             Ending::Aborted(code) => Some(code),
-            Ending::Detailed(error, _) => error,
+            Ending::Detailed(error, _) | Ending::WithEpoch(_, error, _) => error,
         }
     }
 
     pub fn get_details(&self) -> &'a [u8] {
-        if let Ending::Detailed(_, details) = self.ending { details } else { &[] }
+        if let Ending::Detailed(_, details) | Ending::WithEpoch(_, _, details) = self.ending { details } else { &[] }
     }
 
     pub fn decode_details(&self) -> (TurnOrigin<'a>, impl Iterator<Item = TurnEffect<'a>> + use<'a>) {
@@ -218,15 +228,23 @@ impl<'a> TurnOrigin<'a> {
     }
 }
 
+impl TurnRecord {
+    /// Only the first turn of a log entry has an `epoch`.
+    #[inline]
+    pub fn to_view(&self, epoch: Option<u64>) -> TurnView<'_> {
+        let Self { timestamp, root, object, ref method, error, ref details } = *self;
+        let ending = match epoch {
+            Some(epoch) => Ending::WithEpoch(epoch.to_le_bytes(), error, details),
+            None if details.is_empty() => error.map_or(Ending::Committed, Ending::Aborted),
+            None => Ending::Detailed(error, details),
+        };
+        TurnView { timestamp, root, object, method, ending }
+    }
+}
+
 impl Serialize for TurnRecord {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { timestamp, root, object, ref method, error, ref details } = *self;
-        let ending = if details.is_empty() {
-            error.map_or(Ending::Committed, Ending::Aborted)
-        } else {
-            Ending::Detailed(error, details)
-        };
-        TurnView { timestamp, root, object, method, ending }.serialize(serializer)
+        self.to_view(None).serialize(serializer)
     }
 }
 

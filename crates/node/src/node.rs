@@ -10,7 +10,7 @@ use vatline_model::{
     admin::{
         backup::BackupRequest,
         directory::CLOSED_CLUSTER_MESSAGE,
-        record::{LeaderEnd, LeaderEnds, PositionCheck, Verification},
+        record::{EpochEnds, LeaderEnd, LeaderEnds, PositionCheck, Verification},
     },
     client::{Request, Response, ResponseBody},
 };
@@ -486,6 +486,11 @@ impl Node {
         let report = self.directory.get_report();
         let (map_version, timeline_count) = (report.map_version, report.timeline_count as u32);
         LeaderEnds { cluster_id, node: self.id, map_version, timeline_count, ends: ends.collect() }
+    }
+
+    /// See [`Replicator::list_epoch_ends`].
+    pub fn list_epoch_ends(&mut self, timeline: TimelineId, from_index: u64) -> Option<EpochEnds> {
+        self.replicator.list_epoch_ends(timeline, from_index)
     }
 
     /// See [`Replicator::verify_position`].

@@ -20,7 +20,10 @@ use vatline_replication::{HistoryRun, compute_turn_digest};
 use vatline_script::layout::{CollectionId, Descriptor, EntryKey, get_counter_field, is_tombstone_column};
 use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
 
-use crate::run::{IndexedTurn, TurnRun};
+use crate::{
+    LineCache,
+    run::{IndexedTurn, TurnRun},
+};
 
 /// The JSON of a turn or of a change, without its names and values.
 const FIXED_JSON_BYTES: usize = 160;
@@ -88,7 +91,7 @@ pub(crate) fn format_transaction(turn: &IndexedTurn) -> String {
 }
 
 pub(crate) fn describe_turn<'a>(turn: &IndexedTurn<'a>, class_names: &'a ClassNames) -> TurnBuilder<'a> {
-    let IndexedTurn { timeline, index, entry_digest, view } = *turn;
+    let IndexedTurn { timeline, index, entry_digest, view, .. } = *turn;
     let time = DateTime::from_timestamp_nanos(view.get_time().0 as i64);
     let description = RecordedTurn {
         timeline,
@@ -107,6 +110,8 @@ pub(crate) fn describe_turn<'a>(turn: &IndexedTurn<'a>, class_names: &'a ClassNa
     };
     let mut builder = TurnBuilder {
         turn: description,
+        arguments: None,
+        result: None,
         class_names,
         owner: (view.object, ClassId::default()),
         counter_uses: list_counter_uses(view.decode_details().1),
@@ -232,8 +237,10 @@ struct StoredChange<'a> {
 }
 
 pub(crate) struct TurnBuilder<'a> {
-    /// It has no changes.
+    /// It has no changes, and neither `arguments` nor `result` is converted.
     turn: RecordedTurn,
+    arguments: Option<&'a [u8]>,
+    result: Option<&'a [u8]>,
     class_names: &'a ClassNames,
     /// The object that the next changes belong to.
     owner: (ObjectId, ClassId),
@@ -246,7 +253,8 @@ pub(crate) struct TurnBuilder<'a> {
 impl<'a> TurnBuilder<'a> {
     /// Also returns the approximate size of the JSON. Returns `None` if that exceeds `max_bytes`.
     pub fn build_turn(&self, max_bytes: usize) -> Option<(RecordedTurn, usize)> {
-        let RecordedTurn { method, arguments, result, failure, .. } = &self.turn;
+        let header = self.build_header();
+        let RecordedTurn { method, arguments, result, failure, .. } = &header;
         let mut byte_count = FIXED_JSON_BYTES + estimate_json_bytes([Some(method)], [arguments, result, failure]);
         let mut changes = Vec::new();
         for change in self.changes.iter().map(|change| self.describe_change(change)) {
@@ -257,26 +265,44 @@ impl<'a> TurnBuilder<'a> {
             }
             changes.push(change);
         }
-        (byte_count <= max_bytes).then(|| (RecordedTurn { changes, ..self.turn.clone() }, byte_count))
+        (byte_count <= max_bytes).then_some((RecordedTurn { changes, ..header }, byte_count))
     }
 
     /// Returns at most `max_bytes` of text from `start` on. It converts no line before `start`.
-    pub fn build_part(&self, start: TextPosition, max_bytes: usize) -> TurnPart {
+    pub fn build_part(&self, start: TextPosition, max_bytes: usize, cache: &LineCache) -> TurnPart {
+        let get_key = |line_index| (self.turn.digest.clone(), line_index);
+        let mut cached_line = cache.take_line(&get_key(start.line_index));
         let mut text = String::new();
         for line_index in start.line_index..=self.changes.len() {
-            let line = match line_index.checked_sub(1) {
-                None => serde_json::to_string(&self.turn),
-                Some(index) => serde_json::to_string(&self.describe_change(&self.changes[index])),
-            };
-            let line = line.expect("a turn is serializable") + "\n";
+            let line = cached_line.take().unwrap_or_else(|| self.build_line(line_index));
             let offset = if line_index == start.line_index { line.floor_char_boundary(start.byte_offset) } else { 0 };
             let byte_offset = line.floor_char_boundary(offset + max_bytes - text.len());
             text.push_str(&line[offset..byte_offset]);
             if byte_offset < line.len() {
+                cache.store_line(get_key(line_index), line);
                 return TurnPart { text, next: Some(TextPosition { line_index, byte_offset }) };
             }
         }
         TurnPart { text, next: None }
+    }
+
+    fn build_line(&self, line_index: usize) -> String {
+        let line = match line_index.checked_sub(1) {
+            None => serde_json::to_string(&self.build_header()),
+            Some(index) => serde_json::to_string(&self.describe_change(&self.changes[index])),
+        };
+        line.expect("a turn is serializable") + "\n"
+    }
+
+    /// Returns the turn without its changes.
+    fn build_header(&self) -> RecordedTurn {
+        let (turn, arguments) = (self.turn.clone(), self.arguments.map(convert_value));
+        RecordedTurn {
+            is_truncated: turn.is_truncated || matches!(arguments, Some(None)),
+            arguments: arguments.flatten(),
+            result: self.result.map_or(turn.result, convert_value),
+            ..turn
+        }
     }
 
     fn describe_change(&self, &StoredChange { owner, action, fields, values }: &StoredChange) -> Change {
@@ -287,7 +313,7 @@ impl<'a> TurnBuilder<'a> {
         Change { timeline, object, class, action, field, source_field, key, value, previous }
     }
 
-    fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall) {
+    fn add_call(&mut self, RecordedCall { kind, caller, participants, arguments, facet, .. }: RecordedCall<'a>) {
         let target = Reference { timeline: self.turn.root, object: self.owner.0, class: self.owner.1, facet };
         self.turn.facet = target.get_facet().map(|facet| facet.number.to_string());
         self.turn.kind = Some(match (kind, caller) {
@@ -306,8 +332,7 @@ impl<'a> TurnBuilder<'a> {
             Caller::Outbox(source) => self.turn.source = Some(source),
         }
         self.turn.participants = participants.into_vec();
-        self.turn.arguments = convert_value(arguments);
-        self.turn.is_truncated |= self.turn.arguments.is_none();
+        self.arguments = Some(arguments);
         // Nobody receives the return value of a handler.
         if self.turn.error.is_none() && self.turn.source.is_none() {
             self.turn.result = convert_json(&Json::Null);
@@ -317,7 +342,7 @@ impl<'a> TurnBuilder<'a> {
     fn add_effect(&mut self, effect: TurnEffect<'a>) {
         match effect {
             TurnEffect::Result(ENCODED_UNDEFINED) => {}
-            TurnEffect::Result(result) => self.turn.result = convert_value(result),
+            TurnEffect::Result(result) => self.result = Some(result),
             TurnEffect::Failure(failure) => self.turn.failure = convert_json(&describe_failure(&failure)),
             TurnEffect::Object { object, class } => {
                 self.owner = (object, ClassId(u32::from_le_bytes(class)));

@@ -11,6 +11,7 @@
 //! - No description contains a token.
 
 mod description;
+mod line_cache;
 mod page;
 mod run;
 mod store;
@@ -18,6 +19,7 @@ mod store;
 mod tests;
 
 pub use description::{ClassNames, describe_history};
+pub use line_cache::LineCache;
 pub use page::{PageReader, find_calls_in_history};
 pub use run::CallSelector;
 pub use store::{RecordStore, RecordWriter};

@@ -1,12 +1,12 @@
 //! Builds one page of a timeline's turns from runs that may overlap or have gaps.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 use vatline_backup::archive::ArchivedRuns;
 use vatline_model::{
     TimelineId, Timestamp, TurnEffect,
     admin::{
-        record::{PageRequest, RecordPage, TextPosition, TurnFilter, TurnPosition},
+        record::{PageRequest, RecordPage, TextPosition, TurnFilter, TurnId, TurnPosition},
         replication::ChainPosition,
     },
     split_turn_time,
@@ -14,7 +14,7 @@ use vatline_model::{
 use vatline_replication::{HistoryRun, RecentHistory};
 
 use crate::{
-    ClassNames, RecordStore,
+    ClassNames, LineCache, RecordStore,
     description::{describe_turn, format_transaction},
     run::{CallSelector, IndexedTurn, TurnRun},
 };
@@ -33,6 +33,7 @@ pub struct PageReader<'a> {
     /// What the id of the filter names, if it has one.
     calls: Option<&'a dyn CallSelector>,
     class_names: &'a ClassNames,
+    line_cache: Arc<LineCache>,
     /// The page ends before a turn with an unknown class. A bundle names all classes of earlier ones, so a later one has it.
     lacks_deploy: bool,
     /// The page ends before a turn that needs parts, or has only a part.
@@ -53,7 +54,21 @@ pub fn find_calls_in_history(
 impl<'a> PageReader<'a> {
     pub fn new(request: &'a PageRequest, calls: Option<&'a dyn CallSelector>, class_names: &'a ClassNames) -> Self {
         let page = RecordPage { next_index: request.from_index.max(1), ..RecordPage::default() };
-        Self { request, calls, class_names, lacks_deploy: false, has_found_large_turn: false, page, scanned_bytes: 0 }
+        Self {
+            request,
+            calls,
+            class_names,
+            line_cache: Arc::default(),
+            lacks_deploy: false,
+            has_found_large_turn: false,
+            page,
+            scanned_bytes: 0,
+        }
+    }
+
+    /// The readers of consecutive parts of a turn should share `line_cache`.
+    pub fn with_line_cache(self, line_cache: Arc<LineCache>) -> Self {
+        Self { line_cache, ..self }
     }
 
     /// `detached_runs` are those of earlier replicas on this node. They and `recent` must have been copied before this call,
@@ -102,7 +117,7 @@ impl<'a> PageReader<'a> {
             !self.lacks_deploy || index > self.request.from_index,
             "the node has not loaded the deploy of turn index={index}"
         );
-        self.page.resumes_after.take_if(|start| start.turn_count < self.page.next_index);
+        self.page.resumes_after.take_if(|start| start.turn_count < index || self.request.is_beyond_epochs(index));
         Ok(self.page)
     }
 
@@ -160,8 +175,9 @@ impl<'a> PageReader<'a> {
 
     fn read_run(&mut self, run: &TurnRun) -> ControlFlow<()> {
         self.advance_to(run.get_start(), run.start_clock)?;
-        let first_index = self.page.next_index;
-        for turn in run.iter_turns().filter(|turn| turn.index >= first_index) {
+        let (first_index, request) = (self.page.next_index, self.request);
+        let is_committed = |turn: &IndexedTurn| request.allows_turn(TurnId { index: turn.index, epoch: turn.epoch });
+        for turn in run.iter_turns().filter(|turn| turn.index >= first_index).take_while(is_committed) {
             self.check_limits()?;
             if self.is_selected(&turn) {
                 self.lacks_deploy = !self.class_names.has_all_classes(&turn);
@@ -188,7 +204,7 @@ impl<'a> PageReader<'a> {
         if !self.page.turns.is_empty() {
             return ControlFlow::Break(());
         }
-        self.page.turn_part = Some(builder.build_part(self.request.part_start, MAX_PART_BYTES));
+        self.page.turn_part = Some(builder.build_part(self.request.part_start, MAX_PART_BYTES, &self.line_cache));
         ControlFlow::Continue(())
     }
 

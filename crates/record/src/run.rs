@@ -35,6 +35,7 @@ struct EntryTurns<'a> {
 pub(crate) struct IndexedTurn<'a> {
     pub timeline: TimelineId,
     pub index: u64,
+    pub epoch: u64,
     /// Of the timeline's chain after the turn's entry.
     pub entry_digest: u128,
     pub view: TurnView<'a>,
@@ -101,12 +102,14 @@ impl TurnRun {
 
     pub fn iter_turns(&self) -> impl Iterator<Item = IndexedTurn<'_>> {
         let turns = vatline_model::decode_sequence(&self.entries).flat_map(|EntryTurns { digest, turns }| {
-            TurnView::decode_all(turns).map(move |view| (u128::from_le_bytes(digest), view))
+            let epoch = TurnView::decode_epoch(turns);
+            TurnView::decode_all(turns).map(move |view| (epoch, u128::from_le_bytes(digest), view))
         });
         let indexes = self.get_start().turn_count + 1..;
-        indexes.zip(turns).map(|(index, (entry_digest, view))| IndexedTurn {
+        indexes.zip(turns).map(|(index, (epoch, entry_digest, view))| IndexedTurn {
             timeline: self.timeline,
             index,
+            epoch,
             entry_digest,
             view,
         })

@@ -250,3 +250,22 @@ fn a_committed_turn_without_details_is_in_the_history_of_every_object() {
     let turns = reader.into_page().unwrap().turns;
     assert_eq!(Vec::from_iter(turns.iter().map(|turn| (turn.index, turn.is_truncated))), [(2, true)]);
 }
+
+#[test]
+fn the_parts_of_a_turn_convert_its_arguments_once() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    append_turns(&mut writer, 1..=2);
+    let (store, class_names, cache) = (writer.get_store(), ClassNames::default(), LineCache::default());
+    let (segment, extent) = store.list_extents(TIMELINE, 1, Timestamp(0)).remove(0);
+    let run = store.read_run(segment, &extent).unwrap();
+    let builders = Vec::from_iter(run.iter_turns().map(|turn| description::describe_turn(&turn, &class_names)));
+    let next = builders[0].build_part(Default::default(), 4, &cache).next.unwrap();
+    // Another conversion would undo this change of case.
+    let key = (builders[0].build_turn(usize::MAX).unwrap().0.digest, 0);
+    let expected = cache.take_line(&key).unwrap().to_uppercase();
+    cache.store_line(key.clone(), expected.clone());
+    assert!(builders[1].build_part(next, 9000, &cache).text.contains("key-2"));
+    assert_eq!(builders[0].build_part(next, 9000, &cache).text, expected[4..]);
+    assert_eq!(cache.take_line(&key), None);
+}

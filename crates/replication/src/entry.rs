@@ -199,9 +199,9 @@ impl WriteBatch {
         self.write_bytes -= std::mem::replace(&mut self.writes[position].row, row).get_byte_count();
     }
 
-    pub fn push_turn(&mut self, record: &TurnRecord) {
+    pub fn push_turn(&mut self, record: &TurnRecord, epoch: Option<u64>) {
+        append_encoded(&mut self.turns, &record.to_view(epoch.filter(|_| self.turn_count == 0)));
         self.turn_count += 1;
-        append_encoded(&mut self.turns, record);
     }
 
     pub fn get_byte_count(&self) -> usize {

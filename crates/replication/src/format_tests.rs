@@ -46,14 +46,17 @@ fn encode_batch() -> Vec<u8> {
     let mut batch = WriteBatch::default();
     batch.clock = Timestamp(0x0102);
     let (method, error) = (get_key("buy"), Some(ErrorCode::Cancelled));
-    batch.push_turn(&TurnRecord {
-        timestamp: Timestamp(8),
-        root: TIMELINE,
-        object: ObjectId([1; 12]),
-        method,
-        error,
-        details: Default::default(),
-    });
+    batch.push_turn(
+        &TurnRecord {
+            timestamp: Timestamp(8),
+            root: TIMELINE,
+            object: ObjectId([1; 12]),
+            method,
+            error,
+            details: Default::default(),
+        },
+        None,
+    );
     batch.push_write(get_key("put"), Row::from_value(b"a"), None);
     batch.push_write(get_key("insert"), Row::from_value(b"b"), Some(Row::default()));
     batch.push_write(get_key("delete"), Row::default(), None);

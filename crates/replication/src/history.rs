@@ -58,7 +58,7 @@ impl HistoryRun {
         for turn in turns {
             let (mut batch, mut data) = (WriteBatch::default(), Vec::new());
             batch.clock = turn.timestamp;
-            batch.push_turn(&turn);
+            batch.push_turn(&turn, None);
             batch.encode_and_clear(&mut data);
             run.put_entry(run.last_index() + 1, 1, &data);
         }

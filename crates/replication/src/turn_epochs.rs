@@ -2,6 +2,7 @@
 //!
 //! The entry with a leader's first turn also writes a row of [`KeySpace::TurnEpoch`]. Its key has that turn's index in big-endian,
 //! and its value a random `u64` in little-endian. A turn's epoch is that of the last row at or before its index, or else 0.
+//! The first turn of each entry repeats its epoch, so that a reader can compare a stored turn with those rows.
 //!
 //! # Invariants
 //! - A leadership records each index at most once. So two histories with the same [`TurnId`] agree up to that turn.
@@ -11,7 +12,10 @@
 use std::mem;
 
 use rand::Rng;
-use vatline_model::{Key, KeyRange, KeySpace, Row, Scan, admin::record::TurnId};
+use vatline_model::{
+    Key, KeyRange, KeySpace, Row, Scan,
+    admin::record::{EpochEnds, TurnId},
+};
 
 use crate::{context::Context, replica::Leader};
 
@@ -20,7 +24,7 @@ fn encode_key(index: u64) -> Key {
 }
 
 impl Leader {
-    /// Follows each turn. After the first one, it returns the row to write in the same entry.
+    /// Is called for each turn. For the first one, it returns the row to write in the same entry.
     #[inline]
     pub(crate) fn start_turn_epoch(&mut self, context: &mut Context) -> Option<(Key, Row)> {
         if mem::replace(&mut self.has_recorded_turn, true) {
@@ -37,6 +41,18 @@ impl Leader {
         self.latest_epoch_start = Some(latest);
         let start = if latest.index <= index { latest } else { self.read_epoch_start(context, index) };
         (index <= self.last_turn_index).then_some(TurnId { index, ..start })
+    }
+
+    /// Covers the turns from `from_index` to `last_index`, which must exist. It reads one row for each epoch.
+    pub(crate) fn list_epoch_ends(&mut self, context: &Context, from_index: u64, mut last_index: u64) -> EpochEnds {
+        let mut ends = Vec::new();
+        while last_index >= from_index.max(1) {
+            let start = self.read_epoch_start(context, last_index);
+            ends.push(TurnId { index: last_index, ..start });
+            last_index = start.index.saturating_sub(1);
+        }
+        ends.reverse();
+        EpochEnds(ends)
     }
 
     fn read_epoch_start(&mut self, context: &Context, index: u64) -> TurnId {

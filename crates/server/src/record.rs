@@ -16,7 +16,7 @@ use vatline_model::{
     client::{Response, ResponseBody},
 };
 use vatline_node::{HistoryRun, Node, Replicator};
-use vatline_record::{CallSelector, ClassNames, PageReader, RecordStore, find_calls_in_history};
+use vatline_record::{CallSelector, ClassNames, LineCache, PageReader, RecordStore, find_calls_in_history};
 
 use crate::{
     archive::NodeArchive,
@@ -35,6 +35,7 @@ pub struct RecordService {
     inbox: Inbox,
     store: Arc<RecordStore>,
     class_names: Arc<ClassNames>,
+    line_cache: Arc<LineCache>,
     archive_lookup: Arc<Mutex<Option<ArchiveLookup>>>,
     node_thread: ReplyThread,
     /// A slow archive must not delay the followers of the record.
@@ -53,12 +54,13 @@ pub struct Sources<'a> {
 impl RecordService {
     pub fn new(cluster_id: String, inbox: Inbox, store: Arc<RecordStore>) -> Self {
         let [node_thread, archive_thread] = ["record", "record-archive"].map(ReplyThread::new);
-        let (class_names, archive_lookup) = Default::default();
+        let (class_names, line_cache, archive_lookup) = Default::default();
         Self {
             cluster_id,
             inbox,
             store,
             class_names,
+            line_cache,
             archive_lookup,
             node_thread,
             archive_thread,
@@ -76,6 +78,7 @@ impl RecordService {
             return None;
         }
         self.next_report_time = now + REPORT_INTERVAL;
+        self.line_cache.expire_line();
         Some(self.get_report(archive))
     }
 
@@ -98,7 +101,7 @@ impl RecordService {
     ) {
         let Sources { now, node, archiver, resolve_id } = sources;
         let replicator = node.replicator();
-        let (store, class_names) = (self.store.clone(), self.class_names.clone());
+        let (store, class_names, line_cache) = (self.store.clone(), self.class_names.clone(), self.line_cache.clone());
         let resolve_filter_id = |request: &PageRequest| request.filter.id.as_deref().map(resolve_id);
         match request {
             RecordRequest::ListTimelines => {
@@ -115,6 +118,11 @@ impl RecordService {
                 let timelines = checks.iter().map(|check| check.timeline);
                 node.respond_after_confirmations(now, connection, request_id, timelines, &reply);
             }
+            RecordRequest::ListEpochs { timeline, from_index } => {
+                let reply = node.list_epoch_ends(timeline, from_index);
+                let timelines = reply.iter().map(|_| timeline);
+                node.respond_after_confirmations(now, connection, request_id, timelines, &reply);
+            }
             RecordRequest::Read(request) => {
                 let (since, calls) = (request.filter.get_since(), resolve_filter_id(&request));
                 let recent =
@@ -123,11 +131,12 @@ impl RecordService {
                     replicator.iter_detached_runs().filter(|(timeline, _)| *timeline == request.timeline);
                 let detached_runs: Vec<_> = detached_runs.map(|(_, run)| run).collect();
                 let read_page = move || {
-                    let mut reader = PageReader::new(&request, calls.as_deref(), &class_names);
+                    let mut reader =
+                        PageReader::new(&request, calls.as_deref(), &class_names).with_line_cache(line_cache);
                     reader.read_node(&store, &detached_runs, recent.as_ref());
                     if let Some(archiver) =
                         archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
-                        && let Some(run) = archiver.find_spooled_run(request.timeline, request.from_index)?
+                        && let Some(run) = archiver.find_spooled_run(&request)?
                     {
                         reader.read_history(&run);
                     }
@@ -141,7 +150,7 @@ impl RecordService {
                 self.archive_thread.start_sheddable_job(&self.inbox, connection, request_id, move || {
                     let (mut lookup, reader) = (
                         lookup.lock().expect("one thread uses it"),
-                        PageReader::new(&request, calls.as_deref(), &class_names),
+                        PageReader::new(&request, calls.as_deref(), &class_names).with_line_cache(line_cache),
                     );
                     build_reply(read_archive(archiver, &mut lookup, &request, reader))
                 });

@@ -196,6 +196,10 @@ function parseIndex(id: TurnId): number {
   return Number.parseInt(id);
 }
 
+function parseEpoch(id: TurnId): string {
+  return id.slice(id.indexOf("-") + 1);
+}
+
 function copyEpochs(cursor: RecordCursor): Record<number, TurnId> {
   const epochs = { ...cursor.epochs };
   // Only release 0.3.0 wrote these fields, and every turn that it has read has the epoch 0.
@@ -369,7 +373,7 @@ export class RecordFollower {
     const from_index = position + 1;
     // The verification covers only the turns up to `last_turn`.
     const limit = Math.min(PAGE_TURN_COUNT, parseIndex(backlog.last_turn) - position);
-    const request = { timeline, from_index, limit, includes_archive: true };
+    const request = { timeline, from_index, limit, includes_archive: true, epoch_ends: await this.#listEpochEnds(backlog, from_index) };
     const emptyPages: (Page & { node: number })[] = [];
     /** Rejects unless the node has the turn. */
     const readNode = async (node: number, type = "read") => {
@@ -403,6 +407,15 @@ export class RecordFollower {
     errors.push(archiveError);
     const lastMissingIndex = Math.min(...emptyPages.map((page) => page.resumes_after?.turn_count ?? Infinity));
     return { turns: [], error: errors.find(Boolean), lastMissingIndex: lastMissingIndex === Infinity ? undefined : lastMissingIndex };
+  }
+
+  /** Returns the last turn of each epoch from `from_index` on. With those, a source omits the turns that a rollback has discarded. */
+  async #listEpochEnds({ timeline, leader, last_turn }: Backlog, from_index: number): Promise<TurnId[]> {
+    const verifiedTurn = this.#getVerifiedTurn(timeline);
+    if (parseIndex(verifiedTurn) < from_index && parseEpoch(verifiedTurn) === parseEpoch(last_turn)) return [last_turn];
+    const ends = await this.#askNode<TurnId[] | null>(leader, { record: { list_epochs: { timeline, from_index } } }, LEADER_TIMEOUT_MS);
+    if (!ends) throw describeMissingLeader(timeline);
+    return ends;
   }
 
   /** Joins the parts of a turn that is too large for one reply. Its whole text can exceed the maximum length of a string. */

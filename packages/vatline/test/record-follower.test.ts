@@ -9,9 +9,10 @@ import { RecordFollower, type RecordCursor } from "../dist/record.js";
 import type { Router } from "../dist/router.js";
 
 const NODES = [1, 2, 3];
+const EPOCH_ENDS = ["1-00000000000000aa", "2-00000000000000bb"];
 const TURN = { timeline: 1, index: 1 };
 
-type Handler = (node: number, type: string) => Response | Promise<Response>;
+type Handler = (node: number, type: string, request: { epoch_ends?: string[] }) => Response | Promise<Response>;
 
 function formatTurnId(index: number): string {
   return `${index}-0000000000000000`;
@@ -33,16 +34,17 @@ function createFollower(handleRead: Handler, deadNode?: number, pendingTurnCount
       return createReply(NODES.map((id) => ({ member: { id }, state: id === deadNode ? "dead" : "active" })));
     }
     if (directory) return createReply(directory.find_vat_without_majority.nodes.length < 2 ? 1 : null);
-    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, ...getState() };
+    const state = { leader: 2, turnCount: 1, isPrepared: false, isDeposed: false, lastTurn: "", ...getState() };
     const isLeader = node === state.leader;
     if (isLeader && state.isDeposed && (record.verify_positions || record.find_ends?.is_confirmed)) return createRefusal("timeline_unavailable");
     if (record.verify_positions) return createReply([{ valid: formatTurnId(record.verify_positions.checks[0].index) }]);
+    if (record.list_epochs) return createReply(isLeader ? EPOCH_ENDS : null);
     if (record.find_ends) {
       const progress = { pending_turn_count: pendingTurnCount, prepared_range: state.isPrepared ? [7, 7] : null };
-      const ends = isLeader ? [{ timeline: 1, leader: node, term: 1, last_turn: formatTurnId(state.turnCount), ...progress }] : [];
+      const ends = isLeader ? [{ timeline: 1, leader: node, term: 1, last_turn: state.lastTurn || formatTurnId(state.turnCount), ...progress }] : [];
       return createReply({ cluster_id: "mock", node, map_version: 1, timeline_count: 2, ends });
     }
-    return handleRead(node, Object.keys(record)[0]!);
+    return handleRead(node, Object.keys(record)[0]!, record.read ?? record.read_archive);
   };
   const getConnection = (node: number) => ({
     node,
@@ -117,4 +119,13 @@ test("a cursor of release 0.3.0 gets epochs, and loses its witnesses", async () 
   const [handleRead, getState] = [() => createReply({ turns: [{ ...TURN, index: 2 }] }), () => ({ turnCount: 2 })];
   const { value } = await createFollower(handleRead, undefined, 0, getState, cursor).readBatches(0, undefined).next();
   assert.deepEqual(value?.cursor, { cluster_id: "mock", positions: { 1: 2 }, epochs: { 1: formatTurnId(2) } });
+});
+
+test("each source gets the leader's epochs, by which it omits discarded turns", async () => {
+  const handleRead: Handler = (_, type, request) => {
+    assert.deepEqual(request.epoch_ends, EPOCH_ENDS);
+    return createReply({ turns: type === "read" ? [] : [TURN], resumes_after: null, has_archive: true });
+  };
+  const follower = createFollower(handleRead, undefined, 0, () => ({ lastTurn: EPOCH_ENDS[1] }));
+  assert.deepEqual((await follower.readBatches(10_000, undefined).next()).value?.turns, [TURN]);
 });

@@ -5,7 +5,10 @@ use std::{io::ErrorKind, sync::Arc};
 use anyhow::{Context, Result};
 use object_store::ObjectStore;
 use tokio::runtime::Runtime;
-use vatline_model::{TimelineId, admin::record::PageRequest};
+use vatline_model::{
+    TimelineId, TurnView,
+    admin::record::{PageRequest, TurnId},
+};
 use vatline_replication::HistoryRun;
 
 use super::{
@@ -21,8 +24,9 @@ impl Archiver {
         &self.shared.options.location
     }
 
-    /// Returns the first spooled run of `timeline` that has the turn `turn_index` or a later one.
-    pub fn find_spooled_run(&self, timeline: TimelineId, turn_index: u64) -> Result<Option<HistoryRun>> {
+    /// Returns the first spooled run that has the first turn of `request` or a later one.
+    pub fn find_spooled_run(&self, request: &PageRequest) -> Result<Option<HistoryRun>> {
+        let (timeline, turn_index) = (request.timeline, request.from_index);
         for (path, byte_count) in self.shared.spool.list_files()? {
             let blocks = match list_blocks(&path, byte_count) {
                 Err(error) if find_system_error(&error).is_some_and(|cause| cause.kind() != ErrorKind::NotFound) => {
@@ -31,16 +35,26 @@ impl Archiver {
                 // A missing file has been uploaded, and the upload thread reports a damaged one.
                 result => result.unwrap_or_default(),
             };
-            let block = blocks.into_iter().find(|block| {
+            let blocks = blocks.into_iter().filter(|block| {
                 let record = block.record;
                 record.timeline == timeline && record.turn_count > 0 && record.extent.last_turn_index >= turn_index
             });
-            if let Some(block) = block {
-                return split_run(&mut &block.read()?[..]).map(Some);
+            for block in blocks {
+                let run = split_run(&mut &block.read()?[..])?;
+                if !is_discarded(&run, request, turn_index) {
+                    return Ok(Some(run));
+                }
             }
         }
         Ok(None)
     }
+}
+
+/// Returns true if `request` does not allow the first turn of `run` at or after `turn_index`.
+fn is_discarded(run: &HistoryRun, request: &PageRequest, turn_index: u64) -> bool {
+    let index = turn_index.max(run.get_start().turn_count + 1);
+    let batch = run.turn_batches().find(|batch| batch.end.turn_count >= index);
+    batch.is_some_and(|batch| !request.allows_turn(TurnId { index, epoch: TurnView::decode_epoch(batch.turns) }))
 }
 
 pub struct ArchivedRuns {
@@ -97,11 +111,20 @@ impl ArchiveLookup {
 
     fn find_listed_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
         let (mut from_index, mut last_entry_index) = (request.from_index, 0);
-        for &name @ ObjectName { extent, earliest, latest } in &self.names {
+        for position in 0..self.names.len() {
+            let name @ ObjectName { extent, earliest, latest } = self.names[position];
             if extent.last_turn_index >= from_index {
                 // Only the object itself tells whether missing entries before it had turns.
                 if request.filter.overlaps_period(earliest, latest) || extent.first_entry_index > last_entry_index + 1 {
-                    return Ok(ArchivedRuns { from_index, runs: self.read_runs(name)? });
+                    let mut runs = self.read_runs(name)?;
+                    let has_turn = |run: &HistoryRun| {
+                        run.count_turns() > 0 && run.get_start().turn_count + run.count_turns() >= from_index
+                    };
+                    match runs.iter().position(|run| has_turn(run) && !is_discarded(run, request, from_index)) {
+                        Some(first) => return Ok(ArchivedRuns { from_index, runs: runs.split_off(first) }),
+                        None if runs.iter().any(has_turn) => continue,
+                        None => return Ok(ArchivedRuns { from_index, runs }),
+                    }
                 }
                 from_index = extent.last_turn_index + 1;
             }

@@ -112,7 +112,8 @@ fn check_transient_read_error(is_in_index: bool) {
     let offset = if is_in_index { 0 } else { path.metadata().unwrap().len() - 1 };
     UNREADABLE_BYTES.lock().push((path.clone(), offset));
     let archiver = upload_once(directory.path(), CLUSTER_ID);
-    let lookup = archiver.find_spooled_run(TimelineId(1), 1);
+    let lookup =
+        archiver.find_spooled_run(&PageRequest { timeline: TimelineId(1), from_index: 1, ..PageRequest::default() });
     UNREADABLE_BYTES.lock().retain(|(other, _)| *other != path);
     upload_once(directory.path(), CLUSTER_ID);
     assert!(directory.path().join("archive/1").exists(), "the turn is not in the archive");
@@ -180,7 +181,12 @@ fn only_the_spool_files_of_the_own_cluster_are_uploaded() {
     let foreign_path = spool_turn(path, "other", 2);
     spool_turn(path, CLUSTER_ID, 3);
     let list_uploads = || [1, 2, 3].map(|timeline| path.join(format!("archive/{timeline}")).exists());
-    assert!(upload_once(path, CLUSTER_ID).find_spooled_run(TimelineId(2), 1).unwrap().is_none());
+    assert!(
+        upload_once(path, CLUSTER_ID)
+            .find_spooled_run(&PageRequest { timeline: TimelineId(2), from_index: 1, ..PageRequest::default() })
+            .unwrap()
+            .is_none()
+    );
     assert_eq!(list_uploads(), [false, false, true]);
 
     claim_unlabeled_files(path, CLUSTER_ID).unwrap();

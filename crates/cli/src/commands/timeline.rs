@@ -166,7 +166,13 @@ impl PageReader {
                 Err(error) => (self.client.list_replica_nodes(timeline).await?[0], Some(error)),
             },
         };
-        let found = self.client.read_record_page(node, &request).await?;
+        let has_leader = self.end_leader.is_some() || (self.is_following && leader_error.is_none());
+        let epoch_ends = if has_leader {
+            Some(self.client.find_epoch_ends(timeline, from_index, self.end_leader).await?)
+        } else {
+            None
+        };
+        let found = self.client.read_record_page(node, &PageRequest { epoch_ends, ..request }).await?;
         let is_at_end = found.page.next_index <= from_index && found.page.resumes_after.is_none();
         // A replica without new turns may be cut off, so the leader is looked up again.
         self.node = (!found.page.turns.is_empty()).then_some(found.node);

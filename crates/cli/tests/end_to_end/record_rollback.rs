@@ -159,6 +159,39 @@ fn a_node_that_has_missed_a_rollback_serves_no_discarded_turn() {
     follow_to_deposit(&cluster, cursor, 2);
 }
 
+#[test]
+fn an_archive_that_has_outlived_a_rollback_serves_no_discarded_turn() {
+    let cluster = TestCluster::start(1);
+    let location = cluster.temporary_directory.path().join("archive");
+    fs::create_dir(&location).unwrap();
+    let settings =
+        format!("record.max_bytes = 0\nstorage.checkpoint_interval = '100ms'\narchive.location = {location:?}");
+    cluster.restart_with_setting(1, &settings);
+    cluster.run(&["archive", "init"]);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    let cursor = find_end(&cluster);
+    let expire_turns = || cluster.restart_until(|| cluster.run(&["timeline", "turns", &timeline]).is_empty());
+    copy_directories(&cluster, &[1], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1", "--id", "discarded"]);
+    expire_turns();
+    assert!(cluster.run(&["timeline", "turns", &timeline, "--from", "1"]).contains("discarded"));
+    roll_back_cluster(&cluster, 1);
+    cluster.run(&["call", &account, "deposit", "2", "--id", "replacement"]);
+    expire_turns();
+    follow_to_deposit(&cluster, cursor.clone(), 2);
+
+    // Only the spool has the replacement, since the archive has another turn at its index.
+    cluster.run(&["cluster", "stop"]);
+    fs::remove_dir_all(cluster.path.join("nodes/1/data/archive-spool")).unwrap();
+    cluster.run(&["cluster", "start"]);
+    let (status, reply) = read_record(&cluster, json!({"cursor": cursor}));
+    assert_eq!(status, 410, "{reply}");
+    let history = String::from_utf8(cluster.try_run(&["record", &account]).stdout).unwrap();
+    assert!(history.contains("balance = 70") && !history.contains("discarded"), "{history}");
+}
+
 fn replace_disk(cluster: &TestCluster, node: u32) {
     let is_replicated = || cluster.run_json(&["status"])["under_replicated_timelines"] == json!([]);
     wait_until(is_replicated);

@@ -7,13 +7,13 @@ use std::{
 };
 
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState},
-        record::{LeaderEnd, LeaderEnds, RecordRequest},
+        record::{EpochEnds, LeaderEnd, LeaderEnds, RecordRequest},
     },
 };
 
@@ -93,6 +93,44 @@ impl Client {
         }
         let found = self.find_record_end(Some(&[timeline]), RETRY_TIME).await?;
         found.ends.get(&timeline).map(TimelineEnd::from).ok_or_else(|| describe_missing_leader(timeline))
+    }
+
+    /// Returns the epochs of the turns that `timeline` has committed from `from_index` on. It asks `likely_leader` first,
+    /// and waits for an election.
+    pub async fn find_epoch_ends(
+        &self,
+        timeline: TimelineId,
+        from_index: u64,
+        mut likely_leader: Option<NodeId>,
+    ) -> Result<EpochEnds, Error> {
+        if timeline == TimelineId::DIRECTORY {
+            return Ok(EpochEnds::default());
+        }
+        let ask_leaders = async {
+            loop {
+                let leader = match likely_leader.take() {
+                    Some(leader) => Ok(leader),
+                    None => self.find_confirmed_leader(timeline).await,
+                };
+                match async { self.list_epoch_ends(leader?, timeline, from_index).await }.await {
+                    Err(error) if error.is_retryable() => sleep(POLL_INTERVAL).await,
+                    result => return result,
+                }
+            }
+        };
+        timeout(NODE_TIMEOUT, ask_leaders).await.unwrap_or_else(|_| Err(describe_missing_leader(timeline)))
+    }
+
+    pub(super) async fn list_epoch_ends(
+        &self,
+        leader: NodeId,
+        timeline: TimelineId,
+        from_index: u64,
+    ) -> Result<EpochEnds, Error> {
+        let request = AdminRequest::Record(RecordRequest::ListEpochs { timeline, from_index });
+        let ends: Option<_> =
+            self.with_timeout(RETRY_TIME).send_admin_request(Destination::Node(leader), &request).await?;
+        ends.ok_or_else(|| describe_missing_leader(timeline))
     }
 
     /// Returns ends that cover every transaction of `timelines`, or else of any vat, that was acknowledged before. It takes a

@@ -15,7 +15,7 @@ use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
-        record::{LeaderEnd, PageRequest, PositionCheck, RecordRequest, RecordedTurn, TurnId, Verification},
+        record::{EpochEnds, LeaderEnd, PageRequest, PositionCheck, RecordRequest, RecordedTurn, TurnId, Verification},
     },
 };
 
@@ -218,7 +218,18 @@ impl RecordFollower {
             return Ok(UnverifiedPage { backlog, turns: Vec::new(), byte_count: 0 });
         }
         let (timeline, from_index) = (backlog.end.timeline, self.cursor.get_position(backlog.end.timeline) + 1);
-        let request = PageRequest { timeline, from_index, limit, includes_archive: true, ..PageRequest::default() };
+        let (verified_turn, LeaderEnd { leader, last_turn, .. }) =
+            (self.cursor.get_verified_turn(timeline), backlog.end);
+        let epoch_ends = Some(if verified_turn.index < from_index && verified_turn.epoch == last_turn.epoch {
+            EpochEnds(vec![last_turn])
+        } else {
+            self.client
+                .list_epoch_ends(leader, timeline, from_index)
+                .await
+                .map_err(|_| describe_missing_leader(timeline))?
+        });
+        let request =
+            PageRequest { timeline, from_index, limit, includes_archive: true, epoch_ends, ..PageRequest::default() };
         let FoundPage { node, page, outage } = self.client.read_record_page(backlog.source_node, &request).await?;
         if !page.turns.is_empty() {
             let backlog = Backlog { source_node: node, ..backlog };

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    sync::Mutex,
     time::Duration,
 };
 
@@ -19,7 +20,7 @@ use vatline_model::{
 
 use super::{
     FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error,
-    end::{RETRY_TIME, TimelineEnd, describe_unknown_end},
+    end::{RETRY_TIME, TimelineEnd, describe_missing_leader, describe_unknown_end},
 };
 use crate::{Client, Destination, Error};
 
@@ -38,9 +39,13 @@ pub struct TimelineScan {
     end: Option<TimelineEnd>,
     /// If false, the scan ends at `known_turn_count`.
     confirms_end: bool,
+    /// If false, the scan does not ask the leader for epochs, and can return turns that a rollback has discarded.
+    verifies_turns: bool,
+    /// Why `verifies_turns` has become false. The scan ends with this error.
+    verification_error: Option<Error>,
     /// The turns so far that no reachable source has, and that the filter might have selected.
     pub gaps: Vec<RangeInclusive<u64>>,
-    /// Set if a node that does not answer may have turns of `gaps`.
+    /// Set if a node that does not answer may have turns of `gaps`, or if no leader has verified the turns.
     pub outage: Option<Error>,
 }
 
@@ -81,7 +86,17 @@ impl TimelineScan {
                 self.node = Some(self.end.insert(self.client.find_timeline_end(timeline).await?).leader);
             }
             if self.end.is_some_and(|end| from_index > end.last_index) {
-                return Ok(Vec::new());
+                return self.verification_error.take().map_or(Ok(Vec::new()), Err);
+            }
+            if self.verifies_turns && (self.request.epoch_ends.is_none() || self.request.is_beyond_epochs(from_index)) {
+                match self.client.find_epoch_ends(timeline, from_index, self.end.map(|end| end.leader)).await {
+                    Ok(ends) => self.request.epoch_ends = Some(ends),
+                    Err(error) => {
+                        (self.request.epoch_ends, self.verifies_turns) = (None, false);
+                        self.verification_error = Some(error);
+                        self.outage.get_or_insert_with(|| describe_missing_leader(timeline));
+                    }
+                }
             }
             let asked_node = match self.node {
                 Some(node) => node,
@@ -165,6 +180,8 @@ impl Client {
             known_turn_count: None,
             end: None,
             confirms_end: true,
+            verifies_turns: true,
+            verification_error: None,
             gaps: Vec::new(),
             outage: None,
         }
@@ -277,7 +294,8 @@ impl Client {
         Ok(search)
     }
 
-    /// Reads the turn that `node` has reported at `position`. Returns `None` if `filter` does not select it.
+    /// Reads the turn that `node` has reported at `position`. Returns `None` if `filter` does not select it, or if a
+    /// rollback has discarded it.
     async fn read_match(
         &self,
         node: NodeId,
@@ -290,8 +308,12 @@ impl Client {
             limit: 1,
             filter: filter.clone(),
             includes_archive: true,
+            epoch_ends: self.find_epoch_ends(timeline, index, None).await.ok(),
             ..PageRequest::default()
         };
+        if request.is_beyond_epochs(index) {
+            return Ok(None);
+        }
         let mut page = self.read_record_page(node, &request).await?.page;
         if page.next_index <= index {
             return Err(describe_unreadable_turn(position));
@@ -301,26 +323,31 @@ impl Client {
 
     /// Returns the whole transaction of each turn: the turn of its root, with the changes of all participants.
     pub async fn complete_transactions(&self, turns: Vec<RecordedTurn>) -> Vec<RecordedTurn> {
+        let leaderless_timelines = Mutex::default();
         stream::iter(turns)
-            .map(|turn| self.complete_transaction(turn))
+            .map(|turn| self.complete_transaction(turn, &leaderless_timelines))
             .buffered(MAX_CONCURRENT_TIMELINES)
             .collect()
             .await
     }
 
-    async fn complete_transaction(&self, known: RecordedTurn) -> RecordedTurn {
+    async fn complete_transaction(
+        &self,
+        known: RecordedTurn,
+        leaderless_timelines: &Mutex<BTreeSet<TimelineId>>,
+    ) -> RecordedTurn {
         // Release 0.1.0 wrote no tag that links a participant's turn to that of its root.
         if known.timeline != known.root && known.transaction.ends_with(&format!("-{}-{}", known.timeline, known.index))
         {
             return known;
         }
-        let Some(mut transaction) = self.find_turn(known.root, &known).await else {
+        let Some(mut transaction) = self.find_turn(known.root, &known, leaderless_timelines).await else {
             return RecordedTurn { missing_timelines: vec![known.root], ..known };
         };
         let (mut others, known) = (transaction.participants.clone(), &known);
         others.retain(|timeline| *timeline != known.root);
-        let turns =
-            stream::iter(others).map(|timeline| async move { (timeline, self.find_turn(timeline, known).await) });
+        let turns = stream::iter(others)
+            .map(|timeline| async move { (timeline, self.find_turn(timeline, known, leaderless_timelines).await) });
         for (timeline, turn) in turns.buffered(MAX_CONCURRENT_TIMELINES).collect::<Vec<_>>().await {
             match turn {
                 Some(turn) => {
@@ -333,14 +360,24 @@ impl Client {
         transaction
     }
 
-    /// Returns the turn in `timeline` of the transaction of `known`.
-    async fn find_turn(&self, timeline: TimelineId, known: &RecordedTurn) -> Option<RecordedTurn> {
+    /// Returns the turn in `timeline` of the transaction of `known`. It waits for no leader of `leaderless_timelines`, and adds to them.
+    async fn find_turn(
+        &self,
+        timeline: TimelineId,
+        known: &RecordedTurn,
+        leaderless_timelines: &Mutex<BTreeSet<TimelineId>>,
+    ) -> Option<RecordedTurn> {
         if timeline == known.timeline {
             return Some(known.clone());
         }
         let (time, transaction) = (Some(known.timestamp), Some(known.transaction.clone()));
         let filter = TurnFilter { since: time, until: time, transaction, ..TurnFilter::default() };
-        self.scan_timeline(timeline, 1, filter).read_turns(1).await.ok()?.pop()
+        let lock_timelines = || leaderless_timelines.lock().expect("no holder of the lock panics");
+        let verifies_turns = !lock_timelines().contains(&timeline);
+        let mut scan = TimelineScan { verifies_turns, ..self.scan_timeline(timeline, 1, filter) };
+        let turns = scan.read_turns(1).await;
+        lock_timelines().extend((!scan.verifies_turns).then_some(timeline));
+        turns.ok()?.pop()
     }
 
     async fn search_node(&self, node: NodeId, id: &str) -> Result<CallSearch, Error> {
@@ -366,6 +403,7 @@ impl Client {
             node: end.map(|end| end.leader),
             end,
             confirms_end: false,
+            verifies_turns: end.is_some(),
             ..self.scan_timeline(id, 1, filter.clone())
         };
         Ok(match (ends, timeline) {

@@ -22,6 +22,8 @@ pub enum RecordRequest {
     },
     /// Answered with a [`Verification`] for each check, when a majority has confirmed each leadership.
     VerifyPositions { checks: Vec<PositionCheck> },
+    /// Answered with [`EpochEnds`] when a majority has confirmed the leadership, or with `null` if the node does not lead.
+    ListEpochs { timeline: TimelineId, from_index: u64 },
     /// Answered with a [`RecordPage`] from the node's memory and disk.
     Read(PageRequest),
     /// Answered with a [`RecordPage`] from the archive.
@@ -95,7 +97,27 @@ pub struct PageRequest {
     /// The [`TurnPart::next`] of the previous part of the turn `from_index`. It is required, because a client that
     /// knows nothing of parts would skip that turn.
     pub part_start: TextPosition,
+    /// The page has only these turns. Without them, it can have turns that a rollback has discarded.
+    #[serde(default)]
+    pub epoch_ends: Option<EpochEnds>,
 }
+
+impl PageRequest {
+    pub fn allows_turn(&self, turn: TurnId) -> bool {
+        self.epoch_ends.as_ref().is_none_or(|EpochEnds(ends)| {
+            ends.get(ends.partition_point(|end| end.index < turn.index)).is_some_and(|end| end.epoch == turn.epoch)
+        })
+    }
+
+    /// Returns true if `epoch_ends` end before the turn `index`.
+    pub fn is_beyond_epochs(&self, index: u64) -> bool {
+        self.epoch_ends.as_ref().is_some_and(|EpochEnds(ends)| ends.last().is_none_or(|end| end.index < index))
+    }
+}
+
+/// The committed turns of a timeline from some index on, as the last turn of each epoch in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EpochEnds(pub Vec<TurnId>);
 
 /// Selects the turns that meet every condition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

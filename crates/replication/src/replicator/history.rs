@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 
 use vatline_model::{
     Key, TimelineId, Timestamp,
-    admin::record::{LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
+    admin::record::{EpochEnds, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
 use super::Replicator;
@@ -130,6 +130,12 @@ impl Replicator {
                 Some(_) => Verification::Unknown,
             }
         })
+    }
+
+    /// Returns `None` unless the node leads `timeline`. The result holds only once a majority has confirmed that.
+    pub fn list_epoch_ends(&mut self, timeline: TimelineId, from_index: u64) -> Option<EpochEnds> {
+        let last_index = self.find_leader_end(timeline)?.last_turn.index;
+        Some(self.with_leader(timeline, |leader, context| leader.list_epoch_ends(context, from_index, last_index)))
     }
 
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.

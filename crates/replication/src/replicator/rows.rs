@@ -125,8 +125,10 @@ impl Timelines for Replicator {
     fn record_turn(&mut self, timeline: TimelineId, record: TurnRecord) {
         let epoch_start = self.with_leader(timeline, |leader, context| {
             leader.last_turn_index += 1;
-            leader.open_batch(&mut context.spare_batches).push_turn(&record);
-            leader.start_turn_epoch(context)
+            let epoch_start = leader.start_turn_epoch(context);
+            let epoch = leader.latest_epoch_start.map(|start| start.epoch);
+            leader.open_batch(&mut context.spare_batches).push_turn(&record, epoch);
+            epoch_start
         });
         if let Some((key, row)) = epoch_start {
             self.write_row(timeline, key, row);

@@ -104,7 +104,10 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
                     | DirectoryRequest::DescribeDeploy
             )
             | AdminRequest::Record(
-                RecordRequest::ListTimelines | RecordRequest::FindEnds { .. } | RecordRequest::VerifyPositions { .. }
+                RecordRequest::ListTimelines
+                    | RecordRequest::FindEnds { .. }
+                    | RecordRequest::VerifyPositions { .. }
+                    | RecordRequest::ListEpochs { .. }
             )
             | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
             | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)
