@@ -202,8 +202,8 @@ impl Node {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
             }
-            Ok(AuthorizedRequest::AcceptRollback { absent_nodes }) => {
-                let result = self.replicator.accept_rollback(&absent_nodes);
+            Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, absent_nodes }) => {
+                let result = self.replicator.accept_rollback(rollback_time_ms, &absent_nodes);
                 result.map_or_else(ResponseBody::Refused, |()| ResponseBody::Admin("null".into()))
             }
             Ok(AuthorizedRequest::Backup(request)) => match self.handle_backup_request(now, request) {

@@ -95,6 +95,7 @@ fn build_messages() -> Vec<NodeMessage> {
     let heartbeat = Heartbeat {
         boot: BOOT,
         accepted_incarnations: vec![Incarnation(3)],
+        rollback_time_ms: 6,
         number: 1,
         challenge: 2,
         echo: 3,

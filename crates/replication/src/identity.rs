@@ -40,8 +40,14 @@ pub(crate) struct Witness {
 
 impl Witness {
     /// Makes the witness refute every disk with its incarnation, because an accepted rollback has superseded them.
-    pub fn revoke(&mut self) {
-        self.record_count = u64::MAX;
+    /// It then needs no boot id, and has `rollback_time_ms` in that field.
+    pub fn revoke(&mut self, rollback_time_ms: u64) {
+        (self.record_count, self.boot.id) = (u64::MAX, rollback_time_ms);
+    }
+
+    /// Returns true if a later rollback than that at `rollback_time_ms` has revoked the witness.
+    pub fn is_revoked_after(&self, rollback_time_ms: u64) -> bool {
+        self.is_revoked() && self.boot.id > rollback_time_ms
     }
 
     pub fn is_revoked(&self) -> bool {

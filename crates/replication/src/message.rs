@@ -332,6 +332,8 @@ pub(crate) struct Heartbeat {
     pub boot: Boot,
     /// The earlier incarnations whose replicas the sender hosts too, because the operator has accepted a rollback.
     pub accepted_incarnations: Vec<Incarnation>,
+    /// The time of the latest accepted rollback that the sender's disk is known to follow, or 0.
+    pub rollback_time_ms: u64,
     /// Orders the heartbeats of one boot.
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.

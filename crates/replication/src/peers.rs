@@ -70,7 +70,7 @@ impl Peer {
             let witnesses = self.stored.witnesses.iter_mut();
             witnesses
                 .filter(|witness| heartbeat.accepted_incarnations.contains(&witness.boot.incarnation))
-                .for_each(Witness::revoke);
+                .for_each(|witness| witness.revoke(heartbeat.rollback_time_ms));
             self.needs_record = true;
         }
         self.heartbeat_number = heartbeat.number;
@@ -86,8 +86,8 @@ impl Peer {
     }
 
     /// Ignores the peer until it has answered a heartbeat that makes its disk stale.
-    pub fn revoke_disk(&mut self, rng: &mut SmallRng) {
-        self.stored.witnesses.iter_mut().for_each(Witness::revoke);
+    pub fn revoke_disk(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
+        self.stored.witnesses.iter_mut().for_each(|witness| witness.revoke(rollback_time_ms));
         (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
     }
 

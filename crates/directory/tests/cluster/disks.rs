@@ -48,9 +48,11 @@ fn return_disks(cluster: &mut Cluster, nodes: &[NodeId], disks: Vec<DiskImage>) 
 
 fn accept_rollback(cluster: &mut Cluster, absent_nodes: &[NodeId]) {
     cluster.run_for(5 * SECOND);
+    let time_ms = cluster.now().wall.as_millis() as u64;
     for node in cluster.get_running_nodes() {
-        cluster
-            .wait_until(SECOND, |cluster| cluster.get_process(node).replicator.accept_rollback(absent_nodes).is_ok());
+        cluster.wait_until(SECOND, |cluster| {
+            cluster.get_process(node).replicator.accept_rollback(time_ms, absent_nodes).is_ok()
+        });
     }
     cluster.run_for(5 * SECOND);
 }

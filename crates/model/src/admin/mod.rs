@@ -27,6 +27,8 @@ pub enum AdminRequest {
     /// commits that are thereby abandoned, so they become stale when they return. Send it to every other node, trusted or
     /// not. Answered with `null`.
     AcceptRollback {
+        /// The time of the command, which is the same for all nodes. It orders the rollbacks of a cluster.
+        rollback_time_ms: u64,
         absent_nodes: Vec<crate::NodeId>,
     },
     Transaction(transaction::TransactionRequest),

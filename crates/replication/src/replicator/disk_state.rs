@@ -23,6 +23,7 @@ use super::Replicator;
 use crate::{
     GroupMember, Incarnation,
     identity::{BootHistory, Witness},
+    message::Heartbeat,
     record::Record,
     replica::Replica,
 };
@@ -37,6 +38,8 @@ pub(super) struct StoredDiskState {
     removed_serials: BTreeMap<TimelineId, u32>,
     /// The boots before a local check distrusted the disk, until a peer's witness refutes them.
     former_history: Option<BootHistory>,
+    /// No hosted replica has a history that the rollback at this time, or an earlier one, has abandoned.
+    pub rollback_time_ms: u64,
     #[serde(skip)]
     has_unreported_revocation: bool,
 }
@@ -122,7 +125,10 @@ impl Replicator {
     /// Takes what `peer` has witnessed of this node.
     pub(super) fn check_witnesses(&mut self, peer: NodeId, witnesses: &[Witness]) {
         let find_refutation = |history: &BootHistory| witnesses.iter().find(|witness| history.is_refuted_by(witness));
-        if let Some(witness) = witnesses.iter().find(|witness| self.is_refuted_by(witness)) {
+        // A peer that was rolled back itself may have forgotten this incarnation, and so revokes an earlier one.
+        let is_missed = |witness: &&Witness| witness.is_revoked_after(self.disk.rollback_time_ms);
+        let revocation = witnesses.iter().find(is_missed).filter(|_| !self.replicas.is_empty());
+        if let Some(witness) = revocation.or_else(|| witnesses.iter().find(|witness| self.is_refuted_by(witness))) {
             let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
             self.disk.has_unreported_revocation |= witness.is_revoked();
             if witness.is_revoked() {
@@ -144,6 +150,17 @@ impl Replicator {
             return self.detect_return(witnesses);
         }
         self.end_consultation();
+    }
+
+    /// A disk without hosted replicas gets all later ones from nodes that follow the latest rollback.
+    pub(super) fn adopt_rollback(&mut self, heartbeat: &Heartbeat) {
+        let own_time_ms = self.disk.rollback_time_ms;
+        if heartbeat.rollback_time_ms > own_time_ms && self.replicas.is_empty() {
+            let is_missed = heartbeat.witnesses.iter().any(|witness| witness.is_revoked_after(own_time_ms));
+            self.disk.has_unreported_revocation |= is_missed && !self.refuted_replicas.is_empty();
+            self.disk.rollback_time_ms = heartbeat.rollback_time_ms;
+            self.set_disk_state(self.disk.state);
+        }
     }
 
     /// Starts a new incarnation, and withholds every replica.
@@ -196,7 +213,7 @@ impl Replicator {
     }
 
     /// See [`vatline_model::admin::AdminRequest::AcceptRollback`].
-    pub fn accept_rollback(&mut self, absent_nodes: &[NodeId]) -> Result<(), Failure> {
+    pub fn accept_rollback(&mut self, rollback_time_ms: u64, absent_nodes: &[NodeId]) -> Result<(), Failure> {
         let timelines = self.list_withheld_timelines();
         self.liveness.consultation.required_nodes.retain(|node| !absent_nodes.contains(node));
         // The running checkpoint can have rows of the withheld replicas.
@@ -204,13 +221,16 @@ impl Replicator {
             let message = format!("node={} is starting or writing a checkpoint", self.context.config.node);
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
+        self.disk.rollback_time_ms = self.disk.rollback_time_ms.max(rollback_time_ms);
         for &node in absent_nodes {
             if let Some(peer) = self.context.peers.get_mut(node) {
-                peer.revoke_disk(&mut self.context.rng);
+                peer.revoke_disk(self.disk.rollback_time_ms, &mut self.context.rng);
             }
         }
+        self.set_disk_state(self.disk.state);
         self.log_peers();
         if self.disk.state == DiskState::Trusted {
+            self.boot_sequence = self.node_value_sequence;
             return Ok(());
         }
         tracing::warn!(replica_count = timelines.len(), ?absent_nodes, "the operator has accepted a rollback");

@@ -59,6 +59,7 @@ impl Replicator {
         let heartbeat = Heartbeat {
             boot: self.boot_history.get_current_boot(),
             accepted_incarnations: self.disk.accepted_incarnations().to_vec(),
+            rollback_time_ms: self.disk.rollback_time_ms,
             number: self.liveness.heartbeat_count,
             challenge: peer.challenge,
             echo: echo.unwrap_or(peer.echo),
@@ -88,6 +89,7 @@ impl Replicator {
 
     pub(super) fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: &Heartbeat) {
         self.check_witnesses(sender, &heartbeat.witnesses);
+        self.adopt_rollback(heartbeat);
         let context = &mut self.context;
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
         let peer = context.peers.get_or_insert(sender, &mut context.rng);

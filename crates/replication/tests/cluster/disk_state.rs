@@ -148,6 +148,48 @@ fn original_of_an_accepted_copy_is_stale() {
     verify_after_power_loss(cluster);
 }
 
+fn replace_disk(cluster: &mut Cluster, node: NodeId, seed: u64) {
+    cluster.kill_node(node);
+    cluster.get_machine(node).disk = Disk::new(seed);
+    cluster.heal_faults();
+    commit_steps(cluster);
+    cluster.wait_until_settled(ms(5_000));
+}
+
+#[test]
+fn abandoned_disk_is_stale_although_the_accepted_copies_have_never_met_it() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    // The second disk has followed the first rollback, and misses only the second.
+    for seed in [9, 10] {
+        replace_disk(&mut cluster, NODE_3, seed);
+        cluster.kill_node(NODE_3);
+        copies.iter().for_each(|(node, disk)| install_copy(&mut cluster, *node, Some(disk.duplicate())));
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+        accept_rollback_to(&mut cluster, step_count);
+        cluster.start_node(NODE_3);
+        let expected = DiskState::Stale(StaleReason::MissedRollback);
+        cluster.run_until(ms(100), |cluster| cluster.get_replicator(NODE_3).get_disk_state() == expected);
+        cluster.wait_until_settled(ms(5_000));
+    }
+    verify_after_power_loss(cluster);
+}
+
+/// An open bug: the latest membership names no replica that a running node has, except that of node 3.
+#[test]
+#[should_panic(expected = "no leader after the acceptance")]
+fn accepted_copies_of_replaced_replicas_follow_the_latest_replica() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    [(NODE_1, 9), (NODE_2, 10)].into_iter().for_each(|(node, seed)| replace_disk(&mut cluster, node, seed));
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    cluster.heal_faults();
+    cluster.accept_rollback();
+    cluster.run_for(ms(10_000));
+    assert!(cluster.find_leader(TIMELINE).is_some(), "no leader after the acceptance");
+}
+
 #[test]
 fn accepted_copy_replaces_an_empty_disk_however_often_it_was_copied() {
     let mut cluster = start_idle_cluster(3, 1, |_| {});

@@ -250,11 +250,19 @@ impl Cluster {
     /// Does what `vatline node accept-rollback` does, without the nodes that are down.
     pub fn accept_rollback(&mut self) {
         let (nodes, absent_nodes): (Vec<_>, Vec<_>) = self.machines.keys().partition(|&&node| self.is_running(node));
-        nodes.into_iter().for_each(|node| self.accept_rollback_on(node, &absent_nodes));
+        let time = self.now;
+        nodes.into_iter().for_each(|node| self.send_acceptance(node, time, &absent_nodes));
     }
 
     pub fn accept_rollback_on(&mut self, node: NodeId, absent_nodes: &[NodeId]) {
-        self.run_until(ms(5_000), |cluster| cluster.get_replicator(node).accept_rollback(absent_nodes).is_ok());
+        self.send_acceptance(node, self.now, absent_nodes);
+    }
+
+    fn send_acceptance(&mut self, node: NodeId, time: Duration, absent_nodes: &[NodeId]) {
+        let time_ms = time.as_millis() as u64;
+        self.run_until(ms(5_000), |cluster| {
+            cluster.get_replicator(node).accept_rollback(time_ms, absent_nodes).is_ok()
+        });
     }
 
     pub fn cut_node(&mut self, node: NodeId) {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Context, ensure};
@@ -101,7 +101,8 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
 
 async fn send_acceptances(client: &Client, mut nodes: Vec<NodeId>, absent_nodes: &[NodeId]) -> anyhow::Result<()> {
     let deadline = Instant::now() + STEP_TIMEOUT;
-    let request = AdminRequest::AcceptRollback { absent_nodes: absent_nodes.to_vec() };
+    let rollback_time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let request = AdminRequest::AcceptRollback { rollback_time_ms, absent_nodes: absent_nodes.to_vec() };
     while !nodes.is_empty() {
         let requests = std::mem::take(&mut nodes).into_iter().map(|node| (node, request.clone()));
         for (node, reply) in client.send_admin_requests::<Value>(requests).await {
@@ -129,7 +130,9 @@ async fn wait_for_leaders(client: &Client, timelines: &BTreeSet<TimelineId>) -> 
         }
         ensure!(
             Instant::now() < deadline,
-            "the rollback is accepted, but {} timeline(s) still have no leader; see `vatline status`",
+            "the rollback is accepted, but {} timeline(s) still have no leader; see `vatline status`. If most replicas \
+             of one are on empty disks, or on copies from before their last catch-up, put the latest directories back, or run \
+             `vatline backup --salvage` and restore it",
             status.leaderless_timeline_count
         );
         tokio::time::sleep(POLL_INTERVAL).await;
