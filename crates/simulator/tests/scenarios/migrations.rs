@@ -10,6 +10,7 @@ use vatline_model::{
         deploy::{DeployMode, DeployOptions, MigrationState},
         directory::DirectoryRequest,
     },
+    client::ResponseBody,
     migration::MIGRATION_LEASE_DURATION,
 };
 use vatline_simulator::{
@@ -146,6 +147,36 @@ fn leader_change_during_dry_run_omits_no_object() -> TestResult {
         cluster.verify()?;
     }
     Ok(())
+}
+
+/// The deposed leader's rows have no item, so it needs no snapshot read that would reveal its successor.
+#[test]
+fn deposed_leader_does_not_report_its_vat_as_checked() -> TestResult {
+    let (mut cluster, nodes) = start_with_separate_shard([0, 0])?;
+    let shard = cluster.shards[1];
+    let leader = find_leader(&mut cluster, shard.timeline)?;
+    let followers: Vec<_> = nodes.into_iter().filter(|&node| node != leader).collect();
+    // No other vat may lose its majority with the followers.
+    let placement = cluster.simulation.clients.placement.clone();
+    for (vat, replicas) in (0..).map(TimelineId).zip(&placement) {
+        if vat != shard.timeline && followers.iter().all(|node| replicas.contains(node)) {
+            start_move(&mut cluster, vat, placement[0][..3].to_vec())?;
+        }
+    }
+    cluster.run_for(Duration::from_secs(2))?;
+    cluster.simulation.cluster.set_paused(leader, true);
+    cluster.simulation.cluster.report_disconnect_to_peers(leader);
+    let creation = cluster.submit_creation(Duration::ZERO, shard);
+    assert!(matches!(cluster.wait_for_task(creation)?, ResponseBody::Committed { .. }));
+
+    followers.iter().for_each(|&node| cluster.simulation.cluster.crash_node(node, Crash::PowerLoss));
+    cluster.run_for(Duration::from_millis(10))?;
+    cluster.simulation.cluster.discard_network_inputs(leader);
+    cluster.simulation.cluster.set_paused(leader, false);
+    let options = DeployOptions { progress_timeout_ms: 3000, ..Default::default() };
+    let failure = cluster.try_deploy(build_failing_code(0), options)?.unwrap_err();
+    assert!(failure.message.contains("unavailable"), "{failure}");
+    cluster.verify().map(drop)
 }
 
 /// A successor could have stored items. The leader's own rows have none, so no snapshot read confirms its leadership.
