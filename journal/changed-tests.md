@@ -343,3 +343,42 @@ On a saturated machine, `promises_hold_without_any_one_role_of_a_stream` failed 
 which killed nodes 5 and 7: `choose_hot_timeline` took the second hot timeline without checking its leader. It now repeats the search. No check, load or duration has changed.
 The `history11` tester, a model, read that change and judged it as strict. It judged two edits of 7b0c9da, which guard against a busy machine, slightly weaker:
 `only_counts_decide_after_label_timeout` has higher time limits than production, and `build_requests_with_one_witness` waits for a cursor with a digest.
+
+## From 0.3.0: backfills, conflict cycles, the disk state and epochs
+
+A reviewer, a model that had written none of the changes, read the changed and deleted tests from d97d768 to cb36814. It judged the deleted tests of the analyzer by their names, and ran the earlier form of doubtful ones.
+It found no wrong commit that had become acceptable beyond the new rules. Two edits of the replication tests hid outages.
+
+| Edit | What the earlier form showed | Fix |
+|---|---|---|
+| `old_disk_does_not_refute_a_node_*` flagged both old disks as copies | All three failed. Node 1 returns on an undetectable old disk and catches up, and then node 2 returns on one. No timeline had a majority, although only one replica was faulty at a time | The [lineages](bug-old-disk-refutes-healthy-node.md) are back, and a revoked witness refutes whatever its lineage. The tests run both kinds of disk. Requiring `accept-rollback` instead would contradict the fault model |
+| The harness gave a copy no founding permit and no coverage | Six tests failed. For vats the edit matches the directory. But new hosts can have unspent permits beside copied data. They founded the directory again, which replaced the withheld replicas with rowless ones, and `accept-rollback` did not end the outage | A disk with replicas of an earlier incarnation has spent its permit: `founding_permits_beside_copies_do_not_found_the_directory_again` |
+
+| Group | Verdict |
+|---|---|
+| `crates/faults` | Stricter: two new faults, and versions must be consecutive. No existing limit, load or seed changed |
+| `crates/commit/tests`, `.config/nextest.toml` | Unchanged |
+| Simulator | As strict; the costs of the small machine are unchanged. The mutation `failure-not-validated` no longer applied, and is updated. `deposed_leader_does_not_report_its_vat_as_checked` is back beside its replacement |
+| `known_issue_conflicting_calls_end_under_extreme_settings` | **Lost.** Its seed no longer reaches the bug, which is open and has no test |
+| Other tests of replication, storage and the directory | As strict about safety. A majority of copies needs `accept-rollback`, by design |
+| End-to-end tests and both clients | As strict, with the new commands in their setups. A rollback gets a refusal where it got 503. The mark of a turn that an earlier release truncated had lost its test: `record/tests/truncated_turns.rs`. The stop of `examples/outbound` at such a turn **remains untested** |
+| Deploy checks and upgrades | The tests of the analyzer went with it. Restored, because their subjects remain: random edits of hierarchies, timers and inferred types (`model/edits.rs`), a timer of formats 1 and 2 through the first deploy, a property that moves, and a collection that replaces an unchanged field. All pass |
+| Concurrent functions | The random test had lost its third level of forks, its mixed joins and its oracle outside the engine. `model/strand_trees.rs` has them again, and accepts any order of whole branches. Of 3,000 programs, 1,091 committed such a result, and the others had conflicts and aborted |
+
+These are weaker by design. Nothing verifies the conversion of a confirmed enum. A step that is added to an existing `migrate` without a higher version is accepted, and does not run.
+Races on local variables commit JavaScript's result, and so does a tried call that fails before its concurrent write.
+
+`deleted_field_returns_after_higher_version` expected 0 and gets 100. An object deletes `credit`, one deploy removes the declaration, and a later one restores it with an initializer.
+A removal now requires every object to delete the field, so afterwards no stored value tells a redeemed credit from another. The field is new, and `docs/deploy-checks.md` says so.
+`a_deleted_field_stays_deleted_while_its_class_declares_it` has the part of the promise that remains.
+
+| Deleted programs, on the new code | Result |
+|---|---|
+| 484 distinct bodies of `reordered_writes.rs`, without those of packages, migrations and limits | 36 abort. 448 commit, with the result and the messages of Node.js apart from one's random ids and one's error text. 19 of the aborts had committed, and each follows from the rule |
+| 26 scripts on concurrent functions | 13 pass. The calls of the other 13 gave 12 aborts, and 25 commits with the result of Node.js |
+| 61 scripts on deploys | 44 pass, 16 stop at a refusal that names its remedy, and one is the field above. Eight had only met the request for `migration resume`; with that command, each gets its expected value |
+| 20 scripts on disks, cursors, archives and restores | 4 pass, 4 show stated limits, and 2 pass after `accept-rollback`. The other 10 need witnesses or a new command, and have Rust tests |
+
+Eight mutations each removed one fix: the nonce of a revision, the random epoch, the salvage permit, the closed cluster, the archive's id, the distrust of a copy, the check of an initializer's inputs,
+and the link between ordered branches. The tests of the first seven failed. No test of a program noticed the last, so `abortCycleThroughCallOrderOfCallbacks` was added. Its first form aborted
+for another reason, and survived the mutation too. The seeded mutations of the simulator were only checked to apply.
