@@ -89,7 +89,7 @@ fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>
     let mut report = Report::default();
     let class_table = classes::ClassTable::collect(&graph, &mut report);
     let root_class = class_table.find_root_class(&graph, &mut report);
-    compiled_classes::check_classes(&graph, &class_table, &mut report);
+    compiled_classes::check_classes(&graph, sources, &class_table, &mut report);
     let has_library_state = module_state::check_modules(&graph, &mut report);
     for module in graph.list_runtime_modules() {
         persistence::check_module(&graph, module, &mut report);

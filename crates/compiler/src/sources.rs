@@ -5,12 +5,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use oxc_resolver::{Resolution, ResolveOptions, Resolver};
+use oxc_resolver::{Resolution, ResolveError, ResolveOptions, Resolver};
 
 use crate::{CompileError, graph::Meaning};
 
 const EXTENSIONS: [&str; 5] = [".ts", ".mts", ".js", ".mjs", ".d.ts"];
-const TYPE_EXTENSIONS: [&str; 5] = [".ts", ".mts", ".d.ts", ".d.mts", ".d.cts"];
 
 pub(crate) trait Sources {
     fn get_entry_name(&self) -> String;
@@ -25,8 +24,7 @@ pub(crate) trait Sources {
 pub(crate) struct DiskSources {
     base_directory: PathBuf,
     entry_path: PathBuf,
-    value_resolver: Resolver,
-    type_resolver: Resolver,
+    resolver: Resolver,
     read_paths: Vec<PathBuf>,
 }
 
@@ -35,28 +33,38 @@ impl DiskSources {
         let entry_path = fs::canonicalize(entry_path).map_err(|error| {
             CompileError::for_file(entry_path.display().to_string(), format!("cannot read the file: {error}"))
         })?;
-        let value_resolver = create_resolver(&EXTENSIONS, &["import"], &["module", "main", "types"]);
-        let type_resolver =
-            create_resolver(&TYPE_EXTENSIONS, &["types", "import"], &["types", "typings", "module", "main"]);
         let base_directory = entry_path.parent().unwrap_or(&entry_path).to_owned();
-        Ok(Self { base_directory, entry_path, value_resolver, type_resolver, read_paths: Vec::new() })
+        Ok(Self { base_directory, entry_path, resolver: create_resolver(), read_paths: Vec::new() })
     }
 
     pub fn into_read_paths(self) -> Vec<PathBuf> {
         self.read_paths
     }
 
-    /// Finds the declarations of a module: its own, those beside its JavaScript, or those in `@types`.
-    fn resolve_types(&self, directory: &Path, specifier: &str) -> Option<PathBuf> {
-        let unscoped_name =
-            specifier.strip_prefix('@').map_or(specifier.to_owned(), |name| name.replacen('/', "__", 1));
-        [specifier, &format!("@types/{unscoped_name}")].into_iter().find_map(|specifier| {
-            let path = resolve_path(&self.type_resolver, directory, specifier).ok()?;
-            let Some(prefix) = path.extension()?.to_str()?.strip_suffix("js") else { return Some(path) };
-            [format!("{prefix}ts"), format!("d.{prefix}ts")]
-                .into_iter()
-                .map(|extension| path.with_extension(extension))
-                .find(|path| path.is_file())
+    /// Resolves as `tsc` does with `moduleResolution: "bundler"`, or else with the condition `node`, as for `"nodenext"`.
+    fn resolve_path(&self, resolve: impl Fn(&Resolver) -> Result<Resolution, ResolveError>) -> Result<PathBuf, String> {
+        let resolution = resolve(&self.resolver).or_else(|_| {
+            let mut options = self.resolver.options().clone();
+            options.condition_names.push("node".into());
+            resolve(&self.resolver.clone_with_options(options))
+        });
+        resolution.map(Resolution::into_path_buf).map_err(|error| error.to_string())
+    }
+
+    fn resolve_value(&self, importer_path: &Path, specifier: &str) -> Result<PathBuf, String> {
+        let directory = importer_path.parent().unwrap_or(importer_path);
+        self.resolve_path(|resolver| resolver.resolve(directory, specifier))
+    }
+
+    /// Finds the declarations of a module: those that `tsc` finds, or else those beside its JavaScript.
+    fn resolve_types(&self, importer_path: &Path, specifier: &str) -> Option<PathBuf> {
+        let find_typescript = |importer_path: &Path, specifier: &str| {
+            let path = self.resolve_path(|resolver| resolver.resolve_dts(importer_path, specifier)).ok()?;
+            path.extension()?.to_str()?.ends_with("ts").then_some(path)
+        };
+        find_typescript(importer_path, specifier).or_else(|| {
+            let path = self.resolve_value(importer_path, specifier).ok()?;
+            find_typescript(&path, &format!("./{}", path.file_name()?.to_str()?))
         })
     }
 
@@ -73,12 +81,11 @@ impl Sources for DiskSources {
 
     fn resolve_import(&self, importer: &str, specifier: &str, meaning: Meaning) -> Result<String, String> {
         let importer_path = fs::canonicalize(self.base_directory.join(importer)).map_err(|error| error.to_string())?;
-        let directory = importer_path.parent().unwrap_or(&importer_path);
         let path = match meaning {
-            Meaning::Type => self.resolve_types(directory, specifier),
+            Meaning::Type => self.resolve_types(&importer_path, specifier),
             Meaning::Value => None,
         };
-        let path = path.map_or_else(|| resolve_path(&self.value_resolver, directory, specifier), Ok)?;
+        let path = path.map_or_else(|| self.resolve_value(&importer_path, specifier), Ok)?;
         Ok(self.get_module_name(&path))
     }
 
@@ -89,29 +96,19 @@ impl Sources for DiskSources {
     }
 }
 
-/// Resolves as `tsc` does with `moduleResolution: "bundler"`, or else with the condition `node`, as for `"nodenext"`.
-fn resolve_path(resolver: &Resolver, directory: &Path, specifier: &str) -> Result<PathBuf, String> {
-    let resolution = resolver.resolve(directory, specifier).or_else(|_| {
-        let mut options = resolver.options().clone();
-        options.condition_names.push("node".into());
-        resolver.clone_with_options(options).resolve(directory, specifier)
-    });
-    resolution.map(Resolution::into_path_buf).map_err(|error| error.to_string())
-}
-
-fn create_resolver(extensions: &[&str], conditions: &[&str], main_fields: &[&str]) -> Resolver {
+fn create_resolver() -> Resolver {
     let to_strings = |names: &[&str]| names.iter().map(ToString::to_string).collect::<Vec<_>>();
     // TypeScript files are imported by the name of their output.
     let list_aliases = |output: &str| {
         let source = output.replace("js", "ts");
-        let aliases = extensions.iter().filter(|extension| extension.ends_with(&source) || **extension == output);
+        let aliases = EXTENSIONS.iter().filter(|extension| extension.ends_with(&source) || **extension == output);
         (output.to_owned(), aliases.chain([&output]).map(ToString::to_string).collect())
     };
     Resolver::new(ResolveOptions {
-        extensions: to_strings(extensions),
+        extensions: to_strings(&EXTENSIONS),
         extension_alias: [".js", ".mjs", ".cjs"].map(list_aliases).into(),
-        condition_names: to_strings(conditions),
-        main_fields: to_strings(main_fields),
+        condition_names: to_strings(&["import"]),
+        main_fields: to_strings(&["module", "main", "types"]),
         ..ResolveOptions::default()
     })
 }

@@ -537,22 +537,39 @@ fn compiled_persistent_class_is_refused_and_its_source_is_accepted() {
     }
     let entry_path = directory.path().join("app.ts");
     fs::write(&entry_path, "import { Account } from 'model'; export default class Root extends Account {}").unwrap();
-    let compile_with_exports = |exports: &str| {
-        fs::write(package_directory.join("package.json"), format!(r#"{{"type": "module", "exports": {exports}}}"#))
-            .unwrap();
+    let compile_with_fields = |fields: &str| {
+        fs::write(package_directory.join("package.json"), format!(r#"{{"type": "module", {fields}}}"#)).unwrap();
         compile_file(&entry_path)
     };
-    for exports in [
-        r#"{"types": "./types.d.ts", "import": "./main.js"}"#,
-        r#"{"types": "./source.ts", "import": "./chunk.js"}"#,
-        r#""./sibling.js""#,
+    for fields in [
+        r#""exports": {"types": "./types.d.ts", "import": "./main.js"}"#,
+        r#""exports": {"import": "./main.js", "types": "./types.d.ts"}"#,
+        r#""exports": {"node": {"types": "./types.d.ts", "import": "./main.js"}}"#,
+        r#""exports": {"types": "./source.ts", "import": "./chunk.js"}"#,
+        r#""exports": "./sibling.js""#,
+        r#""module": "sibling.js""#,
+        r#""main": "main.js", "typesVersions": {"*": {"*": ["types.d.ts"]}}"#,
     ] {
-        let error = compile_with_exports(exports).expect_err(exports).to_string();
+        let error = compile_with_fields(fields).expect_err(fields).to_string();
         assert!(error.contains("class Account is compiled JavaScript") && error.contains(".ts file"), "{error}");
     }
-    let bundle = compile_with_exports(r#""./source.ts""#).unwrap();
+    let bundle = compile_with_fields(r#""exports": "./source.ts""#).unwrap();
     assert_eq!(describe_parameters(&bundle, "add"), "number");
     assert!(bundle.get_class(bundle.root_class).unwrap().get_method("reset").is_none());
     // JavaScript without types declares nothing that the engine would omit.
-    compile_with_exports(r#""./main.js""#).unwrap();
+    compile_with_fields(r#""exports": "./main.js""#).unwrap();
+}
+
+#[test]
+fn compiled_entry_module_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let format_class = |members| {
+        format!("import {{ Persistent }} from 'vatline'; export default class Root extends Persistent {{ {members} }}")
+    };
+    let entry_path = directory.path().join("app.js");
+    fs::write(&entry_path, format_class("reset() {}")).unwrap();
+    compile_file(&entry_path).unwrap();
+    fs::write(directory.path().join("app.d.ts"), format_class("private reset;")).unwrap();
+    let error = compile_file(&entry_path).expect_err("Root.reset would be callable").to_string();
+    assert!(error.contains("class Root is compiled JavaScript, with its types in app.d.ts"), "{error}");
 }
