@@ -12,4 +12,7 @@ A package exported a persistent class as `.js` with a `.d.ts`. The compiler read
 One declaration file often covers several chunks, so the refusal extends to the JavaScript that the typed module imports. A package that was compiled without
 declarations cannot be told from handwritten JavaScript, and is accepted as such.
 
-The test is `compiled_persistent_class_is_refused_and_its_source_is_accepted` in `crates/compiler/tests/compile.rs`.
+The first version still exposed the class in three layouts: an entry module `app.js` beside `app.d.ts`, `"types"` after `"import"` in `exports`, and `typesVersions`.
+The last two came from our own approximation of how `tsc` finds types, which `resolve_dts` of `oxc_resolver` has replaced.
+
+The tests are `compiled_persistent_class_is_refused_and_its_source_is_accepted` and `compiled_entry_module_is_refused` in `crates/compiler/tests/compile.rs`.

@@ -36,7 +36,7 @@ Five of the 18 are harmless, such as two additions around an `await`. They get n
 | Is an awaited call a strand? | No. The random test then committed a result of no serial order: in `const p = job1(); await job0(); await p`, the calls that `job0` started were siblings of `job1`, which ran between them and the rest of `job0` | It is a strand that keeps call order, whenever another strand is running. That only adds aborts |
 | When is a map's `set` visible? | Always at once. That aborted `const old = map.get(k); map.delete(k); await old`, which has no concurrent function, and failed three existing tests | At once, unless its own strand has an operation queued. Then it is an operation behind that one. Either way the access is recorded when it takes effect |
 | Do writes of different keys conflict? | Treating each as a write of the whole object aborts `this.prices[id]` on both sides of an `await`. Treating none so commits a `Set` in an order that no serial execution has | Only insertions conflict. A `PersistentMap` is sorted, so its insertions do not |
-| Which code is a package's? | A search of the file name at each async call | A bit of the compiled function, from the modules of the bundle, so that stored bundles get it too |
+| Which code is a package's? | A search of the file name at each async call | The id of the package in the compiled function, from the modules of the bundle, so that stored bundles get it too |
 
 ## Evidence
 

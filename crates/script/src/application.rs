@@ -332,10 +332,10 @@ fn load_sandbox(context: &Context, bundle: &Bundle, async_natives: &mut AsyncNat
 
 fn load_classes(context: &Context, helpers: &Helpers, bundle: &Bundle, deploy: DeployNumber) -> JsResult<Vec<Class>> {
     let mut imports = String::new();
-    for (index, (module, is_in_package)) in bundle.modules.iter().zip(classify_modules(bundle)).enumerate() {
+    for (index, (module, package_id)) in bundle.modules.iter().zip(classify_modules(bundle)).enumerate() {
         context.add_module(&module.name, module.code.clone());
-        if is_in_package {
-            context.mark_package_module(&module.name);
+        if let Some(package_id) = package_id {
+            context.mark_package_module(&module.name, package_id);
         }
         // Rust's escapes in a string literal are valid in JavaScript.
         let _ = writeln!(imports, "export * as module{index} from {:?};", module.name);

@@ -1,6 +1,6 @@
 //! Separates the modules of packages, within which no strand starts, from application code; see `execution/races`.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use vatline_bundle::{Bundle, RUNTIME_MODULE};
 
 /// Returns the directory of the package that contains a module.
@@ -12,8 +12,8 @@ fn find_package_directory(module_name: &str) -> Option<&str> {
     Some(&module_name[..module_name.len() - path.len() + name_length])
 }
 
-/// Returns whether each module of `bundle` is in a package that neither imports the runtime nor declares a persistent class.
-pub fn classify_modules(bundle: &Bundle) -> Vec<bool> {
+/// For each module of `bundle`, returns the nonzero id of its package, unless that imports the runtime or declares a persistent class.
+pub fn classify_modules(bundle: &Bundle) -> Vec<Option<u16>> {
     // The compiler prints each import on a line of its own.
     let runtime_import = format!(" from {RUNTIME_MODULE:?};\n");
     let importers = bundle.modules.iter().filter(|module| module.code.contains(&runtime_import));
@@ -21,7 +21,12 @@ pub fn classify_modules(bundle: &Bundle) -> Vec<bool> {
     let application_directories: FxHashSet<_> =
         importers.chain(declarers).filter_map(|module| find_package_directory(&module.name)).collect();
     let directories = bundle.modules.iter().map(|module| find_package_directory(&module.name));
+    let mut package_ids = FxHashMap::default();
     directories
-        .map(|directory| directory.is_some_and(|directory| !application_directories.contains(directory)))
+        .map(|directory| {
+            let directory = directory.filter(|directory| !application_directories.contains(directory))?;
+            let next_id = u16::try_from(package_ids.len() + 1).unwrap_or(u16::MAX);
+            Some(*package_ids.entry(directory).or_insert(next_id))
+        })
         .collect()
 }

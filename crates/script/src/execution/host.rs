@@ -48,7 +48,7 @@ impl Host for Runner<'_> {
             Native::AdoptInstance => self.adopt_instance(first),
             Native::MigratesBaseClasses => Ok(self.context.new_boolean(self.as_legacy().migrates_base_classes(first))),
             Native::Destroy => self.destroy_object(first).map(return_undefined),
-            Native::GetRef => self.new_reference(self.require_instance(first, "getRef")?.get_own_reference()),
+            Native::GetRef => self.read_own_reference(first),
             Native::ReplaceRef => self.replace_own_reference(first, second),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),

@@ -7,7 +7,11 @@ use std::rc::Rc;
 
 use vatline_model::{ErrorCode, Reference, Revision};
 
-use super::{Runner, Step, objects::Instance, races::Access};
+use super::{
+    Runner, Step,
+    objects::Instance,
+    races::{Access, Location},
+};
 use crate::{
     layout::{HEADER_COLUMN, Header},
     quickjs::{JsResult, Kind, Value},
@@ -26,6 +30,13 @@ impl Instance {
 }
 
 impl Runner<'_> {
+    /// Implements `getRef(this)`.
+    pub(super) fn read_own_reference(&self, object: &Value) -> JsResult<Value> {
+        let instance = self.require_instance(object, "getRef")?;
+        self.record_access(Access::Read, || Location::OwnReference(instance.reference));
+        self.new_reference(instance.get_own_reference())
+    }
+
     /// Implements `replaceRef(this, options)`.
     pub(super) fn replace_own_reference(&self, object: &Value, options: &Value) -> JsResult<Value> {
         self.require_writable(|| "replace a reference".into())?;
@@ -61,6 +72,7 @@ impl Runner<'_> {
         }
         self.save_life_cycle(instance);
         self.record_status_access(Access::Write, &instance.reference, None);
+        self.record_access(Access::Write, || Location::OwnReference(instance.reference));
         instance.header.update(|header| Header { revisions, ..header });
         self.write_cell(&instance.row, HEADER_COLUMN, Some(instance.header.get().encode()))?;
         Ok(instance.get_own_reference())

@@ -146,6 +146,8 @@ hardenIntrinsics([
   // lodash assigns them on its main function. An accessor slows each use, so other applications do without.
   allowOverrides(functionPrototypes[0], host.hasLibraryState ? ["apply", "bind", "call", "constructor", "toString"] : []),
   errorPrototypes.map((prototype) => allowOverrides(prototype, ["name", "message", "toString"])),
+  // `pMapIterable` of p-map assigns them on an async generator.
+  allowOverrides(functionPrototypes[3].prototype, ["return", "throw"]),
   globalThis,
   api,
   blocking,

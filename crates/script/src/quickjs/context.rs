@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ffi::{CStr, CString, c_int},
     io,
     mem::ManuallyDrop,
@@ -66,7 +66,7 @@ struct Runtime {
     host: Cell<Option<NonNull<dyn Host>>>,
     /// Modules that have not been imported yet.
     module_sources: RefCell<BTreeMap<String, String>>,
-    package_module_names: RefCell<BTreeSet<String>>,
+    package_ids: RefCell<BTreeMap<String, u16>>,
     /// An owned error that no `catch` or `finally` sees. Creating one for each use would cost a stack trace.
     uncatchable_error: qjs::JSValue,
     live_bytes_after_collection: Cell<usize>,
@@ -127,7 +127,7 @@ impl Context {
                 plain_class,
                 host: Cell::new(None),
                 module_sources: RefCell::default(),
-                package_module_names: RefCell::default(),
+                package_ids: RefCell::default(),
                 uncatchable_error,
                 live_bytes_after_collection: Cell::new(0),
             });
@@ -297,8 +297,8 @@ impl Context {
     }
 
     /// Declares that a module, which has not been compiled yet, belongs to a package.
-    pub fn mark_package_module(&self, name: &str) {
-        self.0.package_module_names.borrow_mut().insert(name.into());
+    pub fn mark_package_module(&self, name: &str, package_id: u16) {
+        self.0.package_ids.borrow_mut().insert(name.into(), package_id);
     }
 
     pub(super) fn compile_module(&self, name: &CStr) -> JsResult<Value> {
@@ -307,7 +307,7 @@ impl Context {
         let length = source.len() as qjs::size_t;
         source.push('\0');
         // QuickJS creates the functions of a module before it loads its imports.
-        self.set_compiling_package(self.0.package_module_names.borrow_mut().remove(&*name.to_string_lossy()));
+        self.set_compiling_package(self.0.package_ids.borrow_mut().remove(&*name.to_string_lossy()).unwrap_or(0));
         let flags = (qjs::JS_EVAL_TYPE_MODULE | qjs::JS_EVAL_FLAG_COMPILE_ONLY) as c_int;
         // SAFETY: both strings are terminated, and the result is owned.
         unsafe { self.adopt(qjs::JS_Eval(self.as_raw(), source.as_ptr().cast(), length, name.as_ptr(), flags)) }

@@ -18,7 +18,7 @@ unsafe extern "C" {
     fn JS_SetRaceHooks(runtime: *mut qjs::JSRuntime, strand_hook: StrandHook, access_hook: Option<AccessHook>);
     fn JS_WatchValue(value: qjs::JSValue);
     fn JS_MarkAwaitingFunction(context: *mut qjs::JSContext);
-    fn JS_SetCompilingPackage(context: *mut qjs::JSContext, is_package: bool);
+    fn JS_SetCompilingPackage(context: *mut qjs::JSContext, package_id: u16);
     fn JS_IsResultAwaited(context: *mut qjs::JSContext) -> bool;
 }
 
@@ -44,10 +44,10 @@ impl Context {
         unsafe { JS_MarkAwaitingFunction(self.as_raw()) }
     }
 
-    /// Sets whether the functions that are compiled next belong to a package, within which no strand starts.
-    pub(super) fn set_compiling_package(&self, is_package: bool) {
+    /// Sets the package of the functions that are compiled next, or 0 for the application. No strand starts within a package.
+    pub(super) fn set_compiling_package(&self, package_id: u16) {
         // SAFETY: the context is live.
-        unsafe { JS_SetCompilingPackage(self.as_raw(), is_package) }
+        unsafe { JS_SetCompilingPackage(self.as_raw(), package_id) }
     }
 
     /// Returns whether the result of the running native function is awaited at once.

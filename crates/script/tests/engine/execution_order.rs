@@ -106,3 +106,50 @@ fn package_that_imports_the_runtime_is_application_code() {
     expect_json(run("export {};"), "[1, 2, 3, 4]");
     expect_failure(run("export { getRef } from 'vatline';"), ErrorCode::UnawaitedCall, "race on");
 }
+
+#[test]
+fn async_function_that_another_package_calls_is_a_job() {
+    let application = "import { Persistent } from 'vatline';
+        import { runJobs } from './node_modules/pool/index.js'; import { pipe } from './node_modules/pipe/index.js';
+        export default class Root extends Persistent {
+          saleCount = 0;
+          async sell() { await runJobs([1, 2, 3, 4], pipe(() => this.saleCount, (count) => count || this.saleCount++)); }
+          async count() { await runJobs([1, 2, 3, 4], pipe(async (n) => n, (n) => this.saleCount += n)); return this.saleCount; }
+        }";
+    let pool = "export const runJobs = (jobs, run) => Promise.all([0, 1].map(async () => { while (jobs.length) await run(jobs.shift()); }));";
+    let pipe =
+        "export const pipe = (...steps) => async (value) => { for (const step of steps) value = await step(value); };";
+    let sources = [("app.ts", application), ("node_modules/pool/index.js", pool), ("node_modules/pipe/index.js", pipe)];
+    let mut harness = deploy_bundle(&vatline_compiler::compile_sources(&sources).unwrap());
+    expect_failure(harness.call("sell", &[]), ErrorCode::UnawaitedCall, "race on Root.saleCount");
+    harness.expect_result("count", "10");
+}
+
+#[test]
+fn iterable_pool_runs_jobs_and_detects_their_race() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent, getRef } from 'vatline'; import { pMapIterable } from 'p-map';
+         const runJobs = (job) => Array.fromAsync(pMapIterable([1, 2, 3, 4], job, { concurrency: 2 }));
+         export default class Root extends Persistent {
+           total = 0; echo(n) { return n; }
+           add() { return runJobs(async (n) => { await getRef(this).echo(n); return this.total += n; }); }
+           loseUpdates() { return runJobs(async (n) => this.total += await getRef(this).echo(n)); }
+         }",
+    );
+    harness.expect_result("add", "[1, 3, 6, 10]");
+    expect_failure(harness.call("loseUpdates", &[]), ErrorCode::UnawaitedCall, "race on Root.total");
+}
+
+#[test]
+fn reading_the_own_reference_conflicts_with_its_replacement() {
+    let mut harness = Harness::new(
+        "import { replaceRef } from 'vatline';
+         export default class Root extends Persistent {
+           async run() {
+             const old = getRef(this);
+             await Promise.all([1, 2].map(async () => { if (getRef(this) === old) { await null; replaceRef(this); } }));
+           }
+         }",
+    );
+    expect_failure(harness.call("run", &[]), ErrorCode::UnawaitedCall, "race on the own reference of Root");
+}

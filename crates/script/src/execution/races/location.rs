@@ -22,6 +22,8 @@ pub enum Location {
     Entry(usize, Key),
     /// Whether the reference is usable.
     Status(Reference),
+    /// The value of `getRef(this)`.
+    OwnReference(Reference),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,6 +58,9 @@ impl Location {
                 .map(|owner| format!("the names of the fields of {}", runner.get_class(owner).name)),
             Self::Attachment(index) => Some(runner.describe_attachment(&get_attachment(*index))),
             Self::Entry(index, key) => Some(runner.describe_entry(&get_attachment(*index), key)?),
+            Self::OwnReference(reference) => {
+                Some(format!("the own reference of {}", runner.describe_reference(reference)))
+            }
             Self::Status(reference) => Some(format!("the status of {}", runner.describe_reference(reference))),
         };
         Ok(description.unwrap_or_else(|| "a value that was in a field".into()))
