@@ -115,9 +115,14 @@ impl Runner<'_> {
 
     /// Returns whether the encoding of `value` reaches the object with `identity`.
     pub(super) fn contains_object(&self, value: &Value, identity: usize) -> bool {
+        self.list_identities(value).contains(&identity)
+    }
+
+    /// Returns the identities of the mutable objects in `value`, in the order of its encoding.
+    pub(super) fn list_identities(&self, value: &Value) -> Vec<usize> {
         let mut graph = ObjectGraph::default();
         let _ = encode_root(self, &mut Writer::new(), value, MAX_VALUE_BYTES, Some(&mut graph));
-        graph.has_mutable_object(identity)
+        graph.list_identities()
     }
 
     pub(super) fn encode_value(&self, value: &Value, max_bytes: usize, describe_root: DescribeRoot) -> JsResult<Bytes> {

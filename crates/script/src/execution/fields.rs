@@ -240,7 +240,7 @@ impl Runner<'_> {
             {
                 let value = self.decode_linked_value(cell, &mut shared_objects)?;
                 self.as_legacy().verify_stored_value(instance, column, Some(&value))?;
-                self.races.watch_value(&value);
+                self.watch_loaded_value(instance, &field.name, &value)?;
                 field.content = Content::Dirty(Some(value));
             }
         }
@@ -268,7 +268,7 @@ impl Runner<'_> {
             None => self.decode_value(cell)?,
         };
         self.as_legacy().verify_stored_value(instance, &field.name.column, Some(&value))?;
-        self.races.watch_value(&value);
+        self.watch_loaded_value(instance, &field.name, &value)?;
         let is_immutable = !value.is_object() || self.tables.get_reference(&value).is_some();
         field.content = if is_immutable { Content::Clean(value.clone()) } else { Content::Dirty(Some(value.clone())) };
         Ok(Some(value))

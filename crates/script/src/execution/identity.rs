@@ -71,8 +71,8 @@ impl ObjectGraph {
         self.mutable_objects.push(Occurrence { identity, cell_index: self.cell_index, offset: offset as u32 });
     }
 
-    pub fn has_mutable_object(&self, identity: usize) -> bool {
-        self.mutable_objects.iter().any(|occurrence| occurrence.identity == identity)
+    pub fn list_identities(&self) -> Vec<usize> {
+        self.mutable_objects.iter().map(|occurrence| occurrence.identity).collect()
     }
 
     pub fn add_prototypeless_object(&mut self, offset: usize) {

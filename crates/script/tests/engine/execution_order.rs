@@ -153,3 +153,43 @@ fn reading_the_own_reference_conflicts_with_its_replacement() {
     );
     expect_failure(harness.call("run", &[]), ErrorCode::UnawaitedCall, "race on the own reference of Root");
 }
+
+#[test]
+fn read_of_a_failed_call_conflicts_although_its_object_is_unloaded() {
+    let format_source = |members: &str, read: &str, write: &str| {
+        format!(
+            "export class Right extends Persistent {{
+               item = {{ sale: {{ count: 0 }} }}; shared = {{ count: 0 }}; index = [this.shared]; keys = new Set([this.shared]);
+               bytes = new Uint8Array(1); map = new PersistentMap(); list = new PersistentList(); sum = new Counter(0, {{ min: 0 }});
+               async requireSold() {{ if (!({read})) throw new Error('unsold'); }}
+               async sell() {{ {write}; }}
+               {members}
+             }}
+             export default class Root extends Persistent {{
+               right: any;
+               async open() {{ this.right = await create(Right, []); }}
+               async isSold() {{ return (await tryCall(this.right).requireSold()).ok; }}
+               async race() {{ await Promise.all([1, 2].map(async () => await this.isSold() || await this.right.sell())); }}
+               read() {{ return Promise.all([1, 2].map(async () => await this.isSold() || await this.isSold())); }}
+             }}"
+        )
+    };
+    for (read, write, location) in [
+        ("this.item.sale.count", "this.item.sale.count++", "\"count\" in Right.item"),
+        ("this.index[0].count", "this.shared.count++", "\"count\" in Right."),
+        ("!this.keys.has(this.shared)", "this.keys.delete(this.shared)", "the contents of Right.keys"),
+        ("this.bytes[0]", "this.bytes[0]++", "Right.bytes"),
+        ("await this.map.has(1)", "this.map.set(1, 1)", "Right.map[1]"),
+        ("await this.list.getLength()", "await this.list.append(1)", "Right.list"),
+        ("this.sum.add(-1), true", "this.sum.add(1)", "Right.sum"),
+    ] {
+        let mut harness = Harness::new(&format_source("", read, write));
+        harness.call("open", &[]).unwrap();
+        for members in ["", "static version = 2; migrate() { this.item = structuredClone(this.item); }"] {
+            println!("read={read}, members={members}");
+            harness.deploy(&format_source(members, read, write));
+            expect_failure(harness.call("race", &[]), ErrorCode::UnawaitedCall, location);
+            harness.expect_result("read", "[false, false]");
+        }
+    }
+}

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use vatline_model::ObjectId;
 
 use super::{
+    aliases::{Aliases, FieldCopy, FieldId},
     conflicts::{Access, History, find_race},
     location::{Location, Member},
     order::{Position, Strand, Strands},
@@ -32,6 +33,7 @@ pub struct RaceDetector<'a> {
 struct State {
     strands: Strands,
     time: u32,
+    aliases: Aliases,
     /// One for each frame that has started a strand or overtaken an operation, the innermost last.
     logs: Vec<FrameLog>,
     /// Prevents the reuse of the identities and atoms in locations.
@@ -224,6 +226,23 @@ impl<'a> RaceDetector<'a> {
         }
     }
 
+    /// Returns whether a new copy of the field `id` needs [`Self::add_field_copy`].
+    #[inline]
+    pub(super) fn needs_aliases(&self, id: FieldId, may_be_undone: bool) -> bool {
+        let state = self.state.borrow();
+        state.as_ref().is_some_and(|state| (may_be_undone && self.is_recording.get()) || state.aliases.has_field(id))
+    }
+
+    pub(super) fn add_field_copy(&self, id: FieldId, copy: FieldCopy) {
+        if let Some(state) = &mut *self.state.borrow_mut() {
+            self.context.budget().charge_heap(state.aliases.add_copy(id, copy));
+        }
+    }
+
+    pub(super) fn find_aliased_field(&self, alias: usize) -> Option<FieldId> {
+        self.state.borrow().as_ref()?.aliases.find_field(alias)
+    }
+
     /// Returns false if [`Self::record_access`] would do nothing.
     #[inline]
     pub fn needs_accesses(&self) -> bool {
@@ -259,6 +278,7 @@ impl<'a> RaceDetector<'a> {
         // An upgrade precedes each use of its object, whichever strand causes it.
         let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
         let (min_depth, mut is_new) = (upgrade.map_or(0, |frame| frame.depth), false);
+        let location = &state.aliases.resolve_location(location);
         for log in state.logs.iter_mut().filter(|log| log.frame_depth >= min_depth) {
             if log.has_running_strand() || log.overtaking_object == Some(frame.instance.reference.object) {
                 is_new |= log.add_access(location, access, self.context);

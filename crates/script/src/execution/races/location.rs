@@ -50,8 +50,12 @@ impl Location {
             Self::Nested(identity, member) => {
                 let part = (runner.races.find_atom(*member))
                     .map_or("the contents of".into(), |atom| format!("{:?} in", runner.describe_key(atom.as_atom())));
+                let aliased_field = runner.races.find_aliased_field(*identity);
                 fields
-                    .find(|(_, _, value)| value.as_ref().is_some_and(|value| runner.contains_object(value, *identity)))
+                    .find(|(owner, name, value)| {
+                        aliased_field == Some((owner.reference.object, name.atom.as_atom().get_id()))
+                            || value.as_ref().is_some_and(|value| runner.contains_object(value, *identity))
+                    })
                     .map(|(owner, name, _)| format!("{part} {}", runner.describe_field(owner, &name)))
             }
             Self::FieldNames(object) => (instances.iter().find(|instance| instance.reference.object == *object))

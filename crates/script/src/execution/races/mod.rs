@@ -12,6 +12,7 @@
 //! - The check reads no values, and never changes a result.
 //! - A call that has no strands and overtakes no operation records nothing, unless it is nested in one that does.
 
+mod aliases;
 mod conflicts;
 mod detector;
 mod location;
@@ -19,9 +20,13 @@ mod order;
 
 use vatline_model::{ErrorCode, FacetId, Reference};
 
+use self::aliases::{FieldCopy, FieldId};
 pub use self::{conflicts::Access, detector::RaceDetector, location::Location, order::Position};
-use super::{Runner, scheduler::Frame};
-use crate::quickjs::JsResult;
+use super::{Runner, objects::Instance, scheduler::Frame};
+use crate::{
+    application::FieldName,
+    quickjs::{JsResult, Value},
+};
 
 /// The number of locations that the message of a race names.
 const MAX_NAMED_LOCATION_COUNT: usize = 4;
@@ -41,6 +46,29 @@ impl Runner<'_> {
     #[inline]
     pub(super) fn record_status_access(&self, access: Access, target: &Reference, facet: Option<FacetId>) {
         self.record_access(access, || Location::Status(Reference { facet, ..*target }));
+    }
+
+    /// Must be called for the `value` of the field `name` when it has been loaded or upgraded; see [`aliases`].
+    #[inline]
+    pub(super) fn watch_loaded_value(&self, instance: &Instance, name: &FieldName, value: &Value) -> JsResult<()> {
+        self.races.watch_value(value);
+        let id = (instance.reference.object, name.atom.as_atom().get_id());
+        let needs_aliases = self.races.needs_aliases(id, self.undo_log.get_scope().is_some());
+        if needs_aliases { self.add_aliases(id, value) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn add_aliases(&self, id: FieldId, value: &Value) -> JsResult<()> {
+        if let Some(attachment) = self.tables.get_attachment(value) {
+            self.races.add_field_copy(id, FieldCopy::Attachment { index: attachment.index });
+        } else if value.is_object() && value.get_host_handle().is_none() {
+            let copy = self.races.run_unrecorded(|| {
+                let retainer = self.application.helpers.capture_state.apply(std::slice::from_ref(value));
+                retainer.map(|retainer| FieldCopy::Objects { identities: self.list_identities(value), retainer })
+            })?;
+            self.races.add_field_copy(id, copy);
+        }
+        Ok(())
     }
 
     /// Fails if the strands of `frame`, which has ended after all frames within it, have raced.

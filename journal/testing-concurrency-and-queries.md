@@ -1,0 +1,52 @@
+# An independent test of concurrent functions and of `static queries`
+
+## Promises
+
+1. A call that commits has the result and the state that it has on Node.js, and those of some order of whole jobs.
+2. Jobs with one update each commit.
+3. The outcome depends neither on placement, nor on the lane, nor on a pending migration.
+4. A query of an unlisted method is refused, and a compiled class exposes no private method.
+
+## Random programs
+
+A generator wrote 2 or 3 jobs over 13 groups of locations, including ranges, lists, counters, `create` and `destroy`. The jobs used `then` chains, generators,
+`for await`, `race`, `any`, `allSettled`, nested and shared `p-map` and `p-limit`, `tryCall`, and results that are awaited late. The same source ran on Node.js, concurrently and in each serial
+order, and on 5 processes of commit 5ae306ac.
+
+| Run | Programs | Result |
+|---|---|---|
+| In one vat, in cold vats, and in one of: warm, background lane, tried, beside a sibling, with a migration | 9,600 | 6,734 commits. One aborted only with the migration: find 1 |
+| 24 concurrent callers on one object, replayed on Node.js in commit order | 13,075 commits | All equal |
+| In one vat, with failed calls that report what they read | 1,600 | 7 commits of no serial order |
+
+The model on Node.js lacks the rule that a map's write waits behind its own strand's operation, so 7 commits that differed and had such a write were compared only with the serial orders.
+
+## Finds
+
+The random test found only the first, and at first only indirectly: its failed calls returned nothing. The others came from 50 handwritten programs on real packages.
+
+| | Wrong behavior | 0.3.0 | Cause | Fix |
+|---|---|---|---|---|
+| 1 | `if ((await tryCall(right).requireSold()).ok) return; await right.sell()` sold 3 times, unless the flag was a plain field | The same | The undo unloads the object. Nested values and collections are identified by address or index, which the next load changes | `races/aliases.rs` gives each copy of a field the same locations |
+| 2 | `pMap(buyers, pPipe(check, debit, sell))` sold 4 times | Aborts | No strand started in package code | An async function that another package calls is a job |
+| 3 | A check of `getRef(this)`, an `await` and `replaceRef` ran 4 times | The same | `getRef` was no read | It is one |
+| 4 | `pMapIterable` threw "'return' is read-only" | The same | It assigns methods that a frozen prototype has | `return` and `throw` of an async generator can be overridden |
+
+For 1, counting a failed call as a write of each field that it touches would be shorter, but would abort jobs that only read. The tests are in
+`crates/script/tests/engine/execution_order.rs`.
+
+These follow the rule, and stay:
+
+- If a package runs the steps of a job that is no async function, as in `buyers.map(() => pMap(generator(), ...))`, each step is a unit. That sells 4 times, where 0.3.0 aborted.
+- A nested `Promise.all` whose inner functions each add to one field aborts if they alternate; 0.3.0 committed it. So do jobs of `pMapIterable` that update a field out of order, because they start in steps of a generator.
+
+## Queries and compiled classes
+
+No wrong answer with inherited, empty, added, removed or no lists, facets or nested calls, over HTTP, the CLI and the TypeScript client. Of 324 queries right after 12 deploys that added or removed
+a list, 216 through a node that had been paused or killed during the deploy, none used the old bundle. Clusters of all three releases kept their stored bundle's behavior, and
+got the rules with the next deploy, also for objects of a compiled class. Three of 17 layouts [still exposed a compiled class](bug-compiled-class-exposes-private-method.md) whose types `tsc` shows or emits.
+
+## Not tried
+
+Node failures during the random programs, the order of messages, the Rust client apart from the CLI, and the console. By reading, find 1 remains for the entries of a collection that a migration
+creates within the failed call, because it gets a new id each time.
