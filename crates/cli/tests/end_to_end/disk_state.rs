@@ -65,6 +65,7 @@ fn wait_until_trusted(cluster: &TestCluster) {
 fn assert_withheld(cluster: &TestCluster, account: &str, node: u64, reason: &str) {
     wait_until(|| cluster.run(&["status"]).contains(&format!("Node {node} withholds its vote")));
     assert_ne!(cluster.call(node, account, "getBalance", json!([])).0, 200);
+    assert_eq!(["/health", "/ready"].map(|path| cluster.send_http(node, "GET", path, b"").unwrap().0), [200, 503]);
     for text in [cluster.run(&["status"]), cluster.read_node_log(node)] {
         assert!(text.contains(reason) && text.contains("vatline node accept-rollback"), "{text}");
     }
@@ -129,6 +130,7 @@ fn a_change_of_mode_needs_the_operator_only_without_a_trusted_majority() {
             cluster.run(&["node", "accept-rollback", "--without", "3"]);
         }
         assert_balance(&cluster, &account, balance);
+        assert_eq!(cluster.send_http(1, "GET", "/ready", b"").unwrap().0, 200);
         start_node(&cluster, 3);
         wait_until_trusted(&cluster);
     }
