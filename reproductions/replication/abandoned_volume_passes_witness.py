@@ -1,10 +1,10 @@
 """B1: after an accepted rollback, a single node does not serve the abandoned data, which lacks the later commits.
 
-The operator returns to an old copy and deletes the witness. The node commits. At a later start, the
+The operator returns to an old copy, deletes the witness and accepts the rollback. The node commits. At a later start, the
 abandoned volume is mounted again. --control keeps the accepted volume.
 """
 import shutil
-from harness import IS_CONTROL, run_script
+from harness import IS_CONTROL, require_value, run_script, wait_until
 
 
 def check_promise(cluster):
@@ -22,6 +22,7 @@ def check_promise(cluster):
     accepted_volume.rename(data_directory)
     next((cluster.get_node_directory(1) / "log-witness").iterdir()).unlink()
     cluster.start_node(1)
+    require_value(wait_until(lambda: cluster.try_command("node", "accept-rollback")[0] == 0, 30), "accept-rollback failed")
     cluster.fetch_result(store, "incrementCount", request_id="first")
     cluster.stop_node(1)
 

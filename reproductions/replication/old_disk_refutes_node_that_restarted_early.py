@@ -24,7 +24,7 @@ def check_promise(cluster):
             shutil.copytree(copy_directory, data_directory)
         cluster.start_node(node_id)
         if (node_id, action) == (1, "restore") and not IS_CONTROL:
-            require_value(wait_until(lambda: cluster.send_request(1, "/ready")[0] == 200, 20, 0.005), "node 1 is not ready")
+            require_value(wait_until(lambda: cluster.send_request(1, "/health")[0] == 200, 20, 0.005), "node 1 has not started")
             time.sleep(0.1)
             cluster.kill_node(1)
             cluster.start_node(1)

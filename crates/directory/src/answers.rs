@@ -124,6 +124,10 @@ fn describe_node(
     let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
     let mut working_timelines: Vec<_> = voting.filter(has_quorum).collect();
     working_timelines.sort_unstable();
+    let mut withheld_timelines =
+        [replicator.list_withheld_timelines(), replicator.list_interrupted_timelines()].concat();
+    withheld_timelines.sort_unstable();
+    working_timelines.retain(|timeline| withheld_timelines.binary_search(timeline).is_err());
     StatusAnswer {
         working_timelines,
         lagging_timelines: replicator.list_lagging_timelines(),
@@ -134,7 +138,7 @@ fn describe_node(
         degradation: replicator.get_degradation(),
         missing_timelines: hosting.list_missing_timelines(context, replicator),
         disk: replicator.get_disk_state(),
-        withheld_timelines: replicator.list_withheld_timelines(),
+        withheld_timelines,
         deploy: context.map.deploy_number(),
         transactions,
         record,

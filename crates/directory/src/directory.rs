@@ -168,7 +168,7 @@ impl Directory {
 
     pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
         if replicator.is_peer_revoked(sender) {
-            return;
+            return replicator.start_handshake(sender);
         }
         self.discard_revoked_map(replicator);
         let context = &mut self.context;

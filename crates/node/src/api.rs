@@ -29,7 +29,7 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The node sets its `node`, `seed`, `disk_condition` and `is_only_member`.
+    /// The node sets its `node`, `seed` and `disk_condition`.
     pub replication: vatline_replication::Config,
     pub directory: vatline_directory::Settings,
     pub transaction: vatline_transaction::Settings,

@@ -73,7 +73,6 @@ impl Node {
             node: node_id,
             seed: u64::from_le_bytes(derive_seed(&seed, "replication")),
             disk_condition: storage.condition,
-            is_only_member: initial_members.iter().chain(&last_known_members).all(|member| member.id == node_id),
             ..settings.replication
         };
         let mut replicator = Replicator::open(now, replication_config, storage.store, &storage.log)?;
@@ -202,8 +201,8 @@ impl Node {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
             }
-            Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, absent_nodes }) => {
-                let result = self.replicator.accept_rollback(rollback_time_ms, &absent_nodes);
+            Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes }) => {
+                let result = self.replicator.accept_rollback(rollback_time_ms, &accepting_nodes, &absent_nodes);
                 result.map_or_else(ResponseBody::Refused, |()| ResponseBody::Admin("null".into()))
             }
             Ok(AuthorizedRequest::Backup(request)) => match self.handle_backup_request(now, request) {

@@ -21,7 +21,7 @@ pub(crate) enum AuthorizedRequest {
     RelayBackup { node: NodeId, request: BackupRequest },
     Directory(DirectoryRequest),
     Replication(ReplicationRequest),
-    AcceptRollback { rollback_time_ms: u64, absent_nodes: Vec<NodeId> },
+    AcceptRollback { rollback_time_ms: u64, accepting_nodes: Vec<NodeId>, absent_nodes: Vec<NodeId> },
     Topology { first_timeline: TimelineId, timeline_count: u32 },
     NodeReport,
     Ping,
@@ -80,8 +80,8 @@ pub(crate) fn authorize_request(
                     return Ok(AuthorizedRequest::RelayBackup { node, request });
                 }
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
-                AdminRequest::AcceptRollback { rollback_time_ms, absent_nodes } => {
-                    return Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, absent_nodes });
+                AdminRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes } => {
+                    return Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes });
                 }
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
                 AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),

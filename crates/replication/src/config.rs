@@ -12,8 +12,6 @@ pub struct Config {
     pub seed: u64,
     /// What the local checks of the data directory have found.
     pub disk_condition: DiskCondition,
-    /// Whether the files outside the data directory name no other member of the cluster.
-    pub is_only_member: bool,
     pub memory: MemoryBudget,
     /// The period of heartbeats and retransmissions. Default 250 ms.
     pub tick_interval: Duration,
@@ -77,7 +75,6 @@ impl Config {
             node,
             seed,
             disk_condition: DiskCondition::Intact,
-            is_only_member: false,
             memory: MemoryBudget::default(),
             tick_interval: Duration::from_millis(250),
             suspicion_tick_count: 4,

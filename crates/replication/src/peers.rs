@@ -87,6 +87,11 @@ impl Peer {
 
     /// Ignores the peer until it has answered a heartbeat that makes its disk stale.
     pub fn revoke_disk(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
+        if self.stored.witnesses.is_empty() {
+            // A revocation applies by its time, so it needs no known incarnation.
+            let boot = Boot { incarnation: Incarnation(0), number: 0, id: 0 };
+            self.stored.witnesses.push(Witness { boot, record_count: 0 });
+        }
         self.stored.witnesses.iter_mut().for_each(|witness| witness.revoke(rollback_time_ms));
         (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
     }
@@ -108,6 +113,8 @@ pub(crate) struct Peers {
     peers: FxHashMap<NodeId, Peer>,
     /// See [`crate::Replicator::set_registered_disk`].
     pub registered_disks: FxHashMap<NodeId, Incarnation>,
+    /// The nodes to which the operator has sent the latest acceptance of a rollback.
+    pub accepting_nodes: Vec<NodeId>,
     pub detector: FailureDetector,
     pub own_health: DegradationDetector,
     /// Peers that have just become watched, and have not been sent a heartbeat.
@@ -123,6 +130,7 @@ impl Peers {
             suspicion_tick_count,
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
             registered_disks: FxHashMap::default(),
+            accepting_nodes: Vec::new(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
             newly_watched: Vec::new(),

@@ -366,7 +366,10 @@ impl ProtocolThread {
         }
         document["record"] = serde_json::json!(self.record.get_report(&self.disk.archive));
         document["server"] = serde_json::json!(ServerReport {
-            is_ready: node.is_ready() && node.replicator().get_disk_state() == DiskState::Trusted && !has_lost_secrets && self.shutdown.deadline.is_none(),
+            is_ready: node.is_ready()
+                && node.replicator().get_disk_state() == DiskState::Trusted
+                && !has_lost_secrets
+                && self.shutdown.deadline.is_none(),
             uptime_seconds: now.monotonic.as_secs_f64(),
             cpu_seconds_total: process::get_process_cpu_seconds(),
             protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),

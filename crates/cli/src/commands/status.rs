@@ -6,7 +6,7 @@ use vatline_model::admin::{
     directory::{
         CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
     },
-    replication::UNTRUSTED_DISK_REMEDY,
+    replication::{DiskState, UNTRUSTED_DISK_REMEDY},
 };
 
 use crate::{
@@ -117,7 +117,11 @@ fn describe_untrusted_disks(status: &ClusterStatus) -> Option<String> {
 pub fn format_withheld_votes(status: &ClusterStatus) -> String {
     let format_line = |node: &NodeStatus| {
         let (id, count, disk) = (node.member.id, node.withheld_timelines.len(), node.disk?);
-        (count > 0).then(|| format!("Node {id} withholds its vote in {count} timeline(s). Its disk is {disk}.\n"))
+        let reason = match disk {
+            DiskState::Trusted => "Another node has not finished `accept-rollback`".to_owned(),
+            disk => format!("Its disk is {disk}"),
+        };
+        (count > 0).then(|| format!("Node {id} withholds its vote in {count} timeline(s). {reason}.\n"))
     };
     status.nodes.iter().filter_map(format_line).collect()
 }

@@ -63,7 +63,7 @@ fn a_data_directory_and_an_archive_of_the_first_release_open() {
     let fixture = Fixture::unpack(&cluster);
     let archive_config = "[archive]\nlocation = '../../../archive'";
     cluster.adopt_data_directories(&fixture.0, &[fixture.0.join("data")], archive_config);
-    cluster.run(&["cluster", "start"]);
+    crate::disk_state::start_and_accept_rollback(&cluster);
 
     assert_eq!(["payer", "payee"].map(|name| fixture.read_state(&cluster, name)), [json!([-7, 0]), json!([7, 1])]);
     wait_until(|| ["relay-a", "relay-b"].map(|name| fixture.read_state(&cluster, name)[1].clone()) == [501, 500]);

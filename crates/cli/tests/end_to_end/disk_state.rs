@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, process::Command};
 use serde_json::json;
 use vatline_value::parse_token;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, reserve_ports, wait_until};
 
 const ACCEPT_COMMAND: [&str; 2] = ["node", "accept-rollback"];
 
@@ -180,5 +180,48 @@ fn an_empty_disk_confirms_no_copy() {
     cluster.assert_failure(&["cluster", "start"], "lost timelines");
     assert_withheld(&cluster, &account, 1, "unverified: the data directory is a copy");
     cluster.run(&ACCEPT_COMMAND);
+    assert_balance(&cluster, &account, 70);
+}
+
+#[test]
+fn a_copy_of_a_single_node_and_its_witness_serves_nothing_after_the_cluster_has_grown() {
+    let (cluster, account) = start_bank(1);
+    let paths = ["nodes/1", "copy"].map(|name| cluster.path.join(name));
+    cluster.run(&["cluster", "stop"]);
+    assert!(Command::new("cp").arg("-a").args(&paths).status().unwrap().success());
+    cluster.run(&["cluster", "start"]);
+    for _ in 0..2 {
+        cluster.run(&["node", "add", "--port", &reserve_ports(2).to_string()]);
+    }
+    wait_until(|| {
+        let status = cluster.run_json(&["status"]);
+        status["moving_timeline_count"] == 0 && status["nodes"][2]["replica_count"] == status["timeline_count"]
+    });
+    wait_until_trusted(&cluster);
+    cluster.run(&["call", &account, "deposit", "7"]);
+    cluster.run(&["cluster", "stop"]);
+    fs::remove_dir_all(&paths[0]).unwrap();
+    fs::rename(&paths[1], &paths[0]).unwrap();
+    start_node(&cluster, 1);
+    assert_ne!(cluster.call(1, &account, "deposit", json!([1])).0, 200);
+    assert_withheld(&cluster, &account, 1, "unverified: the data directory is a copy");
+    [2, 3].into_iter().for_each(|node| start_node(&cluster, node));
+    wait_until_trusted(&cluster);
+    assert_balance(&cluster, &account, 77);
+}
+
+#[test]
+fn a_rollback_of_the_directory_must_name_every_unreachable_node() {
+    let (cluster, account) = start_bank(2);
+    for timeline in [0, parse_token(&account).unwrap().reference.timeline.0] {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1"]);
+    }
+    cluster.run(&["cluster", "stop"]);
+    change_mode(&cluster, 1);
+    start_node(&cluster, 1);
+    cluster.assert_failure(&ACCEPT_COMMAND, "--without 2");
+    // No majority can confirm the secrets of node 1.
+    cluster.allow_salvage();
+    cluster.run(&["node", "accept-rollback", "--without", "2"]);
     assert_balance(&cluster, &account, 70);
 }

@@ -35,7 +35,7 @@ impl Fixture {
         let cluster = TestCluster::new();
         cluster.adopt_data_directories(self.directory.path(), &[self.get_path("data").into()], "");
         fs::copy(self.get_path("root.token"), cluster.path.join("root.token")).unwrap();
-        cluster.run(&["cluster", "start"]);
+        crate::disk_state::start_and_accept_rollback(&cluster);
         cluster
     }
 

@@ -212,7 +212,11 @@ fn a_rollback_of_a_whole_machine_gives_the_same_index_another_epoch() {
         let paths = names.map(|name| cluster.path.join(name));
         _ = fs::remove_dir_all(&paths[1]);
         assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
-        cluster.run(&["cluster", "start"]);
+        if names[1] == "nodes" {
+            start_and_accept_rollback(&cluster);
+        } else {
+            cluster.run(&["cluster", "start"]);
+        }
         cluster.run(&["call", &account, "deposit", "1"]);
         find_end(&cluster)
     });

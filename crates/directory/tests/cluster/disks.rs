@@ -49,9 +49,10 @@ fn return_disks(cluster: &mut Cluster, nodes: &[NodeId], disks: Vec<DiskImage>) 
 fn accept_rollback(cluster: &mut Cluster, absent_nodes: &[NodeId]) {
     cluster.run_for(5 * SECOND);
     let time_ms = cluster.now().wall.as_millis() as u64;
-    for node in cluster.get_running_nodes() {
+    let nodes = cluster.get_running_nodes();
+    for &node in &nodes {
         cluster.wait_until(SECOND, |cluster| {
-            cluster.get_process(node).replicator.accept_rollback(time_ms, absent_nodes).is_ok()
+            cluster.get_process(node).replicator.accept_rollback(time_ms, &nodes, absent_nodes).is_ok()
         });
     }
     cluster.run_for(5 * SECOND);
@@ -402,4 +403,31 @@ fn node_that_missed_a_rollback_discards_its_later_map() {
             assert_eq!(cluster.read_row(vat, &Key::new(KeySpace::VatClaim)), Row::from_value(&vat.0.to_le_bytes()));
         }
     }
+}
+
+#[test]
+fn abandoned_map_reaches_no_node_that_has_never_witnessed_the_omitted_node() {
+    let mut cluster = Cluster::start_with(12, 1, Settings { repair_delay: 3600 * SECOND, ..Settings::default() });
+    cluster.run_for(5 * SECOND);
+    let (mut nodes, directory_nodes) = (cluster.get_running_nodes(), cluster.get_replicas(TimelineId::DIRECTORY));
+    let omitted_node = nodes.remove(nodes.iter().position(|node| !directory_nodes.contains(node)).unwrap());
+    let old_disks = Vec::from_iter(nodes.iter().map(|&node| (node, cluster.save_disk(node))));
+    let timeline_count = u64::from(cluster.get_status().timeline_count);
+    (0..20).for_each(|_| drop(cluster.create_vats(omitted_node, 20, None)));
+    let peers = cluster.get_process(omitted_node).directory.get_peers().to_vec();
+    assert!(peers.len() < nodes.len());
+    crash_nodes(&mut cluster, &[&nodes[..], &[omitted_node]].concat());
+    for (node, disk) in old_disks {
+        cluster.restore_disk(node, disk);
+        cluster.start_node_on_copy(node);
+    }
+    accept_rollback(&mut cluster, &[omitted_node]);
+    peers.into_iter().for_each(|peer| cluster.cut_link(omitted_node, peer));
+    cluster.start_node(omitted_node);
+    cluster.run_for(30 * SECOND);
+    for node in cluster.get_running_nodes() {
+        assert_eq!(cluster.get_process(node).directory.get_report().timeline_count, timeline_count, "node={node}");
+    }
+    cluster.restore_links();
+    cluster.wait_until_healthy(60 * SECOND);
 }

@@ -29,6 +29,8 @@ pub enum AdminRequest {
     AcceptRollback {
         /// The time of the command, which is the same for all nodes. It orders the rollbacks of a cluster.
         rollback_time_ms: u64,
+        /// All recipients. No reinstated replica votes before it has compared its log with theirs.
+        accepting_nodes: Vec<crate::NodeId>,
         absent_nodes: Vec<crate::NodeId>,
     },
     Transaction(transaction::TransactionRequest),

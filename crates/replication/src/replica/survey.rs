@@ -5,7 +5,8 @@
 //! where their logs end, and supports only a log that is at least as recent as all of those. It waits for the voters
 //! that are available or starting. The survey ends when it has caught up with a leader.
 //!
-//! After an accepted rollback it also waits for running voters that are still withheld, so that the most recent copy wins.
+//! After an accepted rollback it also waits for the voters on all other recipients of that command, even if they are
+//! down or still withheld, so that the most recent copy wins.
 
 use smallvec::SmallVec;
 
@@ -35,6 +36,23 @@ impl Replica {
         self.survey.is_some()
     }
 
+    pub fn has_rollback_survey(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.follows_rollback)
+    }
+
+    /// Returns true if an election after a rollback needs a voter that is down or still withheld.
+    pub fn is_rollback_interrupted(&self, context: &Context) -> bool {
+        let is_down = |member: &GroupMember| context.peers.is_suspected(member.id.node);
+        let answers = self.surveyed_voters(context).filter_map(|(member, answer)| answer.filter(|_| !is_down(member)));
+        let latest = answers.fold(self.get_last_position(), Ord::max);
+        self.has_rollback_survey()
+            && self.get_live_leader(context).is_none()
+            && self.surveyed_voters(context).any(|(member, answer)| match answer {
+                Some(answer) => answer > latest,
+                None => !context.is_available(member),
+            })
+    }
+
     /// Iterates over the voters whose answer matters, each with its answer.
     fn surveyed_voters<'a>(
         &'a self,
@@ -44,7 +62,8 @@ impl Replica {
             let matters = move |member: &&GroupMember| {
                 let is_running =
                     !context.peers.is_suspected(member.id.node) || context.peers.is_starting(member.id.node);
-                member.is_voter && is_running && (survey.follows_rollback || !context.peers.is_lost(member))
+                let is_required = survey.follows_rollback && context.peers.accepting_nodes.contains(&member.id.node);
+                member.is_voter && (is_required || (is_running && !context.peers.is_lost(member)))
             };
             let get_answer = |id| survey.answers.iter().find(|answer| answer.0 == id).map(|answer| answer.1);
             self.other_members().filter(matters).map(move |member| (member, get_answer(member.id)))

@@ -10,7 +10,7 @@
 //! - A hosted replica belongs to the current incarnation, or to one that the operator has accepted.
 //! - A state is durable before any heartbeat reflects it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
@@ -40,6 +40,10 @@ pub(super) struct StoredDiskState {
     former_history: Option<BootHistory>,
     /// No hosted replica has a history that the rollback at this time, or an earlier one, has abandoned.
     pub rollback_time_ms: u64,
+    /// See [`crate::peers::Peers::accepting_nodes`].
+    pub accepting_nodes: Vec<NodeId>,
+    /// The timelines whose replica was hosted again, and has not caught up with a leader since.
+    pub reinstated_timelines: BTreeSet<TimelineId>,
     #[serde(skip)]
     has_unreported_revocation: bool,
 }
@@ -71,6 +75,15 @@ impl Replicator {
         self.refuted_replicas.keys().copied().filter(|&timeline| self.is_withheld(timeline)).collect()
     }
 
+    /// Returns the timelines whose reinstated replica waits for a node that has not finished the acceptance, in ascending order.
+    pub fn list_interrupted_timelines(&self) -> Vec<TimelineId> {
+        let replicas = self.disk.reinstated_timelines.iter().filter_map(|timeline| self.replicas.get(timeline));
+        replicas
+            .filter(|replica| replica.is_rollback_interrupted(&self.context))
+            .map(|replica| replica.timeline)
+            .collect()
+    }
+
     /// Returns true once after the node has learned that it missed an accepted rollback. Whatever the caller has stored
     /// from the timelines can then be part of an abandoned history.
     pub fn take_revocation(&mut self) -> bool {
@@ -80,6 +93,11 @@ impl Replicator {
     /// Returns true if `node` has missed an accepted rollback, and does not know it yet.
     pub fn is_peer_revoked(&self, node: NodeId) -> bool {
         self.context.peers.get(node).and_then(|peer| peer.stored.witnesses.first()).is_some_and(Witness::is_revoked)
+    }
+
+    /// Sends `node` this node's witnesses of its disk, even if the two share no timeline.
+    pub fn start_handshake(&mut self, node: NodeId) {
+        self.context.peers.start_handshake(node);
     }
 
     pub(super) fn is_withheld(&self, timeline: TimelineId) -> bool {
@@ -114,12 +132,7 @@ impl Replicator {
             DiskCondition::AttributesChanged => UnverifiedReason::AttributesChanged,
             DiskCondition::CorruptTail => UnverifiedReason::CorruptTail,
         };
-        // A cluster of one tolerates no faulty replica, and has no node that could verify its disk.
-        if !self.context.config.is_only_member || self.context.peers.iter().next().is_some() {
-            self.distrust_disk(DiskState::Unverified(reason));
-        } else {
-            self.log.abandon_other_copies();
-        }
+        self.distrust_disk(DiskState::Unverified(reason));
     }
 
     /// Takes what `peer` has witnessed of this node.
@@ -177,6 +190,7 @@ impl Replicator {
             self.detach_replica(timeline);
             self.context.queues.dirty_replicas.push(timeline);
         }
+        self.disk.reinstated_timelines.clear();
         self.tombstones.clear();
         self.successors.clear();
         self.creations.restart_probes();
@@ -201,8 +215,13 @@ impl Replicator {
         self.broadcast_heartbeat();
     }
 
-    /// Trusts the disk once each former replica is replaced or removed.
+    /// Trusts the disk once each former replica is replaced or removed, and stores which reinstated replicas have caught up.
     pub(super) fn review_disk_state(&mut self) {
+        let has_caught_up =
+            |timeline: &_| self.replicas.get(timeline).is_none_or(|replica| !replica.has_rollback_survey());
+        if self.disk.reinstated_timelines.extract_if(.., has_caught_up).count() > 0 {
+            self.set_disk_state(self.disk.state);
+        }
         if self.disk.state != DiskState::Trusted
             && !self.refuted_replicas.keys().any(|&timeline| self.has_former_replica(timeline))
         {
@@ -213,7 +232,12 @@ impl Replicator {
     }
 
     /// See [`vatline_model::admin::AdminRequest::AcceptRollback`].
-    pub fn accept_rollback(&mut self, rollback_time_ms: u64, absent_nodes: &[NodeId]) -> Result<(), Failure> {
+    pub fn accept_rollback(
+        &mut self,
+        rollback_time_ms: u64,
+        accepting_nodes: &[NodeId],
+        absent_nodes: &[NodeId],
+    ) -> Result<(), Failure> {
         let timelines = self.list_withheld_timelines();
         self.liveness.consultation.required_nodes.retain(|node| !absent_nodes.contains(node));
         // The running checkpoint can have rows of the withheld replicas.
@@ -222,10 +246,12 @@ impl Replicator {
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
         self.disk.rollback_time_ms = self.disk.rollback_time_ms.max(rollback_time_ms);
+        self.disk.accepting_nodes = accepting_nodes.to_vec();
+        self.context.peers.accepting_nodes = accepting_nodes.to_vec();
+        self.disk.reinstated_timelines.extend(&timelines);
         for &node in absent_nodes {
-            if let Some(peer) = self.context.peers.get_mut(node) {
-                peer.revoke_disk(self.disk.rollback_time_ms, &mut self.context.rng);
-            }
+            let peer = self.context.peers.get_or_insert(node, &mut self.context.rng);
+            peer.revoke_disk(self.disk.rollback_time_ms, &mut self.context.rng);
         }
         self.set_disk_state(self.disk.state);
         self.log_peers();

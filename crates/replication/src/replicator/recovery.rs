@@ -234,6 +234,7 @@ impl Replicator {
                 .collect(),
         };
         let context = &mut replicator.context;
+        context.peers.accepting_nodes.clone_from(&replicator.disk.accepting_nodes);
         for (timeline, (stored, is_changed)) in replicas {
             context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
             let (hosted, kept, tombstone) = match stored {
@@ -250,7 +251,11 @@ impl Replicator {
             replicator.refuted_replicas.extend(kept.map(|image| (timeline, RefutedReplica::from_image(image).into())));
             if let Some(image) = hosted {
                 let mut replica = Replica::new(context, timeline, *image);
-                replica.begin_survey();
+                if replicator.disk.reinstated_timelines.contains(&timeline) {
+                    replica.begin_rollback_survey();
+                } else {
+                    replica.begin_survey();
+                }
                 replicator.replicas.insert(timeline, replica);
             }
         }

@@ -86,8 +86,8 @@ fn two_old_copies_never_vote_beside_a_node_that_has_been_down_since() {
     }
 }
 
-#[test]
-fn most_recent_of_three_copies_wins_even_if_it_is_accepted_last() {
+/// Returns a cluster on three old copies, and the step count of the most recent one, which node 3 has.
+fn start_cluster_on_three_copies() -> (Cluster, u64) {
     let mut cluster = start_idle_cluster(3, 1, |_| {});
     let copies = [NODE_1, NODE_2, NODE_3].map(|node| {
         commit_steps(&mut cluster);
@@ -99,6 +99,64 @@ fn most_recent_of_three_copies_wins_even_if_it_is_accepted_last() {
     cluster.heal_faults();
     assert_leaderless(&mut cluster);
     assert!(matches!(cluster.get_replicator(NODE_1).get_disk_state(), DiskState::Stale(StaleReason::Peer(_))));
+    (cluster, step_count)
+}
+
+#[test]
+fn most_recent_copy_wins_although_nodes_restart_during_the_acceptance() {
+    for stopped_nodes in [&[NODE_1, NODE_2][..], &[NODE_3], &[NODE_1, NODE_2, NODE_3]] {
+        let (mut cluster, step_count) = start_cluster_on_three_copies();
+        cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+        cluster.run_for(ms(100));
+        stopped_nodes.iter().for_each(|&node| cluster.kill_node(node));
+        for &node in stopped_nodes {
+            assert_leaderless(&mut cluster);
+            cluster.start_node(node);
+        }
+        assert_leaderless(&mut cluster);
+        assert_eq!(cluster.get_replicator(NODE_1).list_interrupted_timelines(), [TIMELINE]);
+        accept_rollback_to(&mut cluster, step_count);
+        verify_after_power_loss(cluster);
+    }
+}
+
+#[test]
+fn node_that_crashes_during_the_acceptance_is_awaited_until_the_operator_omits_it() {
+    for is_omitted in [false, true] {
+        let (mut cluster, step_count) = start_cluster_on_three_copies();
+        cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
+        cluster.accept_rollback_on(NODE_3, &[]);
+        cluster.run_for(ms(100));
+        cluster.kill_node(NODE_3);
+        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+        assert_leaderless(&mut cluster);
+        assert_eq!(cluster.get_replicator(NODE_1).list_interrupted_timelines(), [TIMELINE]);
+        if is_omitted {
+            let step_count = cluster.describe_replica(NODE_2, TIMELINE).turn_count;
+            accept_rollback_to(&mut cluster, step_count);
+        }
+        verify_after_power_loss(cluster);
+    }
+}
+
+#[test]
+fn any_majority_recovers_from_a_power_loss_after_a_completed_acceptance() {
+    let nodes = [NODE_1, NODE_2, NODE_3];
+    for absent_node in nodes {
+        let (mut cluster, step_count) = start_cluster_on_three_copies();
+        accept_rollback_to(&mut cluster, step_count);
+        commit_steps(&mut cluster);
+        nodes.into_iter().for_each(|node| cluster.crash_node(node));
+        nodes.into_iter().filter(|&node| node != absent_node).for_each(|node| cluster.start_node(node));
+        commit_steps(&mut cluster);
+        verify_after_power_loss(cluster);
+    }
+}
+
+#[test]
+fn most_recent_of_three_copies_wins_even_if_it_is_accepted_last() {
+    let (mut cluster, step_count) = start_cluster_on_three_copies();
     [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
     assert_leaderless(&mut cluster);
     accept_rollback_to(&mut cluster, step_count);

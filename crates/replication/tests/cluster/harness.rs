@@ -260,8 +260,9 @@ impl Cluster {
 
     fn send_acceptance(&mut self, node: NodeId, time: Duration, absent_nodes: &[NodeId]) {
         let time_ms = time.as_millis() as u64;
+        let nodes = Vec::from_iter(self.machines.keys().copied().filter(|node| !absent_nodes.contains(node)));
         self.run_until(ms(5_000), |cluster| {
-            cluster.get_replicator(node).accept_rollback(time_ms, absent_nodes).is_ok()
+            cluster.get_replicator(node).accept_rollback(time_ms, &nodes, absent_nodes).is_ok()
         });
     }
 

@@ -186,7 +186,11 @@ fn current_copies_of_all_disks_lose_nothing_at_any_step_once_they_are_accepted()
         simulation.run_for(Duration::from_secs(2))?;
         for node in simulation.cluster.list_nodes() {
             assert_eq!(simulation.cluster.get_report(node).unwrap().replication.elections_total, 0);
-            let request = AdminRequest::AcceptRollback { rollback_time_ms: 1, absent_nodes: Vec::new() };
+            let request = AdminRequest::AcceptRollback {
+                rollback_time_ms: 1,
+                accepting_nodes: simulation.cluster.list_nodes().collect(),
+                absent_nodes: Vec::new(),
+            };
             simulation.request_admin::<()>(Route::Node(node), &request)?;
         }
         simulation.wait_for_task(interruption.task, TIMEOUT).map(drop)

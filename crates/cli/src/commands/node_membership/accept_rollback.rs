@@ -43,8 +43,13 @@ pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::
     let client = cluster.create_operator_client()?;
     let status = wait_for_common_map(&client).await?;
     let timelines = list_blocked_timelines(&status);
+    // Any node can have a map that a rollback of the directory abandons.
+    let is_directory_blocked = timelines.contains(&TimelineId::DIRECTORY);
     let absent_nodes: Vec<_> = (status.nodes.iter())
-        .filter(|node| node.affected_timelines.iter().any(|timeline| timelines.contains(timeline)))
+        .filter(|node| !node.is_reachable)
+        .filter(|node| {
+            is_directory_blocked || node.affected_timelines.iter().any(|timeline| timelines.contains(timeline))
+        })
         .map(|node| node.member.id)
         .collect();
     ensure!(
@@ -102,7 +107,11 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
 async fn send_acceptances(client: &Client, mut nodes: Vec<NodeId>, absent_nodes: &[NodeId]) -> anyhow::Result<()> {
     let deadline = Instant::now() + STEP_TIMEOUT;
     let rollback_time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let request = AdminRequest::AcceptRollback { rollback_time_ms, absent_nodes: absent_nodes.to_vec() };
+    let request = AdminRequest::AcceptRollback {
+        rollback_time_ms,
+        accepting_nodes: nodes.clone(),
+        absent_nodes: absent_nodes.to_vec(),
+    };
     while !nodes.is_empty() {
         let requests = std::mem::take(&mut nodes).into_iter().map(|node| (node, request.clone()));
         for (node, reply) in client.send_admin_requests::<Value>(requests).await {
