@@ -43,8 +43,25 @@ That was found by reading only. A participant no longer answers while it has a b
 `a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors` restores each salvage with and without the removal. In a sweep of 300 crash times and lags, 55 were inconsistent
 without it, and none with it. `an_unknown_attempt_is_not_confirmed_while_a_possible_predecessor_is_prepared` covers `Confirm`.
 
+## A second gap, behind a later vote
+
+The first fix kept every branch that names no predecessor, and the sequencer named none if it knew that commit to be applied. The branch's own vote normally supplies that knowledge.
+A later vote can too, if it is refused or joins the same batch. A replica that ends between the two votes then lacks the predecessor. None of the 300 runs above showed that.
+
+| Test | Before the second fix |
+|---|---|
+| The model's invariant `NAMED_PREDECESSOR`, with three attempts | First violated by seed 589, in 9 steps without a fault |
+| `a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_reported` | The shared register had 2 appends, and only 1 call had its other write |
+
+Now a branch names the previous commit unless its own watermark covers that. The sequencer keeps one id and slot in memory for each participant of a stream.
+Always naming it would be simpler, but a salvage cannot date a forgotten commit, so it would also remove the branches of vats that had long been idle.
+
+## The effect of a withheld confirmation
+
+A model reviewed it. To the sequencer it is a lost message, so it is safe. `Applied` only deletes chosen batches, and no quorum waits for that, so no cell stays locked longer.
+The branch with the earlier vote is decided by its own inquiry, and `Confirm` is repeated. Until then, the sequencer keeps the batches.
+`two_attempts_reach_a_withheld_confirmation` shows that the enumeration of two attempts, which checks all four quorums, includes that state. The model of streams has no salvage.
+
 ## What remains
 
-A branch names no predecessor if the sequencer knows that to be applied, and is then kept. Its own vote normally supplies that knowledge. A later vote can too, if it overtakes the branch
-and is refused or joins the same batch. A replica that ends between the two votes may still get a gap. No run showed that. Closing it needs the sequencer to name the predecessor
-unless the branch's own watermark covers it.
+`node accept-rollback` removes no branches, so by reading it can leave both gaps. A batch that an earlier release has appended names its predecessors by the old rule.

@@ -40,7 +40,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 
 Each was found by reading, and nobody has reproduced it.
 
-- A salvaged vat may still [apply a branch without its predecessor](bug-salvage-applies-branch-after-gap.md#what-remains), if a later vote has overtaken that branch.
+- After `node accept-rollback`, a vat may [apply a branch without its predecessor](bug-salvage-applies-branch-after-gap.md#what-remains).
 - Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
 - Queries that fail on a lost vat may count as slow, and so start the limit on queries.
 - A migration may pass its check by copying one stale field into another, or through a union without a discriminant.

@@ -56,7 +56,7 @@ pub struct Slot {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Branch {
     pub timeline: TimelineId,
-    /// The previous commit of the stream in this timeline, unless that is known to be applied.
+    /// The previous commit of the stream in this timeline, unless that was applied before this branch's vote.
     pub predecessor: Option<AttemptId>,
     /// How the executed writes differ from the prepared ones.
     pub amendment: Option<Bytes>,

@@ -48,5 +48,5 @@ pub use learner::{Learner, Resolution};
 pub use messages::*;
 pub use mirror::{Mirror, MirrorEffect, MirrorRecord};
 pub use participant::{BranchVote, Participant, ParticipantEffect, Promise};
-pub use sequencer::{Executed, Sequencer, SequencerEffect, StoredBatch};
+pub use sequencer::{Executed, ExecutedBranch, Sequencer, SequencerEffect, StoredBatch};
 pub use witness::{AbortRecord, ClosureRecord, Witness, WitnessEffect};

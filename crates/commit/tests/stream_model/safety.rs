@@ -2,7 +2,7 @@
 
 use vatline_commit::{
     AttemptId,
-    stream::{Commit, Resolution},
+    stream::{Commit, Envelope, ParticipantMessage, Resolution},
 };
 
 use crate::{node::Packet, state::State};
@@ -13,7 +13,8 @@ pub struct Condition {
     pub holds: fn(&State) -> bool,
 }
 
-pub const SAFETY: [Condition; 6] = [AGREEMENT, TRUE_RESOLUTION, VALIDITY, AT_MOST_ONCE, PREFIX_ORDER, EXACT_WATERMARK];
+pub const SAFETY: [Condition; 7] =
+    [AGREEMENT, TRUE_RESOLUTION, VALIDITY, AT_MOST_ONCE, PREFIX_ORDER, EXACT_WATERMARK, NAMED_PREDECESSOR];
 
 pub const AGREEMENT: Condition = Condition {
     name: "no timeline applies an attempt that another aborts",
@@ -98,6 +99,46 @@ pub const EXACT_WATERMARK: Condition = Condition {
                 let mut votes = node.votes.iter().filter(|logged| logged.vote.stream.id == attempt.stream.id);
                 votes.all(|logged| (index < logged.applied_count) == (commit.slot <= logged.watermark))
             })
+        })
+    },
+};
+
+/// A salvage relies on it, because its replica can end at any vote.
+pub const NAMED_PREDECESSOR: Condition = Condition {
+    name: "a branch names the previous commit in its timeline, unless that was applied before its vote",
+    holds: |state| {
+        let get_stream = |commit: &Commit| state.nodes.get_topology().get_attempt(commit.attempt).stream.id;
+        let commits = &state.nodes.get_sequencer().appended;
+        state.nodes.iter_participants().all(|node| {
+            let find_predecessor = |commit: &Commit| {
+                commit.branches.iter().find(|branch| branch.timeline == node.timeline).map(|branch| branch.predecessor)
+            };
+            commits.iter().enumerate().all(|(index, commit)| {
+                let is_related =
+                    |other: &&Commit| get_stream(other) == get_stream(commit) && find_predecessor(other).is_some();
+                let previous = commits[..index].iter().rfind(is_related);
+                previous.zip(node.find_vote(commit.attempt)).is_none_or(|(previous, vote)| {
+                    find_predecessor(commit) == Some(Some(previous.attempt))
+                        || node.find_applied_index(previous.attempt).is_some_and(|index| index < vote.applied_count)
+                })
+            })
+        })
+    },
+};
+
+/// The protocol violates it, which shows that a search covers a withheld confirmation.
+pub const NO_WITHHELD_CONFIRMATION: Condition = Condition {
+    name: "no applied commit awaits its confirmation while a branch with an earlier vote is prepared",
+    holds: |state| {
+        !state.network.iter().any(|packet| match *packet {
+            Packet::Envelope(Envelope::Participant(timeline, ParticipantMessage::Confirm { attempt, slot, .. })) => {
+                state.nodes.iter_participants().any(|node| {
+                    node.timeline == timeline
+                        && node.find_applied_index(attempt).is_some()
+                        && node.votes.iter().any(|logged| logged.is_prepared && logged.vote.timestamp <= slot.timestamp)
+                })
+            }
+            _ => false,
         })
     },
 };

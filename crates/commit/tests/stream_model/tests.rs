@@ -17,6 +17,7 @@ const PARTICIPANT: Role = Role::Participant(TimelineId(1));
 const ONE_BRANCH: &[(usize, &[u32])] = &[(0, &[1])];
 const TWO_BRANCHES: &[(usize, &[u32])] = &[(0, &[1, 2])];
 const TWO_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[1])];
+const THREE_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[1]), (0, &[1])];
 const DISJOINT_ATTEMPTS: &[(usize, &[u32])] = &[(0, &[1]), (0, &[2])];
 const TWO_STREAMS: &[(usize, &[u32])] = &[(0, &[1]), (1, &[])];
 
@@ -64,6 +65,16 @@ fn two_branches_survive_any_fault() {
 #[test]
 fn two_attempts_apply_in_order() {
     check_exhaustively(Topology::new(TWO_ATTEMPTS));
+}
+
+#[test]
+fn two_attempts_reach_a_withheld_confirmation() {
+    assert_search_violates(NO_WITHHELD_CONFIRMATION, Topology::new(TWO_ATTEMPTS));
+}
+
+#[test]
+fn three_attempts_name_their_predecessors_when_a_vote_overtakes_a_branch() {
+    check_walks(Topology { clock_steps: vec![1, 5], ..Topology::new(THREE_ATTEMPTS) }, 0..1000);
 }
 
 #[test]

@@ -18,13 +18,16 @@ use vatline_model::{
         directory::{Catalog, ClusterStatus, DirectoryRequest},
     },
     client::ResponseBody,
+    decode_counter, encode_counter,
 };
 use vatline_replication::RestoredReplicas;
 use vatline_simulator::{
     Simulation,
+    application::create_script_engine,
     checker::Violation,
     clients::{Route, TaskId},
     cluster::{ClusterOptions, Crash, DataDirectory, Noise, WALL_CLOCK_ORIGIN, get_member},
+    migration::{Code, MigrationSimulation},
     workload::Step,
 };
 use vatline_storage::{Checkpoint, LogSequence};
@@ -35,7 +38,7 @@ use vatline_transaction::{
 
 use crate::{
     stream_faults::{get_replicas, start_separated_cluster, submit_calls, submit_purchases, wait_for_batch},
-    streams::{HOT, get_buyer, get_parties, submit_purchase},
+    streams::{HOT, get_buyer, get_first_leader, get_parties, submit_purchase},
     support::*,
 };
 
@@ -657,6 +660,56 @@ fn take_salvage(
     Ok((Backup { cut, catalog, pages, is_ordered: false }, rows))
 }
 
+/// Restores `salvage` with `rows`. Returns the length of register 100 in `vat`, and the sum of the next `call_count`.
+fn count_restored_appends(seed: u64, salvage: &Backup, rows: &[Rows], vat: TimelineId, call_count: u8) -> (u32, u32) {
+    let mut salvage = salvage.clone();
+    for (page, rows) in salvage.pages.values_mut().zip(rows) {
+        let rows = Vec::from_iter(rows.iter().filter(|(key, _)| !key.is_in(KeySpace::Mirror)));
+        page.rows = postcard::to_stdvec(&rows).unwrap().into();
+    }
+    let mut restored = restore_backup(seed, salvage).unwrap();
+    restored.run_for(TIMEOUT).unwrap();
+    assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
+    let mut lengths = (0..=call_count).map(|index| get_length(&mut restored, vat, 100 + index).unwrap());
+    (lengths.next().unwrap(), lengths.sum())
+}
+
+/// Calls 1 and 3 wait for a stalled vat, and then share a batch. Call 2 commits between their votes, and the salvaged
+/// replica ends before it. So the sequencer knows from the vote of call 3 that the predecessor of call 1 is applied.
+#[test]
+fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_reported() -> TestResult {
+    let (vat, stalled_vat, mut simulation) = (get_buyer(1), get_buyer(0), start_separated_cluster()?);
+    let (catalog, replicas) = (read_catalog(&mut simulation)?, get_replicas(&simulation, vat));
+    let (lost_nodes, survivor) = (&replicas[..2], replicas[2]);
+    let run_call = |simulation: &mut Simulation, index: u8| {
+        let mut steps = vec![append(HOT, 0), append(vat, 100), append(vat, 100 + index)];
+        steps.extend((index != 2).then(|| append(stalled_vat, 100 + index)));
+        let task = submit_calls(simulation, 1, Duration::ZERO, |_| (vat, steps.clone()))[0];
+        simulation.run_for(Duration::from_millis(15)).map(|()| task)
+    };
+    let stalled_nodes = get_replicas(&simulation, stalled_vat);
+    stalled_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
+    run_call(&mut simulation, 1)?;
+    lost_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(node, survivor));
+    let task = run_call(&mut simulation, 2)?;
+    expect_commit(&mut simulation, task)?;
+    run_call(&mut simulation, 3)?;
+    let sequencer = get_first_leader(&simulation, HOT);
+    simulation.cluster.set_paused(sequencer, true);
+    stalled_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, false));
+    simulation.run_for(Duration::from_millis(30))?;
+    simulation.cluster.set_paused(sequencer, false);
+    wait_for_batch(&mut simulation)?;
+    lost_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::Process));
+    simulation.run_for(Duration::from_secs(3))?;
+    let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
+    let (salvage, mut rows) = take_salvage(&mut simulation, &nodes, catalog)?;
+    assert_eq!(count_restored_appends(0, &salvage, &rows, vat, 3), (2, 1), "call 1 does not follow a gap");
+    remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
+    assert_eq!(count_restored_appends(0, &salvage, &rows, vat, 3), (0, 0));
+    Ok(())
+}
+
 /// Each call appends to one shared register of the salvaged vat, and to one of its own there.
 #[test]
 fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> TestResult {
@@ -677,18 +730,7 @@ fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> Te
         simulation.run_for(Duration::from_secs(3))?;
         let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
         let (salvage, mut rows) = take_salvage(&mut simulation, &nodes, catalog)?;
-        let count_appends = |rows: &[Rows]| {
-            let mut salvage = salvage.clone();
-            for (page, rows) in salvage.pages.values_mut().zip(rows) {
-                let rows = Vec::from_iter(rows.iter().filter(|(key, _)| !key.is_in(KeySpace::Mirror)));
-                page.rows = postcard::to_stdvec(&rows).unwrap().into();
-            }
-            let mut restored = restore_backup(delay_us / 750, salvage).unwrap();
-            restored.run_for(TIMEOUT).unwrap();
-            assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
-            let mut lengths = (0..=CALL_COUNT).map(|index| get_length(&mut restored, vat, 100 + index).unwrap());
-            (lengths.next().unwrap(), lengths.sum::<u32>())
-        };
+        let count_appends = |rows: &[Rows]| count_restored_appends(delay_us / 750, &salvage, rows, vat, CALL_COUNT);
         let (shared_count, own_count) = count_appends(&rows);
         inconsistent_count += u32::from(shared_count != own_count);
         remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
@@ -703,4 +745,23 @@ fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> Te
         "inconsistent_count={inconsistent_count}, kept_count={kept_count}"
     );
     Ok(())
+}
+
+/// The count is changed in the backup, since no known fault makes it wrong.
+#[test]
+#[should_panic(expected = "remaining_count: 1, current_count: 10")]
+fn known_issue_a_backfill_ends_despite_an_excessive_class_count() {
+    let mut cluster = MigrationSimulation::start(1, ClusterOptions::new(3), &[10]).unwrap();
+    let catalog = read_catalog(&mut cluster.simulation).unwrap();
+    let mut backup = take_backup(&mut cluster.simulation, catalog).unwrap();
+    let page = backup.pages.get_mut(&cluster.shards[0].timeline).unwrap();
+    let mut rows = decode_rows(page);
+    let (_, counts) = rows.iter_mut().find(|(key, _)| key.is_in(KeySpace::ClassCount)).unwrap();
+    assert_eq!(decode_counter(counts.get_column(b"Item")), 10);
+    *counts = counts.with_changes([(&b"Item"[..], Some(&encode_counter(11)[..]))]);
+    page.rows = postcard::to_stdvec(&rows).unwrap().into();
+    let empty = Simulation::with_engine(1, ClusterOptions::new(1), create_script_engine);
+    cluster.simulation = restore_backup_into(empty, 1, backup).unwrap();
+    cluster.deploy_code(Code::new(2), Default::default()).unwrap();
+    cluster.verify().unwrap();
 }

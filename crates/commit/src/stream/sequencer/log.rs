@@ -36,6 +36,8 @@ pub(super) struct StreamLog {
     pub recovery: Recovery,
     /// For each participant, in stream order.
     pub unapplied: BTreeMap<TimelineId, VecDeque<UnappliedBranch>>,
+    /// The last commit that this leader has appended for each participant, even if its batch is forgotten.
+    pub last_commits: BTreeMap<TimelineId, (AttemptId, Slot)>,
     /// The batches that were deleted since the last was appended.
     pub forgotten: Vec<u64>,
 }
@@ -49,6 +51,7 @@ impl StreamLog {
             batch_count: 0,
             chosen_count: 0,
             unapplied: BTreeMap::new(),
+            last_commits: BTreeMap::new(),
             forgotten: Vec::new(),
         }
     }
@@ -70,12 +73,8 @@ impl StreamLog {
         StoredBatch { stream: self.stream.clone(), batch: self.batches[&number].batch.clone() }
     }
 
-    /// Returns the predecessor of `branch`.
-    pub fn insert_branch(&mut self, timeline: TimelineId, branch: UnappliedBranch) -> Option<AttemptId> {
-        let unapplied = self.unapplied.entry(timeline).or_default();
-        let predecessor = unapplied.back().map(|previous| previous.attempt);
-        unapplied.push_back(branch);
-        predecessor
+    pub fn insert_branch(&mut self, timeline: TimelineId, branch: UnappliedBranch) {
+        self.unapplied.entry(timeline).or_default().push_back(branch);
     }
 
     pub fn insert_batch(&mut self, batch: Arc<Batch>) {

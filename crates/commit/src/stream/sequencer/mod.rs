@@ -19,12 +19,20 @@ use super::{
 };
 use crate::{AttemptId, Gate, closed::ClosedIds};
 
-/// An attempt whose participants have all voted, with the amendment for each.
+/// An attempt whose participants have all voted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Executed {
     pub attempt: AttemptId,
-    pub amendments: Vec<(TimelineId, Option<Bytes>)>,
+    pub branches: Vec<ExecutedBranch>,
     pub is_contended: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ExecutedBranch {
+    pub timeline: TimelineId,
+    /// See [`super::Participant::vote_prepared`].
+    pub watermark: Slot,
+    pub amendment: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,7 +76,7 @@ impl Sequencer {
             }
             for &Commit { attempt, slot, ref branches, .. } in &batch.commits {
                 let unapplied = UnappliedBranch { attempt, slot, batch_number: batch.number };
-                branches.iter().for_each(|branch| _ = log.insert_branch(branch.timeline, unapplied));
+                branches.iter().for_each(|branch| log.insert_branch(branch.timeline, unapplied));
             }
             log.insert_batch(batch);
         }
@@ -146,13 +154,16 @@ impl Sequencer {
     ) -> StoredBatch {
         let log = self.open_stream.and_then(|id| self.logs.get_mut(&id)).expect("a stream is open");
         let number = log.batch_count;
-        let create_commit = |(index, Executed { attempt, amendments, is_contended })| {
+        let create_commit = |(index, Executed { attempt, branches, is_contended })| {
             let slot = Slot { timestamp, index };
-            let create_branch = |(timeline, amendment)| {
-                let predecessor = log.insert_branch(timeline, UnappliedBranch { attempt, slot, batch_number: number });
+            let create_branch = |ExecutedBranch { timeline, watermark, amendment }| {
+                log.insert_branch(timeline, UnappliedBranch { attempt, slot, batch_number: number });
+                // Only the branch's own `watermark` counts, because a salvaged replica can end at its vote.
+                let previous = log.last_commits.insert(timeline, (attempt, slot));
+                let predecessor = previous.filter(|&(_, slot)| slot > watermark).map(|(attempt, _)| attempt);
                 Branch { timeline, predecessor, amendment }
             };
-            Commit { attempt, slot, branches: amendments.into_iter().map(create_branch).collect(), is_contended }
+            Commit { attempt, slot, branches: branches.into_iter().map(create_branch).collect(), is_contended }
         };
         let commits = (0..).zip(executed).map(create_commit).collect();
         let batch = Arc::new(Batch { number, commits, forgotten: std::mem::take(&mut log.forgotten) });

@@ -6,8 +6,8 @@ use internment::Intern;
 use vatline_commit::{
     AttemptId, Gate,
     stream::{
-        Commit, Envelope, Executed, Quorum, Sequencer, SequencerEffect, SequencerMessage, StoredBatch, StreamId,
-        WitnessMessage,
+        Commit, Envelope, Executed, ExecutedBranch, Quorum, Sequencer, SequencerEffect, SequencerMessage, StoredBatch,
+        StreamId, WitnessMessage,
     },
 };
 use vatline_model::Timestamp;
@@ -121,8 +121,12 @@ impl SequencerNode {
         let timestamps = admitted.iter().flat_map(|(_, votes)| *votes).map(|vote| vote.timestamp);
         self.clock = Timestamp(timestamps.fold(self.clock.max(INITIAL_CLOCK), Timestamp::max).0 + clock_step);
         let execute = |&(attempt, votes): &(AttemptId, &[Vote])| {
-            let amend = |vote: &Vote| (vote.timeline, Some(format!("{}/{}", attempt.start.0, vote.timeline).into()));
-            Executed { attempt, amendments: votes.iter().map(amend).collect(), is_contended: true }
+            let create_branch = |&Vote { timeline, watermark, .. }| ExecutedBranch {
+                timeline,
+                watermark,
+                amendment: Some(format!("{}/{timeline}", attempt.start.0).into()),
+            };
+            Executed { attempt, branches: votes.iter().map(create_branch).collect(), is_contended: true }
         };
         let stored = self.sequencer.append_batch(self.clock, admitted.iter().map(execute).collect(), effects);
         self.appended.extend_from_slice(&stored.batch.commits);

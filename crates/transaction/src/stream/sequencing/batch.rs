@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use vatline_commit::stream::{Executed, Slot, StreamId};
+use vatline_commit::stream::{Executed, ExecutedBranch, Slot, StreamId};
 use vatline_model::{ConsoleLine, Execution, KeySpace, TimelineId, Timestamp};
 
 use super::source::{PredictedRows, SubmissionSource};
@@ -13,7 +13,7 @@ use crate::{
     claim::{execute_turn, update_wall_time},
     leader::{Leader, LockRequest, Obstacle},
     services::Services,
-    stream::{Amendment, MAX_STREAMED_BYTES, Submission, overlay::Overlay},
+    stream::{Amendment, MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
 };
 
@@ -103,7 +103,7 @@ impl FormingBatch {
                 amendment.send_position =
                     remote.send_positions.get(&branch.timeline).copied().filter(|&next| next > voted);
             }
-            amended.push((branch.timeline, amendment.encode(), amendment.send_position.unwrap_or(voted), footprint));
+            amended.push((branch, amendment.encode(), amendment.send_position.unwrap_or(voted), footprint));
         }
         if !footprints.is_empty() {
             return Err(Refusal::Uncovered(inputs).into());
@@ -116,17 +116,19 @@ impl FormingBatch {
         let is_contended = self.check_own_footprint(leader, services, host, submission, &own_footprint)?;
 
         let slot = Slot { timestamp: self.timestamp, index: self.executed.len() as u32 };
-        let record_branch = |(timeline, encoded, mut position, footprint): (_, _, Position, Footprint)| {
-            if !footprint.sends.is_empty() {
-                position.index += footprint.sends.len() as u32;
-                remote.send_positions.insert(timeline, position);
-            }
-            remote.overlay.record_writes(timeline, footprint, slot);
-            (timeline, encoded)
-        };
+        let record_branch =
+            |(branch, amendment, mut position, footprint): (&PreparedBranch, _, Position, Footprint)| {
+                let (timeline, watermark) = (branch.timeline, branch.snapshot.watermark);
+                if !footprint.sends.is_empty() {
+                    position.index += footprint.sends.len() as u32;
+                    remote.send_positions.insert(timeline, position);
+                }
+                remote.overlay.record_writes(timeline, footprint, slot);
+                ExecutedBranch { timeline, watermark, amendment }
+            };
         self.executed.push(Executed {
             attempt,
-            amendments: amended.into_iter().map(record_branch).collect(),
+            branches: amended.into_iter().map(record_branch).collect(),
             is_contended,
         });
         self.byte_count += written_bytes;

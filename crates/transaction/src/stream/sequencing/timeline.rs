@@ -304,7 +304,7 @@ impl SequencingTimeline {
         let console_lines = std::mem::take(&mut batch.console_lines);
         let (executed, footprint) = batch.into_parts();
         host.placement.record_load(timeline, WRITES_PER_EXECUTION * executed.len() as u64);
-        if self.open.pending_count == 0 && executed.iter().all(|executed| executed.amendments.is_empty()) {
+        if self.open.pending_count == 0 && executed.iter().all(|executed| executed.branches.is_empty()) {
             leader.commit_directly(services, host, &footprint);
             leader.publish_after_commit(services, host, console_lines);
             effects.extend(executed.into_iter().map(|Executed { attempt, is_contended, .. }| {
@@ -316,7 +316,7 @@ impl SequencingTimeline {
         services.counters.batches_total += 1;
         services.counters.batch_members_total += executed.len() as u64;
         services.counters.linked_members_total +=
-            executed.iter().filter(|executed| !executed.amendments.is_empty()).count() as u64;
+            executed.iter().filter(|executed| !executed.branches.is_empty()).count() as u64;
         // Freeing as much as the batch has added spares the timer a long pause.
         self.open.remote.overlay.trim(services.compute_horizon(host.now), 16 * executed.len());
         let stored = self.sequencer.append_batch(timestamp, executed, effects);
