@@ -48,5 +48,4 @@ got the rules with the next deploy, also for objects of a compiled class. Three 
 
 ## Not tried
 
-Node failures during the random programs, the order of messages, the Rust client apart from the CLI, and the console. By reading, find 1 remains for the entries of a collection that a migration
-creates within the failed call, because it gets a new id each time.
+Node failures during the random programs, the order of messages, the Rust client apart from the CLI, and the console.

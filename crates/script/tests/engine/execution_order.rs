@@ -185,7 +185,10 @@ fn read_of_a_failed_call_conflicts_although_its_object_is_unloaded() {
     ] {
         let mut harness = Harness::new(&format_source("", read, write));
         harness.call("open", &[]).unwrap();
-        for members in ["", "static version = 2; migrate() { this.item = structuredClone(this.item); }"] {
+        for members in [
+            "",
+            "static version = 2; migrate() { this.item = structuredClone(this.item); this.map = new PersistentMap(); }",
+        ] {
             println!("read={read}, members={members}");
             harness.deploy(&format_source(members, read, write));
             expect_failure(harness.call("race", &[]), ErrorCode::UnawaitedCall, location);

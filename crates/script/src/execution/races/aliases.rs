@@ -4,7 +4,7 @@
 //! changes both, so each copy gets the same aliases, by the order of its objects in the encoding.
 
 use rustc_hash::FxHashMap;
-use vatline_model::ObjectId;
+use vatline_model::{Key, ObjectId};
 
 use super::location::{Location, Member};
 use crate::quickjs::Value;
@@ -16,17 +16,18 @@ pub type FieldId = (ObjectId, u32);
 pub enum FieldCopy {
     Attachment {
         index: usize,
+        /// Empty for a `Counter`. It differs between copies if a migration creates the collection.
+        entry_prefix: Key,
     },
     /// `retainer` keeps the objects alive, so that their `identities` are not reused.
-    Objects {
-        identities: Vec<usize>,
-        retainer: Value,
-    },
+    Objects { identities: Vec<usize>, retainer: Value },
 }
 
 #[derive(Default)]
 struct FieldAliases {
-    attachment_index: Option<usize>,
+    /// They are separate, because a migration can replace one kind with the other.
+    first_counter: Option<(usize, Key)>,
+    first_collection: Option<(usize, Key)>,
     /// Odd numbers, which no address is.
     object_aliases: Vec<usize>,
     latest_identities: Vec<usize>,
@@ -36,7 +37,7 @@ struct FieldAliases {
 #[derive(Default)]
 pub struct Aliases {
     fields: FxHashMap<FieldId, FieldAliases>,
-    by_attachment_index: FxHashMap<usize, usize>,
+    by_attachment_index: FxHashMap<usize, (usize, Key)>,
     by_identity: FxHashMap<usize, usize>,
     object_alias_count: usize,
 }
@@ -55,8 +56,10 @@ impl Aliases {
     pub fn add_copy(&mut self, id: FieldId, copy: FieldCopy) -> usize {
         let (field, old_count) = (self.fields.entry(id).or_default(), self.object_alias_count);
         match copy {
-            FieldCopy::Attachment { index } => {
-                self.by_attachment_index.insert(index, *field.attachment_index.get_or_insert(index));
+            FieldCopy::Attachment { index, entry_prefix } => {
+                let first =
+                    if entry_prefix.is_empty() { &mut field.first_counter } else { &mut field.first_collection };
+                self.by_attachment_index.insert(index, first.get_or_insert((index, entry_prefix)).clone());
             }
             FieldCopy::Objects { identities, retainer } => {
                 for (identity, alias) in field.latest_identities.iter().zip(&field.object_aliases) {
@@ -75,11 +78,15 @@ impl Aliases {
     }
 
     pub fn resolve_location(&self, location: &Location) -> Location {
-        let resolve_index = |index| *self.by_attachment_index.get(index).unwrap_or(index);
         let resolve_identity = |identity| *self.by_identity.get(identity).unwrap_or(identity);
         match location {
-            Location::Attachment(index) => Location::Attachment(resolve_index(index)),
-            Location::Entry(index, key) => Location::Entry(resolve_index(index), key.clone()),
+            Location::Attachment(index) => {
+                Location::Attachment(self.by_attachment_index.get(index).map_or(*index, |(alias, _)| *alias))
+            }
+            Location::Entry(index, key) => match self.by_attachment_index.get(index) {
+                Some((alias, prefix)) => Location::Entry(*alias, prefix.clone().with_suffix(&key[prefix.len()..])),
+                None => location.clone(),
+            },
             Location::Nested(identity, Member::Object(key)) => {
                 Location::Nested(resolve_identity(identity), Member::Object(resolve_identity(key)))
             }

@@ -60,7 +60,12 @@ impl Runner<'_> {
     #[cold]
     fn add_aliases(&self, id: FieldId, value: &Value) -> JsResult<()> {
         if let Some(attachment) = self.tables.get_attachment(value) {
-            self.races.add_field_copy(id, FieldCopy::Attachment { index: attachment.index });
+            let entry_prefix = attachment
+                .descriptor
+                .get_collection_id()
+                .map(|_| attachment.get_entry_prefix().key)
+                .unwrap_or_default();
+            self.races.add_field_copy(id, FieldCopy::Attachment { index: attachment.index, entry_prefix });
         } else if value.is_object() && value.get_host_handle().is_none() {
             let copy = self.races.run_unrecorded(|| {
                 let retainer = self.application.helpers.capture_state.apply(std::slice::from_ref(value));
