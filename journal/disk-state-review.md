@@ -45,7 +45,10 @@ Both were checked by reading, and keep every safety assertion.
 - `remove_moved_replicas` makes the call that the directory's `handle_assignment` makes. It does so only after commits have resumed, which is later than the directory.
 - `TwoOldCopies` returns the second original only if that node is down. Otherwise a new vat can lose two of its three replica ids, and nothing proves that the second never voted.
 
-## What remains, by reading
+## What remains
 
 - Only the recipients of the command know of a revocation. A node that joins later, gets an empty disk, or was omitted too can fetch the map of an omitted node that has reached no recipient yet.
-- A second acceptance also reinstates a disk that has missed the first one and has not caught up. Its abandoned log can have the same terms as the current one.
+- A second acceptance also reinstates a disk that has missed the first one and has not caught up. It then votes with its abandoned turns, 96 against the leader's 48 in the test.
+  Refusing that disk is no fix, because it can have the only replica of a timeline that was not rolled back. The revocation would have to name timelines.
+
+Each has a test that is expected to fail.

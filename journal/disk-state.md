@@ -26,8 +26,7 @@ Nothing confirms a copy any more. `replicator/disk_state.rs` has the whole decis
 The price is a snapshot of each replica after a move or a `chown`, and an operator when a majority is affected at once. That includes either
 node of a cluster of two, and restored directories that are copied to their hosts.
 
-A cluster that has only ever had one node still serves a copy. No other node could ever verify it, and it tolerates no faulty replica
-anyway. Its witness still makes it stale.
+An exception for a cluster of one [lost commits](disk-state-review.md), and is deleted.
 
 ## Accepting a rollback
 
@@ -67,4 +66,4 @@ Raft assumes that nobody forgets, so reinstating alone would let replicas diverg
 ## What remains
 
 - [A rollback of a whole machine](bug-rolled-back-device.md) is undetectable while its witnesses are down.
-- A node that restarts in the middle of the command no longer waits for withheld voters, so a more recent copy that was not accepted yet can lose.
+- [The review](disk-state-review.md#what-remains) has two more.

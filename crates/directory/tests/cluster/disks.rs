@@ -407,6 +407,17 @@ fn node_that_missed_a_rollback_discards_its_later_map() {
 
 #[test]
 fn abandoned_map_reaches_no_node_that_has_never_witnessed_the_omitted_node() {
+    check_return_of_omitted_node(false);
+}
+
+/// An open bug: only the recipients of the acceptance store the revocation.
+#[test]
+#[should_panic(expected = "has the abandoned map")]
+fn abandoned_map_reaches_no_node_whose_disk_was_replaced_after_the_rollback() {
+    check_return_of_omitted_node(true);
+}
+
+fn check_return_of_omitted_node(has_replaced_disk: bool) {
     let mut cluster = Cluster::start_with(12, 1, Settings { repair_delay: 3600 * SECOND, ..Settings::default() });
     cluster.run_for(5 * SECOND);
     let (mut nodes, directory_nodes) = (cluster.get_running_nodes(), cluster.get_replicas(TimelineId::DIRECTORY));
@@ -414,7 +425,7 @@ fn abandoned_map_reaches_no_node_that_has_never_witnessed_the_omitted_node() {
     let old_disks = Vec::from_iter(nodes.iter().map(|&node| (node, cluster.save_disk(node))));
     let timeline_count = u64::from(cluster.get_status().timeline_count);
     (0..20).for_each(|_| drop(cluster.create_vats(omitted_node, 20, None)));
-    let peers = cluster.get_process(omitted_node).directory.get_peers().to_vec();
+    let mut peers = cluster.get_process(omitted_node).directory.get_peers().to_vec();
     assert!(peers.len() < nodes.len());
     crash_nodes(&mut cluster, &[&nodes[..], &[omitted_node]].concat());
     for (node, disk) in old_disks {
@@ -422,11 +433,23 @@ fn abandoned_map_reaches_no_node_that_has_never_witnessed_the_omitted_node() {
         cluster.start_node_on_copy(node);
     }
     accept_rollback(&mut cluster, &[omitted_node]);
+    if has_replaced_disk {
+        let node = peers[0];
+        cluster.crash_node(node);
+        cluster.erase_disk(node);
+        cluster.start_node(node);
+        cluster.run_for(5 * SECOND);
+        peers = nodes.into_iter().filter(|&other| other != node).collect();
+    }
     peers.into_iter().for_each(|peer| cluster.cut_link(omitted_node, peer));
     cluster.start_node(omitted_node);
     cluster.run_for(30 * SECOND);
     for node in cluster.get_running_nodes() {
-        assert_eq!(cluster.get_process(node).directory.get_report().timeline_count, timeline_count, "node={node}");
+        assert_eq!(
+            cluster.get_process(node).directory.get_report().timeline_count,
+            timeline_count,
+            "node={node} has the abandoned map"
+        );
     }
     cluster.restore_links();
     cluster.wait_until_healthy(60 * SECOND);

@@ -325,3 +325,24 @@ fn undetectable_rollback_loses_commits_while_its_only_witness_is_down() {
     [NODE_2, NODE_3].into_iter().for_each(|node| cluster.start_node(node));
     cluster.run_for(ms(5_000));
 }
+
+/// An open bug: the second acceptance reinstates the log of node 3, whose committed entries the first has abandoned.
+#[test]
+#[should_panic(expected = "left: ReplicaDescription { timeline: TimelineId(0), node: NodeId(3)")]
+fn second_acceptance_reinstates_no_abandoned_log() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    (0..3).for_each(|_| commit_steps(&mut cluster));
+    cluster.kill_node(NODE_3);
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+    accept_rollback_to(&mut cluster, step_count);
+    commit_steps(&mut cluster);
+    install_copy(&mut cluster, NODE_2, None);
+    cluster.heal_faults();
+    assert_leaderless(&mut cluster);
+    let step_count = get_step_count(&cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
