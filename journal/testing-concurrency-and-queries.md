@@ -18,6 +18,8 @@ order, and on 5 processes of commit 5ae306ac.
 | In one vat, in cold vats, and in one of: warm, background lane, tried, beside a sibling, with a migration | 9,600 | 6,734 commits. One aborted only with the migration: find 1 |
 | 24 concurrent callers on one object, replayed on Node.js in commit order | 13,075 commits | All equal |
 | In one vat, with failed calls that report what they read | 1,600 | 7 commits of no serial order |
+| The same programs after the fixes below | 1,600 | None; 46 more abort |
+| After the fixes, in all placements and on one object; half of them with 6 kills of a node | 1,200 | 770 commits, and 1,419 on the one object. No difference |
 
 The model on Node.js lacks the rule that a map's write waits behind its own strand's operation, so 7 commits that differed and had such a write were compared only with the serial orders.
 
@@ -48,4 +50,4 @@ got the rules with the next deploy, also for objects of a compiled class. Three 
 
 ## Not tried
 
-Node failures during the random programs, the order of messages, the Rust client apart from the CLI, and the console.
+Partitions and pauses during the random programs, the order of messages, the Rust client apart from the CLI, and the console.
