@@ -128,10 +128,10 @@ impl ClassUpgrades {
         let upgrade = self.legacy.as_ref().and_then(|legacy| legacy.generations.plan_upgrade(stored, &legacy.header));
         let upgrade = upgrade.ok_or_else(|| {
             format!(
-                "this {class_name} has a generation that the active deploy does not convert, as after a salvage; run \
-                 `vatline deploy APP.ts --convert '{}=EARLIER.ts'` with the application of deploy={} as EARLIER.ts",
+                "deploy={deploy} created this {class_name} while another deploy changed the class; or a salvage has undone \
+                 its upgrade. Run `vatline deploy APP.ts --convert '{}=EARLIER.ts'` with that deploy's source as EARLIER.ts",
                 stored.generation.format_count_column(class_name),
-                stored.deploy
+                deploy = stored.deploy
             )
         })?;
         upgrade.require_base_calls(class_name)?;
