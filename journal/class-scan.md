@@ -60,7 +60,16 @@ each hop was wrong, since 250 µs per hop cannot add 9 ms. The dry run logs noth
 By reading, it is `server/src/pacing.rs`: above a utilization of 0.5, and again above 0.75, the event loop pauses for longer, and
 every hop pays for that. So the share matters, and shorter steps would only add log entries.
 
-The share is now a seventh. A linear extrapolation, which is no measurement, gives 53 to 57 s and 1.46 times. Not built: a share
+The share is now a seventh. A linear extrapolation gave 53 to 57 s and 1.46 times. The same measurement at 7583e8e1:
+
+| Phase | Seconds | p99 in ms |
+|---|---|---|
+| Before | | 11.3, 11.8, 9.7 |
+| Dry run | 56.0, 53.1, 55.1 | 16.4, 15.4, 14.3 |
+| Backfill | 53.5, 49.4, 53.6 | 19.5, 17.9, 18.4, and 23.6 in the worst interval |
+
+That is 1.73, 1.52 and 1.90 times, so **the target is still missed,** and the extrapolation was wrong: 43% less share removed only about 15% of the added latency.
+Most of the cost comes with any scan, which fits a threshold such as the loop's pause, but we have not traced it. The seventh is a constant from this one load. Not built: a share
 that follows the loop's utilization. It would also be faster on an idle node, and needs that figure as an input of the core.
 
 ## Tests

@@ -448,3 +448,12 @@ They ran side by side at a load average near 90, each once, and found no violati
 | `backup/backup_load.py` | Random | 9 restores of 17,297 calls |
 | `access/rotation_load.py`, with and without `--faults` | 3101 | 6,428 calls, 102 interrupted rotations, 1,445 uses of old secrets |
 | `access/revocation_load.py --faults` | 3101 | 5,170 calls and 7,390 refusals in 49 epochs |
+
+## Two failures on a saturated machine, at e267176
+
+At a load average of about 50 on 32 cores, with half of all requests refused as `overloaded`, `promises_hold_under_process_faults` and
+`promises_hold_without_any_one_role_of_a_stream` failed `availability`. No safety check failed, and neither test was changed.
+
+All three reported calls have one shape. Each began in the last second of an outage, did not use the lost timeline, and was refused about 4 s after the outage had ended,
+for the queue of that timeline's stream. The checker judges a refusal by the start of its request, so it takes that for a dependence on a lost timeline. The histories do not show
+whether the calls waited for it during the outage too. The wait itself is [the backlog after a fault](bug-backlog-after-fault.md). The second test also failed `coverage`: its fault missed the sequencer.

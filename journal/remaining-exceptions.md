@@ -41,6 +41,7 @@ Each is now a known issue. Its script shows it, and passes without the trigger. 
 Each was found by reading, and nobody has reproduced it.
 
 - After `node accept-rollback`, a vat may [apply a branch without its predecessor](bug-salvage-applies-branch-after-gap.md#what-remains).
+- `directory/src/migration.rs` reads the class counts of all led vats in one step, which may stall a node with very many.
 - Admission does not count pending console lines, and a large response to an outcome request can still close a slow connection.
 - Queries that fail on a lost vat may count as slow, and so start the limit on queries.
 - A migration may pass its check by copying one stale field into another, or through a union without a discriminant.
