@@ -346,7 +346,7 @@ The `history11` tester, a model, read that change and judged it as strict. It ju
 
 ## From 0.3.0: backfills, conflict cycles, the disk state and epochs
 
-A reviewer, a model that had written none of the changes, read the changed and deleted tests from d97d768 to cb36814. It judged the deleted tests of the analyzer by their names, and ran the earlier form of doubtful ones.
+A reviewer, a model that had written none of the changes, read the changed and deleted tests from d97d768 to 45fb86c. It judged the deleted tests of the analyzer by their names, and ran the earlier form of doubtful ones.
 It found no wrong commit that had become acceptable beyond the new rules. Two edits of the replication tests hid outages.
 
 | Edit | What the earlier form showed | Fix |
@@ -357,10 +357,10 @@ It found no wrong commit that had become acceptable beyond the new rules. Two ed
 | Group | Verdict |
 |---|---|
 | `crates/faults` | Stricter: two new faults, and versions must be consecutive. No existing limit, load or seed changed |
-| `crates/commit/tests`, `.config/nextest.toml` | Unchanged |
+| `crates/commit/tests`, `.config/nextest.toml` | The stream model has one more safety condition. No bound or timeout changed |
 | Simulator | As strict; the costs of the small machine are unchanged. The mutation `failure-not-validated` no longer applied, and is updated. `deposed_leader_does_not_report_its_vat_as_checked` is back beside its replacement |
-| `known_issue_conflicting_calls_end_under_extreme_settings` | **Lost.** Its seed no longer reaches the bug, which is open and has no test |
-| Other tests of replication, storage and the directory | As strict about safety. A majority of copies needs `accept-rollback`, by design |
+| `known_issue_conflicting_calls_end_under_extreme_settings` | **Lost.** Its seed no longer reaches the bug, which is open and has no test. A search of 6,000 further seeds found no other |
+| Other tests of replication, storage and the directory | As strict about safety. A majority of copies, or the copy of a single node, needs `accept-rollback`, by design |
 | End-to-end tests and both clients | As strict, with the new commands in their setups. A rollback gets a refusal where it got 503. The mark of a turn that an earlier release truncated had lost its test: `record/tests/truncated_turns.rs`. The stop of `examples/outbound` at such a turn **remains untested** |
 | Deploy checks and upgrades | The tests of the analyzer went with it. Restored, because their subjects remain: random edits of hierarchies, timers and inferred types (`model/edits.rs`), a timer of formats 1 and 2 through the first deploy, a property that moves, and a collection that replaces an unchanged field. All pass |
 | Concurrent functions | The random test had lost its third level of forks, its mixed joins and its oracle outside the engine. `model/strand_trees.rs` has them again, and accepts any order of whole branches. Of 3,000 programs, 1,091 committed such a result, and the others had conflicts and aborted |
