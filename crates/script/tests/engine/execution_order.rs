@@ -141,6 +141,37 @@ fn iterable_pool_runs_jobs_and_detects_their_race() {
 }
 
 #[test]
+#[should_panic(expected = "committed sale_count=4")]
+fn known_issue_generators_whose_steps_a_package_interleaves_abort() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent } from 'vatline'; import pMap from 'p-map';
+         export default class Root extends Persistent {
+           saleCount = 0;
+           private async *buy(buyer) { if (this.saleCount) return; yield buyer; this.saleCount++; }
+           async sell() {
+             await Promise.all([1, 2, 3, 4].map((buyer) => pMap(this.buy(buyer), async () => {}, { concurrency: 1 })));
+             return this.saleCount;
+           }
+         }",
+    );
+    let result = harness.call("sell", &[]).inspect(|count| panic!("committed sale_count={}", count.to_json()));
+    expect_failure(result, ErrorCode::UnawaitedCall, "race on Root.saleCount");
+}
+
+#[test]
+fn generator_that_a_package_runs_sequentially_can_read_the_writes_of_its_consumer() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent } from 'vatline'; import pMap from 'p-map';
+         export default class Root extends Persistent {
+           budget = 3;
+           private async *generateCosts() { while (this.budget > 0) yield 1; }
+           spend() { return pMap(this.generateCosts(), async (cost) => this.budget -= cost, { concurrency: 1 }); }
+         }",
+    );
+    harness.expect_result("spend", "[2, 1, 0]");
+}
+
+#[test]
 fn reading_the_own_reference_conflicts_with_its_replacement() {
     let mut harness = Harness::new(
         "import { replaceRef } from 'vatline';

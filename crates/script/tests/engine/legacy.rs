@@ -9,7 +9,11 @@ use vatline_model::{
     ClassId, DeployNumber, Engine, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row, RowAddress,
     TimelineId, admin::directory::Application,
 };
-use vatline_script::{layout::HEADER_COLUMN, memory::MemoryStore};
+use vatline_script::{
+    layout::{HEADER_COLUMN, get_object_row},
+    memory::MemoryStore,
+};
+use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::Cluster, harness::*};
 
@@ -169,6 +173,22 @@ fn the_first_deploy_over_format_1_or_2_checks_all_values() {
             let failure = check_deploy(&EARLIER_SOURCE.replace(old, new)).unwrap_err();
             assert!(failure.message.contains(expected), "{failure:?}");
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "Item.note has its stale value")]
+fn known_issue_a_field_that_was_removed_under_format_1_does_not_return_with_its_value() {
+    let (mut harness, item) = store_earlier_item(EARLIER_BUNDLES[0]);
+    // Release 0.1.0 kept the cell of a removed field, and its next bundle had no record of the field.
+    let row = harness.store.rows.get_mut(&get_object_row(&item)).unwrap();
+    let cell = Value::from("stale").encode().unwrap();
+    *row = row.with_changes([(&b"note"[..], Some(&cell[..]))]);
+    let source = EARLIER_SOURCE.replace("  state = INITIAL;", "  state = INITIAL; note = 'initial';");
+    harness.install_application(plan_first_deploy(&harness, &source).unwrap().application);
+    match harness.call_on(item, "read", &[]) {
+        Ok(fields) => assert_ne!(fields.to_json()["note"], "stale", "Item.note has its stale value"),
+        Err(failure) => assert!(failure.message.contains("Item.note"), "{failure:?}"),
     }
 }
 
