@@ -54,7 +54,7 @@ The cost is that the second of two identical concurrent migrations is refused to
 
 ## Limits that remain
 
-- A field that was removed under 0.1.0 returns with its old value when a deploy declares it again. That release recorded no removals.
+- A field that was removed under 0.1.0 returns with its old value when a deploy declares it again [without an initializer](bug-stale-value-replaces-initializer.md). That release recorded no removals.
 - The messages of a backfill can fill a channel. In the run of find 6, 1 of 13 calls that sent to the same vat was refused.
 - A deploy that starts after a revert with its own version is a change of code. No declaration tells them apart.
 - A hotfix without the step leaves the remaining objects unconverted, as any wrong `migrate` would.

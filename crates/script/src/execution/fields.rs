@@ -33,6 +33,8 @@ pub struct Field {
     content: Content,
     /// The tried call whose undo log has this field, or 0.
     saved_scope: u32,
+    /// Whether the execution has assigned or deleted it.
+    is_replaced: bool,
 }
 
 #[derive(Clone)]
@@ -101,6 +103,11 @@ impl Instance {
             .borrow()
             .iter()
             .any(|field| *field.name.column == *column && matches!(field.content, Content::Dirty(_)))
+    }
+
+    /// Returns whether the execution has assigned or deleted the field in `column`.
+    pub fn has_replaced_field(&self, column: &[u8]) -> bool {
+        self.fields.borrow().iter().any(|field| *field.name.column == *column && field.is_replaced)
     }
 
     /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
@@ -191,7 +198,14 @@ impl Runner<'_> {
         };
         self.charge_heap(0)?;
         let mut fields = instance.fields.borrow_mut();
-        fields.push(Field { key_id: key.get_id(), name, stored, content: Content::Undecoded, saved_scope: 0 });
+        fields.push(Field {
+            key_id: key.get_id(),
+            name,
+            stored,
+            content: Content::Undecoded,
+            saved_scope: 0,
+            is_replaced: false,
+        });
         Ok(Some(fields.len() - 1))
     }
 
@@ -325,6 +339,7 @@ impl Runner<'_> {
         }
         value.iter().for_each(|value| self.races.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
+        instance.fields.borrow_mut()[index].is_replaced = true;
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
         if let Content::Dirty(Some(previous)) = previous
             && let Some(previous) = self.tables.get_attachment(&previous).filter(|previous| previous.is_bound_to(&name))

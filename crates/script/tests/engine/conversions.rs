@@ -1,8 +1,9 @@
 //! An upgrade commits only if the removed fields are gone, and the new and changed ones match their declarations.
 
+use vatline_bundle::DeployMode;
 use vatline_model::{ErrorCode, InvocationKind, KeySpace};
 
-use crate::{cluster::*, harness::*};
+use crate::{backfills::build_application, cluster::*, harness::*};
 
 #[test]
 fn a_removed_field_must_lose_its_value() {
@@ -41,6 +42,27 @@ fn a_field_that_returns_has_no_stale_value() {
         cluster.deploy(&format_version(2, "total = 0;", ""));
         cluster.expect_fields(item, r#"{"total": 0}"#);
     }
+}
+
+#[test]
+fn an_undeclared_field_keeps_its_value_under_a_new_initializer_only_by_an_assignment() {
+    let mut harness = Harness::new(
+        "export default class Root extends Persistent { fill() { this.map = new PersistentMap(); this.map.set(1, 2); } }",
+    );
+    harness.expect_success("fill");
+    let format_source = |step: &str| {
+        format!(
+            "export default class Root extends Persistent {{
+               static version = 2; map = new PersistentMap(); migrate() {{ {step} }} read() {{ return this.map.get(1); }}
+             }}"
+        )
+    };
+    harness.deploy(&format_source(""));
+    harness.expect_failure("read", ErrorCode::InvalidValue, "Root.map is new, but the object has a stored value");
+    let hotfix = build_application(&format_source("this.map = this.map;"));
+    harness.install_application(harness.plan_deploy(&hotfix, DeployMode::Hotfix, &[]).unwrap().application);
+    harness.finish_backfill().unwrap();
+    harness.expect_result("read", "2");
 }
 
 #[test]

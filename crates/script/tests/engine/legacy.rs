@@ -13,7 +13,6 @@ use vatline_script::{
     layout::{HEADER_COLUMN, get_object_row},
     memory::MemoryStore,
 };
-use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::Cluster, harness::*};
 
@@ -176,19 +175,50 @@ fn the_first_deploy_over_format_1_or_2_checks_all_values() {
     }
 }
 
-#[test]
-#[should_panic(expected = "Item.note has its stale value")]
-fn known_issue_a_field_that_was_removed_under_format_1_does_not_return_with_its_value() {
+/// Release 0.1.0 kept the cell of a removed field, here `Item.notes`, and its next bundle had no record of the field.
+fn store_item_with_stale_field() -> (Harness, Reference) {
     let (mut harness, item) = store_earlier_item(EARLIER_BUNDLES[0]);
-    // Release 0.1.0 kept the cell of a removed field, and its next bundle had no record of the field.
     let row = harness.store.rows.get_mut(&get_object_row(&item)).unwrap();
-    let cell = Value::from("stale").encode().unwrap();
-    *row = row.with_changes([(&b"note"[..], Some(&cell[..]))]);
-    let source = EARLIER_SOURCE.replace("  state = INITIAL;", "  state = INITIAL; note = 'initial';");
-    harness.install_application(plan_first_deploy(&harness, &source).unwrap().application);
+    let cell = parse_json(r#"["stale"]"#).encode().unwrap();
+    *row = row.with_changes([(&b"notes"[..], Some(&cell[..]))]);
+    (harness, item)
+}
+
+fn plan_added_members(harness: &Harness, members: &str) -> DeployPlan {
+    plan_first_deploy(harness, &EARLIER_SOURCE.replace("  start() {", &format!("{members} start() {{"))).unwrap()
+}
+
+#[test]
+fn a_stale_value_of_format_1_does_not_replace_an_initializer() {
+    let format_migration = |step: &str| format!("notes = ['initial']; static version = 2; migrate() {{ {step} }}");
+    for (step, expected) in [("this.notes = ['assigned'];", "assigned"), ("this.notes = this.notes;", "stale")] {
+        for earlier_deploy_count in 0..2 {
+            let (mut harness, item) = store_item_with_stale_field();
+            for _ in 0..earlier_deploy_count {
+                harness.install_application(plan_added_members(&harness, "").application);
+                harness.finish_backfill().unwrap();
+            }
+            for members in ["notes = ['initial'];", &format_migration("this.last = this.notes.length;")] {
+                let failure = harness.perform_dry_run(&plan_added_members(&harness, members)).unwrap_err();
+                assert!(
+                    failure.message.contains("Item.notes is new, but the object has a stored value"),
+                    "{failure:?}"
+                );
+            }
+            harness.install_application(plan_added_members(&harness, &format_migration(step)).application);
+            assert_eq!(harness.call_on(item, "read", &[]).unwrap().to_json()["notes"][0], expected);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "Item.notes has its stale value")]
+fn known_issue_a_stale_value_of_format_1_does_not_return_in_an_optional_field() {
+    let (mut harness, item) = store_item_with_stale_field();
+    harness.install_application(plan_added_members(&harness, "notes?: string[];").application);
     match harness.call_on(item, "read", &[]) {
-        Ok(fields) => assert_ne!(fields.to_json()["note"], "stale", "Item.note has its stale value"),
-        Err(failure) => assert!(failure.message.contains("Item.note"), "{failure:?}"),
+        Ok(fields) => assert_ne!(fields.to_json()["notes"][0], "stale", "Item.notes has its stale value"),
+        Err(failure) => assert!(failure.message.contains("Item.notes"), "{failure:?}"),
     }
 }
 

@@ -3,7 +3,7 @@
 //! 1. The initializers of the new fields run in constructor order, including overridden ones.
 //! 2. `migrate` runs for each class whose version has risen, the base class first.
 //! 3. No stored field that an initializer has read may have changed since.
-//! 4. No removed field may have a value.
+//! 4. No removed field may have a value, and no new field with an initializer may keep an undeclared stored value.
 //! 5. Each new or changed field must match its declaration.
 //!
 //! The checks read declarations and values, and never the code of `migrate`.
@@ -81,6 +81,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
             self.verify_initializer_inputs()?;
             self.conversion.removed_fields.iter().try_for_each(|name| self.verify_removal(name))?;
+            self.conversion.initialized_fields.iter().try_for_each(|name| self.verify_initialization(name))?;
             let checker = TypeChecker::new(runner, instance);
             checker.get_declared_fields().iter().try_for_each(|field| self.verify_assignment(field))?;
             checker.verify_fields().map(|()| runner.context.new_undefined())
@@ -155,13 +156,32 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.runner.define_field(self.instance, key.as_atom(), None)
     }
 
+    /// Fails if the new field `name` skipped its initializer because of a stored value, and `migrate` has not replaced that.
+    fn verify_initialization(&self, name: &str) -> JsResult<()> {
+        if self.is_source_field(name)
+            || self.instance.has_replaced_field(name.as_bytes())
+            || self.get_defined_field(name.as_bytes())?.is_none()
+        {
+            return Ok(());
+        }
+        Err(self.fail(format!(
+            "{} is new, but the object has a stored value of a removed or undeclared field with that name; use another \
+             name, or raise {}.version and assign the field in `migrate`: assigning it to itself keeps the value",
+            self.describe_field(name),
+            self.class.name
+        )))
+    }
+
+    fn is_source_field(&self, name: &str) -> bool {
+        self.conversion.fields.iter().any(|stored| stored.name == name)
+    }
+
     /// Fails if only a constructor sets the new `field`, and `migrate` has not. Its guard may accept every value.
     fn verify_assignment(&self, field: &FieldShape) -> JsResult<()> {
-        let is_stored =
-            self.conversion.is_approximate || self.conversion.fields.iter().any(|stored| stored.name == field.name);
+        let is_stored = self.conversion.is_approximate || self.is_source_field(&field.name);
         if field.origin != FieldOrigin::Constructor
             || is_stored
-            || self.instance.may_have_changed_field(field.name.as_bytes())
+            || self.instance.has_replaced_field(field.name.as_bytes())
             || self.get_defined_field(field.name.as_bytes())?.is_some()
         {
             return Ok(());
