@@ -42,6 +42,19 @@ These follow the rule, and stay:
 - If a package runs the steps of a job that is no async function, as in `buyers.map(() => pMap(generator(), ...))`, each step is a unit. That sells 4 times, where 0.3.0 aborted.
 - A nested `Promise.all` whose inner functions each add to one field aborts if they alternate; 0.3.0 committed it. So do jobs of `pMapIterable` that update a field out of order, because they start in steps of a generator.
 
+## Two failed rules for the generators
+
+`known_issue_generators_whose_steps_a_package_interleaves_abort` sells 4 times. Two prototypes in `strands.patch` made it abort. Both passed the earlier tests of races, strands and execution order,
+and each aborted a correct program, which now has a test.
+
+| Rule | Correct program that aborts | Test |
+|---|---|---|
+| All steps of one generator that would start a strand share one | A sequential `pMap` whose generator reads the budget that its mapper spends. A generator alternates with its consumer even without concurrency | `generator_that_a_package_runs_sequentially_can_read_the_writes_of_its_consumer` |
+| A package's tail call counts as a call by its caller. `pMap` is a plain function that returns the promise of an async one, so it then starts a strand | `groups.map((group) => pMap(group, add))`, where each job updates one field once. That breaks promise 2 | `jobs_of_concurrent_pools_can_each_update_one_field` |
+
+By reading, neither is complete: the first misses a check and a sale in two calls of the mapper, and the second a pool without a tail call. Only the application can tell whether two functions that a package calls
+are steps of one job, and it does so by calling the package from an async function. The test confirms that this form aborts.
+
 ## Queries and compiled classes
 
 No wrong answer with inherited, empty, added, removed or no lists, facets or nested calls, over HTTP, the CLI and the TypeScript client. Of 324 queries right after 12 deploys that added or removed

@@ -148,12 +148,15 @@ fn known_issue_generators_whose_steps_a_package_interleaves_abort() {
          export default class Root extends Persistent {
            saleCount = 0;
            private async *buy(buyer) { if (this.saleCount) return; yield buyer; this.saleCount++; }
+           private runSteps(buyer) { return pMap(this.buy(buyer), async () => {}, { concurrency: 1 }); }
+           sellInAsyncFunctions() { return Promise.all([1, 2, 3, 4].map(async (buyer) => this.runSteps(buyer))); }
            async sell() {
-             await Promise.all([1, 2, 3, 4].map((buyer) => pMap(this.buy(buyer), async () => {}, { concurrency: 1 })));
+             await Promise.all([1, 2, 3, 4].map((buyer) => this.runSteps(buyer)));
              return this.saleCount;
            }
          }",
     );
+    harness.expect_failure("sellInAsyncFunctions", ErrorCode::UnawaitedCall, "race on Root.saleCount");
     let result = harness.call("sell", &[]).inspect(|count| panic!("committed sale_count={}", count.to_json()));
     expect_failure(result, ErrorCode::UnawaitedCall, "race on Root.saleCount");
 }
@@ -169,6 +172,21 @@ fn generator_that_a_package_runs_sequentially_can_read_the_writes_of_its_consume
          }",
     );
     harness.expect_result("spend", "[2, 1, 0]");
+}
+
+#[test]
+fn jobs_of_concurrent_pools_can_each_update_one_field() {
+    let mut harness = deploy_with_packages(
+        "import { Persistent } from 'vatline'; import pMap from 'p-map';
+         export default class Root extends Persistent {
+           total = 0;
+           add() {
+             const addAmount = async (amount) => { await null; return this.total += amount; };
+             return Promise.all([[1, 2], [10, 20]].map((amounts) => pMap(amounts, addAmount, { concurrency: 1 })));
+           }
+         }",
+    );
+    harness.expect_result("add", "[[1, 13], [11, 33]]");
 }
 
 #[test]
