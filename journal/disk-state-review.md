@@ -45,10 +45,27 @@ Both were checked by reading, and keep every safety assertion.
 - `remove_moved_replicas` makes the call that the directory's `handle_assignment` makes. It does so only after commits have resumed, which is later than the directory.
 - `TwoOldCopies` returns the second original only if that node is down. Otherwise a new vat can lose two of its three replica ids, and nothing proves that the second never voted.
 
+## An omitted node returned after a second fault
+
+Two tests reproduced these. A node whose disk was replaced after the rollback knew of no revocation, and fetched the abandoned map.
+And a second acceptance reinstated the omitted node's log, with 96 turns against the leader's 48.
+
+Heartbeats now name the omitted nodes beside the time of the rollback. A disk that adopts that time also revokes them.
+An omitted node marks each withheld replica as abandoned if the voters that were not omitted are a majority, because that timeline could continue without it.
+
+| Option | Verdict |
+|---|---|
+| Refuse every disk that has missed a rollback | Rejected on paper. It can have the only replica of a timeline |
+| The revocation names the blocked timelines | Rejected on paper. The list is unbounded, and includes timelines that could not continue |
+| Accept the disk, and skip its abandoned replicas | Failed the test. Peers accept a whole incarnation, so the leader never replaced the skipped replica |
+| **Accept the disk once leaders have replaced its abandoned replicas** | Chosen. They answer surveys like an empty disk, and the command retries meanwhile |
+
+The price: if the other voters of such a timeline have lost their majority for good, only a salvage reads the abandoned replica.
+
 ## What remains
 
-- Only the recipients of the command know of a revocation. A node that joins later, gets an empty disk, or was omitted too can fetch the map of an omitted node that has reached no recipient yet.
-- A second acceptance also reinstates a disk that has missed the first one and has not caught up. It then votes with its abandoned turns, 96 against the leader's 48 in the test.
-  Refusing that disk is no fix, because it can have the only replica of a timeline that was not rolled back. The revocation would have to name timelines.
+By reading, without a test:
 
-Each has a test that is expected to fail.
+- An empty disk that reaches an omitted node before any node that follows the rollback can still fetch the abandoned map.
+- The omitted node judges by its own membership. If its abandoned log has moved most voters to omitted nodes, a second acceptance reinstates it.
+  It also reinstates the returned original of an accepted copy, which no `--without` names.

@@ -37,6 +37,8 @@ async def check_product():
     restored.get_node_directory = source.get_node_directory
     for node_id in range(1, NODE_COUNT + 1):
         restored.start_node(node_id)
+    await restored.wait_until_healthy(2)
+    await restored.run_command("node", "accept-rollback", requires_success=False)
     await restored.wait_until_healthy(15)
     await restored.run_command("cluster", "open", requires_success=False)
     reply = await restored.send_until_final(account, "addAmount", 1, total_timeout=15, timeout=3)

@@ -96,6 +96,7 @@ fn build_messages() -> Vec<NodeMessage> {
         boot: BOOT,
         accepted_incarnations: vec![Incarnation(3)],
         rollback_time_ms: 6,
+        omission_times_ms: [(NodeId(2), 5)].into(),
         number: 1,
         challenge: 2,
         echo: 3,

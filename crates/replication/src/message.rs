@@ -1,12 +1,12 @@
 //! The messages between replicators. The order of variants and fields is part of the wire format.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{TimelineId, Timestamp, append_encoded};
+use vatline_model::{NodeId, TimelineId, Timestamp, append_encoded};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -334,6 +334,8 @@ pub(crate) struct Heartbeat {
     pub accepted_incarnations: Vec<Incarnation>,
     /// The time of the latest accepted rollback that the sender's disk is known to follow, or 0.
     pub rollback_time_ms: u64,
+    /// Each node that this rollback or an earlier one has omitted, with the time of the latest such rollback.
+    pub omission_times_ms: BTreeMap<NodeId, u64>,
     /// Orders the heartbeats of one boot.
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.

@@ -88,11 +88,17 @@ impl Peer {
     /// Ignores the peer until it has answered a heartbeat that makes its disk stale.
     pub fn revoke_disk(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
         if self.stored.witnesses.is_empty() {
-            // A revocation applies by its time, so it needs no known incarnation.
-            let boot = Boot { incarnation: Incarnation(0), number: 0, id: 0 };
-            self.stored.witnesses.push(Witness { boot, record_count: 0 });
+            return self.add_revocation(rollback_time_ms, rng);
         }
         self.stored.witnesses.iter_mut().for_each(|witness| witness.revoke(rollback_time_ms));
+        (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
+    }
+
+    /// Like [`Self::revoke_disk`], but names no incarnation, so a disk that follows `rollback_time_ms` stays trusted.
+    pub fn add_revocation(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
+        let mut witness = Witness { boot: Boot { incarnation: Incarnation(0), number: 0, id: 0 }, record_count: 0 };
+        witness.revoke(rollback_time_ms);
+        self.stored.witnesses.insert(0, witness);
         (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
     }
 

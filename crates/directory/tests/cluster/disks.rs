@@ -410,9 +410,7 @@ fn abandoned_map_reaches_no_node_that_has_never_witnessed_the_omitted_node() {
     check_return_of_omitted_node(false);
 }
 
-/// An open bug: only the recipients of the acceptance store the revocation.
 #[test]
-#[should_panic(expected = "has the abandoned map")]
 fn abandoned_map_reaches_no_node_whose_disk_was_replaced_after_the_rollback() {
     check_return_of_omitted_node(true);
 }
@@ -433,8 +431,8 @@ fn check_return_of_omitted_node(has_replaced_disk: bool) {
         cluster.start_node_on_copy(node);
     }
     accept_rollback(&mut cluster, &[omitted_node]);
-    if has_replaced_disk {
-        let node = peers[0];
+    let replaced_node = has_replaced_disk.then_some(peers[0]);
+    if let Some(node) = replaced_node {
         cluster.crash_node(node);
         cluster.erase_disk(node);
         cluster.start_node(node);
@@ -452,5 +450,14 @@ fn check_return_of_omitted_node(has_replaced_disk: bool) {
         );
     }
     cluster.restore_links();
-    cluster.wait_until_healthy(60 * SECOND);
+    if let Some(node) = replaced_node {
+        // A timeline on both nodes has lost two of its three replicas.
+        cluster.run_for(60 * SECOND);
+        for timeline in cluster.get_status().under_replicated_timelines {
+            let replicas = cluster.get_replicas(timeline);
+            assert!(replicas.contains(&node) && replicas.contains(&omitted_node), "timeline={timeline}");
+        }
+    } else {
+        cluster.wait_until_healthy(60 * SECOND);
+    }
 }

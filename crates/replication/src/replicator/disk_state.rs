@@ -44,6 +44,10 @@ pub(super) struct StoredDiskState {
     pub accepting_nodes: Vec<NodeId>,
     /// The timelines whose replica was hosted again, and has not caught up with a leader since.
     pub reinstated_timelines: BTreeSet<TimelineId>,
+    /// Each node that a rollback up to `rollback_time_ms` has omitted, with the time of the latest such rollback.
+    pub omission_times_ms: BTreeMap<NodeId, u64>,
+    /// The former replicas whose timeline could continue without them after a rollback. No acceptance reinstates them.
+    abandoned_replicas: BTreeMap<TimelineId, GroupMember>,
     #[serde(skip)]
     has_unreported_revocation: bool,
 }
@@ -102,6 +106,12 @@ impl Replicator {
 
     pub(super) fn is_withheld(&self, timeline: TimelineId) -> bool {
         !self.replicas.contains_key(&timeline) && self.has_former_replica(timeline)
+    }
+
+    /// Returns true if the kept replica of `timeline` can have committed entries that a rollback has abandoned.
+    pub(super) fn is_abandoned(&self, timeline: TimelineId) -> bool {
+        let member = self.disk.abandoned_replicas.get(&timeline);
+        self.refuted_replicas.get(&timeline).is_some_and(|kept| Some(kept.member()) == member)
     }
 
     fn has_former_replica(&self, timeline: TimelineId) -> bool {
@@ -172,8 +182,31 @@ impl Replicator {
             let is_missed = heartbeat.witnesses.iter().any(|witness| witness.is_revoked_after(own_time_ms));
             self.disk.has_unreported_revocation |= is_missed && !self.refuted_replicas.is_empty();
             self.disk.rollback_time_ms = heartbeat.rollback_time_ms;
+            let omissions = heartbeat.omission_times_ms.iter().filter(|(_, time_ms)| **time_ms > own_time_ms);
+            self.adopt_omissions(omissions.map(|(&node, &time_ms)| (node, time_ms)).collect());
             self.set_disk_state(self.disk.state);
         }
+    }
+
+    /// Applies the `--without` of the rollbacks that this disk has not been sent.
+    fn adopt_omissions(&mut self, omission_times_ms: BTreeMap<NodeId, u64>) {
+        let context = &mut self.context;
+        let own_node = context.config.node;
+        for (&node, &time_ms) in omission_times_ms.iter().filter(|(node, _)| **node != own_node) {
+            context.peers.get_or_insert(node, &mut context.rng).add_revocation(time_ms, &mut context.rng);
+        }
+        self.log_peers();
+        if omission_times_ms.contains_key(&own_node) {
+            for timeline in self.list_withheld_timelines() {
+                let kept = &self.refuted_replicas[&timeline];
+                let (omitted_voters, other_voters): (Vec<_>, Vec<_>) =
+                    kept.get_committed_membership().voters().partition(|node| omission_times_ms.contains_key(node));
+                if other_voters.len() > omitted_voters.len() {
+                    self.disk.abandoned_replicas.insert(timeline, *kept.member());
+                }
+            }
+        }
+        self.disk.omission_times_ms.extend(omission_times_ms);
     }
 
     /// Starts a new incarnation, and withholds every replica.
@@ -227,6 +260,7 @@ impl Replicator {
         {
             self.disk.former_incarnations.clear();
             self.disk.removed_serials.clear();
+            self.disk.abandoned_replicas.clear();
             self.set_disk_state(DiskState::Trusted);
         }
     }
@@ -238,11 +272,21 @@ impl Replicator {
         accepting_nodes: &[NodeId],
         absent_nodes: &[NodeId],
     ) -> Result<(), Failure> {
-        let timelines = self.list_withheld_timelines();
+        let (abandoned_timelines, timelines): (Vec<_>, Vec<_>) =
+            self.list_withheld_timelines().into_iter().partition(|&timeline| self.is_abandoned(timeline));
         self.liveness.consultation.required_nodes.retain(|node| !absent_nodes.contains(node));
         // The running checkpoint can have rows of the withheld replicas.
         if !self.context.is_ready || (self.checkpoints.is_busy() && !timelines.is_empty()) {
             let message = format!("node={} is starting or writing a checkpoint", self.context.config.node);
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        }
+        // Peers accept a whole incarnation, and would then never replace its abandoned replicas.
+        if let Some(timeline) = abandoned_timelines.first().filter(|_| !timelines.is_empty()) {
+            let message = format!(
+                "node={} was omitted from an earlier rollback, and a leader must first replace its replica of \
+                 timeline={timeline}. If that timeline gets no leader, run `vatline backup --salvage` and restore it",
+                self.context.config.node
+            );
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
         self.disk.rollback_time_ms = self.disk.rollback_time_ms.max(rollback_time_ms);
@@ -250,12 +294,13 @@ impl Replicator {
         self.context.peers.accepting_nodes = accepting_nodes.to_vec();
         self.disk.reinstated_timelines.extend(&timelines);
         for &node in absent_nodes {
+            self.disk.omission_times_ms.insert(node, self.disk.rollback_time_ms);
             let peer = self.context.peers.get_or_insert(node, &mut self.context.rng);
             peer.revoke_disk(self.disk.rollback_time_ms, &mut self.context.rng);
         }
         self.set_disk_state(self.disk.state);
         self.log_peers();
-        if self.disk.state == DiskState::Trusted {
+        if self.disk.state == DiskState::Trusted || !abandoned_timelines.is_empty() {
             self.boot_sequence = self.node_value_sequence;
             return Ok(());
         }

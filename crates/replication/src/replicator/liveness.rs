@@ -60,6 +60,7 @@ impl Replicator {
             boot: self.boot_history.get_current_boot(),
             accepted_incarnations: self.disk.accepted_incarnations().to_vec(),
             rollback_time_ms: self.disk.rollback_time_ms,
+            omission_times_ms: self.disk.omission_times_ms.clone(),
             number: self.liveness.heartbeat_count,
             challenge: peer.challenge,
             echo: echo.unwrap_or(peer.echo),

@@ -326,9 +326,7 @@ fn undetectable_rollback_loses_commits_while_its_only_witness_is_down() {
     cluster.run_for(ms(5_000));
 }
 
-/// An open bug: the second acceptance reinstates the log of node 3, whose committed entries the first has abandoned.
 #[test]
-#[should_panic(expected = "left: ReplicaDescription { timeline: TimelineId(0), node: NodeId(3)")]
 fn second_acceptance_reinstates_no_abandoned_log() {
     let mut cluster = start_idle_cluster(3, 1, |_| {});
     let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
@@ -343,6 +341,30 @@ fn second_acceptance_reinstates_no_abandoned_log() {
     cluster.heal_faults();
     assert_leaderless(&mut cluster);
     let step_count = get_step_count(&cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn second_acceptance_reinstates_the_only_replica_of_a_timeline_on_the_omitted_node() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    cluster.create_timelines(1, &[NODE_3]);
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    (0..3).for_each(|_| commit_steps(&mut cluster));
+    cluster.kill_node(NODE_3);
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+    accept_rollback_to(&mut cluster, step_count);
+    cluster.run_for(ms(2_000));
+    install_copy(&mut cluster, NODE_2, None);
+    for _ in 0..2 {
+        cluster.heal_faults();
+        assert_leaderless(&mut cluster);
+        assert_eq!(cluster.find_leader(TimelineId(1)), None);
+        install_copy(&mut cluster, NODE_3, None);
+    }
+    cluster.heal_faults();
     accept_rollback_to(&mut cluster, step_count);
     verify_after_power_loss(cluster);
 }
