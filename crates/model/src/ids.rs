@@ -1,5 +1,6 @@
 //! Identifiers.
 
+mod node;
 mod revision;
 
 use std::fmt;
@@ -7,7 +8,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-pub use self::revision::{FacetId, Revision};
+pub use self::{
+    node::NodeId,
+    revision::{FacetId, Revision},
+};
 
 macro_rules! define_integer_id {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
@@ -23,10 +27,6 @@ macro_rules! define_integer_id {
     };
 }
 
-define_integer_id!(
-    /// A node of the cluster. Ids start at 1.
-    NodeId(u32)
-);
 define_integer_id!(
     /// A timeline. Ids are dense, and 0 is the directory.
     TimelineId(u32)

@@ -32,7 +32,10 @@ pub enum MemoryPressure {
 
 /// A handle that all threads of a node share. The default has no limit.
 #[derive(Clone)]
-pub struct MemoryBudget(Arc<SharedBudget>);
+pub struct MemoryBudget {
+    shared: Arc<SharedBudget>,
+    shard_bytes: usize,
+}
 
 struct SharedBudget {
     limit_bytes: usize,
@@ -101,15 +104,27 @@ impl MemoryBudget {
     /// `read_used_bytes` is called for every transaction, so it should be one atomic load.
     pub fn new(limit_bytes: usize, read_used_bytes: impl Fn() -> usize + Send + Sync + 'static) -> Self {
         let read_used_bytes = Box::new(read_used_bytes);
-        Self(Arc::new(SharedBudget { limit_bytes, read_used_bytes, large_executions: Mutex::default() }))
+        let shared = Arc::new(SharedBudget { limit_bytes, read_used_bytes, large_executions: Mutex::default() });
+        Self { shared, shard_bytes: limit_bytes }
+    }
+
+    /// Returns the handle for each of `shard_count` shards. The limit and the pressure stay those of the process.
+    #[must_use]
+    pub fn divide(&self, shard_count: usize) -> Self {
+        Self { shared: self.shared.clone(), shard_bytes: self.shared.limit_bytes / shard_count }
+    }
+
+    /// Returns one shard's part of the limit. The maximum of a buffer that every shard has is a fraction of this.
+    pub fn get_shard_bytes(&self) -> usize {
+        self.shard_bytes
     }
 
     pub fn get_limit_bytes(&self) -> usize {
-        self.0.limit_bytes
+        self.shared.limit_bytes
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        (self.0.read_used_bytes)()
+        (self.shared.read_used_bytes)()
     }
 
     pub fn get_pressure(&self) -> MemoryPressure {
@@ -119,8 +134,8 @@ impl MemoryBudget {
     /// Returns the pressure after an allocation of `added_bytes`.
     pub fn predict_pressure(&self, added_bytes: usize) -> MemoryPressure {
         match self.get_used_bytes().saturating_add(added_bytes) {
-            used_bytes if used_bytes < self.0.limit_bytes / 2 => MemoryPressure::Low,
-            used_bytes if used_bytes < self.0.limit_bytes / 3 * 2 => MemoryPressure::High,
+            used_bytes if used_bytes < self.shared.limit_bytes / 2 => MemoryPressure::Low,
+            used_bytes if used_bytes < self.shared.limit_bytes / 3 * 2 => MemoryPressure::High,
             _ => MemoryPressure::Exhausted,
         }
     }
@@ -131,12 +146,12 @@ impl MemoryBudget {
 
     /// Returns true if three quarters of the limit are used. A follower then takes large entries one at a time.
     pub fn is_overdrawn(&self) -> bool {
-        self.get_used_bytes() >= self.0.limit_bytes / 4 * 3
+        self.get_used_bytes() >= self.shared.limit_bytes / 4 * 3
     }
 
     /// Returns the limit on the heap of one execution, and on the rows that it fetches.
     pub fn get_max_execution_bytes(&self) -> usize {
-        MAX_EXECUTION_BYTES.min(self.0.limit_bytes / 8 * 3)
+        MAX_EXECUTION_BYTES.min(self.shared.limit_bytes / 8 * 3)
     }
 
     /// Records that `part` of `execution` now takes `byte_count`.
@@ -167,7 +182,7 @@ impl MemoryBudget {
         if byte_count <= MAX_SMALL_EXECUTION_BYTES {
             return Ok(());
         }
-        let max_bytes = self.0.limit_bytes / 2;
+        let max_bytes = self.shared.limit_bytes / 2;
         // The first condition spares most allocations the lock. A smaller part is checked once per MiB.
         if (byte_count + self.get_max_execution_bytes() > max_bytes || byte_count >> 20 != previous_bytes >> 20)
             && let total_bytes = self.lock_executions().sum_parts(execution)
@@ -184,18 +199,18 @@ impl MemoryBudget {
         part.holder = part.holder.take().or_else(|| self.lock_executions().request_exemption(execution));
         part.holder.as_ref().ok_or_else(|| self.describe_shortage())?;
         let used_bytes = self.get_used_bytes().saturating_add(added_bytes);
-        let has_room = used_bytes < self.0.limit_bytes / 4 * 3
-            || used_bytes.saturating_sub(self.lock_executions().sum_parts(execution)) < self.0.limit_bytes / 8 * 3;
+        let has_room = used_bytes < self.shared.limit_bytes / 4 * 3
+            || used_bytes.saturating_sub(self.lock_executions().sum_parts(execution)) < self.shared.limit_bytes / 8 * 3;
         if has_room { Ok(()) } else { Err(self.describe_shortage()) }
     }
 
     fn lock_executions(&self) -> MutexGuard<'_, LargeExecutions> {
-        self.0.large_executions.lock().expect("no holder of the lock panics")
+        self.shared.large_executions.lock().expect("no holder of the lock panics")
     }
 
     /// Returns the retryable failure of work that the budget has no room for.
     pub fn describe_shortage(&self) -> Failure {
-        let (used_bytes, limit_bytes) = (self.get_used_bytes(), self.0.limit_bytes);
+        let (used_bytes, limit_bytes) = (self.get_used_bytes(), self.shared.limit_bytes);
         let message = format!("the node is short of memory: used_bytes={used_bytes}, limit_bytes={limit_bytes}");
         Failure::new(ErrorCode::Overloaded, message)
     }
@@ -209,7 +224,7 @@ impl Default for MemoryBudget {
 
 impl fmt::Debug for MemoryBudget {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("MemoryBudget").field("limit_bytes", &self.0.limit_bytes).finish_non_exhaustive()
+        formatter.debug_struct("MemoryBudget").field("limit_bytes", &self.shared.limit_bytes).finish_non_exhaustive()
     }
 }
 

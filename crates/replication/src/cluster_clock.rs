@@ -110,16 +110,19 @@ impl ClusterClock {
         *self = Self { now: self.now, ..Self::default() };
     }
 
-    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses.
-    pub fn count_votes(&mut self, max_error: Duration) {
-        if self.peers.is_empty() {
+    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses. Each host has one clock.
+    pub fn count_votes(&mut self, own_node: NodeId, max_error: Duration) {
+        let mut peers: Vec<_> = self.peers.iter().filter(|(node, _)| node.host() != own_node.host()).collect();
+        peers.sort_unstable_by_key(|&(&node, peer)| (node.host(), peer.silent_tick_count, node));
+        peers.dedup_by_key(|(node, _)| node.host());
+        if peers.is_empty() {
             return;
         }
         let get_bounds = |wall| {
             let offset_us = convert_to_us(wall) - convert_to_us(self.now.monotonic);
             OffsetBounds { min_us: offset_us, max_us: offset_us }
         };
-        let mut votes: Vec<_> = self.peers.values().map(|peer| peer.wall).chain([get_bounds(self.now.wall)]).collect();
+        let mut votes: Vec<_> = peers.iter().map(|(_, peer)| peer.wall).chain([get_bounds(self.now.wall)]).collect();
         if votes.len().is_multiple_of(2) {
             votes.push(get_bounds(self.get_wall_time(self.now, max_error)));
         }
@@ -130,7 +133,7 @@ impl ClusterClock {
         self.agreed = Some(self.agreed.map_or(median, |agreed| agreed.clamp_to(median)));
 
         let wall = self.get_wall_time(self.now, max_error);
-        if self.peers.len() >= 2 {
+        if peers.len() >= 2 {
             self.first_agreement.get_or_insert(Now { wall, ..self.now });
         }
         let error_us = convert_to_us(self.now.wall) - convert_to_us(wall);
@@ -179,11 +182,26 @@ mod tests {
                     for &(sender, _, sample) in samples.iter().filter(|(_, recipient, _)| *recipient == index) {
                         clock.record_sample(NodeId(sender as u32), sample);
                     }
-                    clock.count_votes(MAX_ERROR);
+                    clock.count_votes(NodeId(index as u32), MAX_ERROR);
                     max_error = max_error.max(clock.get_wall_time(clock.now, MAX_ERROR).abs_diff(ORIGIN + self.time));
                 }
             }
             max_error
+        }
+    }
+
+    #[test]
+    fn shards_of_one_host_have_one_vote() {
+        for (own_wall, wrong_host) in [(ORIGIN, 2), (ORIGIN + DAY, 1)] {
+            let mut clock =
+                ClusterClock { now: Now { monotonic: Duration::ZERO, wall: own_wall }, ..Default::default() };
+            let wrong_shards = (1..5).map(|shard_index| NodeId(wrong_host).with_shard(shard_index));
+            for node in wrong_shards.chain([2, 3].map(NodeId)) {
+                let wall_us = convert_to_us(if node.host().0 == wrong_host { ORIGIN + DAY } else { ORIGIN });
+                clock.record_sample(node, ClockSample { wall_us, ..ClockSample::default() });
+            }
+            clock.count_votes(NodeId(1), MAX_ERROR);
+            assert_eq!(clock.get_wall_time(clock.now, MAX_ERROR), ORIGIN);
         }
     }
 
@@ -213,7 +231,7 @@ mod tests {
             cluster.exchange_samples(&origins, DELAY);
             for clock in &mut cluster.clocks {
                 clock.expire_samples(0);
-                clock.count_votes(MAX_ERROR);
+                clock.count_votes(NodeId(0), MAX_ERROR);
                 assert!(clock.get_wall_time(clock.now, MAX_ERROR).abs_diff(ORIGIN + cluster.time) <= 2 * DELAY);
             }
             assert!(cluster.exchange_samples(&origins, DELAY) <= 2 * DELAY);

@@ -117,7 +117,7 @@ impl Config {
             (&mut self.max_uncommitted_bytes, 64),
             (&mut self.snapshot_buffer_bytes, 32),
         ] {
-            *byte_count = (*byte_count).min(memory.get_limit_bytes() / divisor);
+            *byte_count = (*byte_count).min(memory.get_shard_bytes() / divisor);
         }
     }
 

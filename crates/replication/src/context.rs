@@ -176,8 +176,7 @@ impl Context {
     }
 
     pub fn has_quorum(&self, membership: &Membership) -> bool {
-        let available = membership.members.iter().filter(|member| member.is_voter && self.is_available(member));
-        available.count() > membership.voters().count() / 2
+        membership.is_majority(|member| self.is_available(member))
     }
 
     /// Returns true if the log or the checkpoints are too far behind for new work.
@@ -218,7 +217,7 @@ impl Context {
 
     pub fn has_rows_for_checkpoint(&self) -> bool {
         self.cache_account.pinned_row_count >= self.config.checkpoint_row_count
-            || self.cache_account.pinned_bytes >= self.config.memory.get_limit_bytes() / 12
+            || self.cache_account.pinned_bytes >= self.config.memory.get_shard_bytes() / 12
     }
 
     /// Returns whether the disk has room for `byte_count` of entries from the leader of `timeline`.

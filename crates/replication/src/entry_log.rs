@@ -468,12 +468,7 @@ impl EntryLog {
 impl raft::Storage for EntryLog {
     /// Only the membership. The caller of `Raft::new` loads the term, the vote and the commit index.
     fn initial_state(&self) -> raft::Result<raft::RaftState> {
-        let mut state = raft::RaftState::default();
-        for member in &self.applied.membership.members {
-            let ids = if member.is_voter { &mut state.conf_state.voters } else { &mut state.conf_state.learners };
-            ids.push(member.id.to_raft_id());
-        }
-        Ok(state)
+        Ok(raft::RaftState::new(Default::default(), crate::replica::build_conf_state(&self.applied.membership)))
     }
 
     fn entries(

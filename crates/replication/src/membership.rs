@@ -3,6 +3,8 @@
 //! # Invariants
 //! - A node has at most one member, and each version adds, promotes or removes at most one. Only a sole voter gains two
 //!   voters at once; see `replica/survivor.rs`.
+//! - At most one host has two voters, while a replica moves between its shards. A majority is one of hosts, and that host
+//!   counts only with both. This is the joint configuration of Raft, so the loss of the host is still that of one vote.
 //! - A [`ReplicaId`] is never reused, and exists only on the disk whose [`Incarnation`] its member names.
 
 use serde::{Deserialize, Serialize};
@@ -79,6 +81,31 @@ impl Membership {
 
     pub(crate) fn is_voter(&self, id: ReplicaId) -> bool {
         self.members.iter().any(|member| member.id == id && member.is_voter)
+    }
+
+    /// Returns the two voters that share a host, if there are any, the earlier member first.
+    pub(crate) fn find_colocated_voters(&self) -> Option<[ReplicaId; 2]> {
+        let voters = || self.members.iter().filter(|member| member.is_voter).map(|member| member.id);
+        voters().enumerate().find_map(|(index, first)| {
+            Some([first, voters().skip(index + 1).find(|second| second.node.host() == first.node.host())?])
+        })
+    }
+
+    /// Returns the highest value that a majority has reached.
+    pub(crate) fn get_majority_value<T: Copy + Ord>(&self, get_value: impl Fn(&GroupMember) -> T) -> T {
+        let voters = self.members.iter().filter(|member| member.is_voter);
+        let mut values: SmallVec<[_; 6]> = voters.map(|member| (get_value(member), member.id.node.host())).collect();
+        values.sort_unstable();
+        let has_lower_value = |&index: &usize| values[..index].iter().any(|(_, host)| *host == values[index].1);
+        if let Some(index) = (1..values.len()).find(has_lower_value) {
+            values.remove(index);
+        }
+        values[(values.len() - 1) / 2].0
+    }
+
+    /// Returns true if the voters that `is_included` are a majority.
+    pub(crate) fn is_majority(&self, is_included: impl Fn(&GroupMember) -> bool) -> bool {
+        self.get_majority_value(is_included)
     }
 
     /// Returns true if `id` was added and later removed.

@@ -131,10 +131,7 @@ impl Replica {
             None if id == self.member.id => context.fence_ceiling.durable.min(*requested),
             acceptance => acceptance.map(|(_, fence)| *fence).unwrap_or_default(),
         };
-        let voters = self.raft.store().applied.membership.members.iter().filter(|member| member.is_voter);
-        let mut fences: SmallVec<[Timestamp; 6]> = voters.map(|member| get_fence(member.id)).collect();
-        fences.sort_unstable();
-        let fence = fences[(fences.len() - 1) / 2];
+        let fence = self.raft.store().applied.membership.get_majority_value(|member| get_fence(member.id));
         if fence > *confirmed {
             *confirmed = fence;
             context.events.push_back(TimelineEvent::Confirmed { timeline: self.timeline, fence });

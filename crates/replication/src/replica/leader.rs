@@ -395,9 +395,10 @@ impl Replica {
             self.get_progress(id).is_some_and(|progress| progress.state == ProgressState::Snapshot)
                 || context.queues.snapshot_requests.contains(&(self.timeline, id))
         };
-        let count_working =
-            || self.list_available_voters(context).into_iter().filter(|id| !awaits_snapshot(*id)).count();
-        let is_blocked = !self.stream.is_active() && count_working() < self.membership().voters().count() / 2;
+        let is_working = |member: &GroupMember| {
+            member.id == self.member.id || (context.is_available(member) && !awaits_snapshot(member.id))
+        };
+        let is_blocked = !self.stream.is_active() && !self.membership().is_majority(is_working);
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
         leader.blocked_tick_count = if is_blocked { leader.blocked_tick_count + 1 } else { 0 };
         if leader.blocked_tick_count < context.config.suspicion_tick_count {

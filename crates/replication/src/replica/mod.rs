@@ -11,6 +11,7 @@ mod confirmation;
 mod election;
 mod leader;
 mod proposals;
+mod raft_configuration;
 mod reconfiguration;
 mod replay;
 mod steady_state;
@@ -21,10 +22,8 @@ use std::{cell::Cell, mem, sync::Arc};
 
 use election::ElectionTimer;
 pub(crate) use leader::Leader;
-use raft::{
-    Raft, StateRole,
-    eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2},
-};
+use raft::{Raft, StateRole, eraftpb};
+pub(crate) use raft_configuration::build_conf_state;
 use smallvec::SmallVec;
 use vatline_model::{LeaderStatus, NodeId, TimelineId, Timestamp, prefetch::prefetch_value};
 use vatline_storage::LogSequence;
@@ -469,31 +468,9 @@ impl Replica {
             self.raft.become_follower(term, raft::INVALID_ID);
         }
 
-        let mut removed = None;
-        while let Some((change_type, id)) = self.find_raft_change(&membership) {
-            removed = removed.or((change_type == ConfChangeType::RemoveNode).then_some(id));
-            let change = ConfChangeSingle { change_type, node_id: id.to_raft_id(), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("a change affects one member");
-        }
+        let removed = self.configure_raft(&membership);
         if self.raft.state == StateRole::Leader {
             self.announce_membership(context, removed);
-        }
-    }
-
-    /// Returns one difference between the members that `raft` has and `membership`.
-    fn find_raft_change(&self, membership: &Membership) -> Option<(ConfChangeType, ReplicaId)> {
-        let tracker = self.raft.prs();
-        let ids = || tracker.iter().map(|(raft_id, _)| ReplicaId::from_raft_id(*raft_id));
-        let removed = ids().find(|id| membership.has_removed(*id));
-        let changed = membership.members.iter().find(|member| {
-            let raft_id = member.id.to_raft_id();
-            tracker.get(raft_id).is_none() || tracker.conf().voters().contains(raft_id) != member.is_voter
-        });
-        match (removed, changed) {
-            (Some(id), _) => Some((ConfChangeType::RemoveNode, id)),
-            (_, Some(member)) if member.is_voter => Some((ConfChangeType::AddNode, member.id)),
-            (_, member) => member.map(|member| (ConfChangeType::AddLearnerNode, member.id)),
         }
     }
 

@@ -268,7 +268,7 @@ impl Replica {
             let change = self.get_change();
             change.is_unfinished = is_copying || !change.unannounced_removals.is_empty();
         } else if !membership.target.contains(&self.member.id.node)
-            && membership.voters().count() > membership.target.len()
+            && (membership.voters().count() > membership.target.len() || membership.find_colocated_voters().is_some())
         {
             // The successor removes this replica.
             self.request_any_transfer(context);
@@ -284,6 +284,12 @@ impl Replica {
             |member: &&GroupMember| context.peers.is_lost(member) || (!member.is_voter && !is_in_target(member));
         if let Some(member) = self.other_members().find(is_useless) {
             return Some(remove_member(member));
+        }
+
+        // No voter is added until each host has one again.
+        if let Some(ids) = membership.find_colocated_voters() {
+            let surplus = self.other_members().filter(|member| ids.contains(&member.id) && !is_in_target(member));
+            return surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
         }
 
         if membership.voters().count() > membership.target.len() {
@@ -318,7 +324,7 @@ impl Replica {
 
 /// Returns `None` unless `next` has two voters and should have more, and the disk of another target node is known.
 fn add_third_voter(context: &Context, mut next: Membership) -> Option<Membership> {
-    if next.voters().count() != 2 || next.target.len() <= 2 {
+    if next.voters().count() != 2 || next.target.len() <= 2 || next.find_colocated_voters().is_some() {
         return None;
     }
     let get_candidate = |&node: &NodeId| match next.find_member(node) {
@@ -331,7 +337,8 @@ fn add_third_voter(context: &Context, mut next: Membership) -> Option<Membership
     };
     let get_rank =
         |member: &GroupMember| (context.peers.get_healthy_incarnation(member.id.node).is_none(), member.id.serial);
-    let member = next.target.iter().filter_map(get_candidate).min_by_key(get_rank)?;
+    let is_on_other_host = |node: &&NodeId| next.voters().all(|voter| voter.host() != node.host());
+    let member = next.target.iter().filter(is_on_other_host).filter_map(get_candidate).min_by_key(get_rank)?;
     next.members.retain(|other| *other != member);
     next.members.push(GroupMember { is_voter: true, ..member });
     Some(next)

@@ -97,7 +97,7 @@ impl Replicator {
         let is_new_boot = peer.boot != Some(heartbeat.boot);
         self.liveness.clock.record_sample(sender, heartbeat.clock);
         if is_new_boot {
-            self.liveness.clock.count_votes(context.config.max_clock_error);
+            self.liveness.clock.count_votes(context.config.node, context.config.max_clock_error);
         }
         if is_new_boot && heartbeat.echo != peer.challenge {
             return self.send_heartbeat(sender, Some(heartbeat.challenge));
@@ -214,7 +214,7 @@ impl Replicator {
         let suspicion_timeout = self.context.config.tick_interval * self.context.config.suspicion_tick_count;
         self.context.followers.expire_requests(self.context.now, suspicion_timeout);
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
-        self.liveness.clock.count_votes(self.context.config.max_clock_error);
+        self.liveness.clock.count_votes(self.context.config.node, self.context.config.max_clock_error);
         self.update_own_health();
         if let Some(node) = self.liveness.clock_peer {
             let context = &mut self.context;

@@ -22,8 +22,9 @@ impl Replicator {
     /// Names the members of this node's map, and those that it knows only from outside its data directory. Call it
     /// before the first input, and whenever they change.
     pub fn set_members(&mut self, mapped_nodes: &[NodeId], unmapped_nodes: &[NodeId]) {
-        let mut other_nodes = mapped_nodes.iter().copied().filter(|&node| node != self.context.config.node);
-        self.liveness.clock_peer = other_nodes.next().filter(|_| other_nodes.next().is_none());
+        let is_other_host = |node: &NodeId| node.shard_index() == 0 && *node != self.context.config.node.host();
+        let mut other_hosts = mapped_nodes.iter().copied().filter(is_other_host);
+        self.liveness.clock_peer = other_hosts.next().filter(|_| other_hosts.next().is_none());
         if self.context.is_ready {
             return;
         }

@@ -189,7 +189,7 @@ impl Timelines for Replicator {
     fn is_log_backlogged(&self, timeline: TimelineId) -> bool {
         let max_bytes = self.context.config.max_uncommitted_bytes;
         self.context.is_disk_backlogged()
-            || self.context.uncommitted_bytes > self.context.config.memory.get_limit_bytes() / 32
+            || self.context.uncommitted_bytes > self.context.config.memory.get_shard_bytes() / 32
             || self.replicas.get(&timeline).is_some_and(|replica| replica.get_uncommitted_bytes() > max_bytes)
     }
 

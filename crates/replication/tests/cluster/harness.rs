@@ -146,23 +146,24 @@ impl Cluster {
             message_count: 0,
             last_fence: Timestamp::default(),
         };
-        for node in (1..=node_count).map(NodeId) {
-            let disk = Disk::new(cluster.rng.random());
-            let machine = Machine {
-                disk,
-                is_disk_copied: false,
-                has_run_on_copy: false,
-                is_disk_stalled: false,
-                is_checkpoint_stalled: false,
-                is_paused: false,
-                start_clock_lag: Duration::ZERO,
-                recorded_runs: Vec::new(),
-                process: None,
-            };
-            cluster.machines.insert(node, machine);
-            cluster.start_node(node);
-        }
+        (1..=node_count).for_each(|id| cluster.add_node(NodeId(id)));
         cluster
+    }
+
+    pub fn add_node(&mut self, node: NodeId) {
+        let machine = Machine {
+            disk: Disk::new(self.rng.random()),
+            is_disk_copied: false,
+            has_run_on_copy: false,
+            is_disk_stalled: false,
+            is_checkpoint_stalled: false,
+            is_paused: false,
+            start_clock_lag: Duration::ZERO,
+            recorded_runs: Vec::new(),
+            process: None,
+        };
+        self.machines.insert(node, machine);
+        self.start_node(node);
     }
 
     pub fn get_now(&self) -> Now {

@@ -23,7 +23,7 @@ struct Counts {
 
 #[derive(Debug, Default)]
 pub(super) struct Traffic {
-    /// By node id, the window of the last contact.
+    /// By host, because its shards share packets: the window of the last contact.
     contact_windows: Vec<u64>,
     period: u64,
     current: Counts,
@@ -35,7 +35,7 @@ pub(super) struct Traffic {
 impl Traffic {
     /// Returns true for the first message of `peer` in the current window.
     pub fn record_message(&mut self, now: Duration, peer: NodeId, is_own_request: bool) -> bool {
-        let (window, index) = (self.advance_window(now), peer.0 as u16 as usize);
+        let (window, index) = (self.advance_window(now), peer.host().0 as u16 as usize);
         if index >= self.contact_windows.len() {
             self.contact_windows.resize(index + 1, 0);
         }

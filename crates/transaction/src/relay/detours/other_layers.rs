@@ -9,7 +9,8 @@ impl Transactions {
     pub fn check_link(&mut self, host: &Host, node: NodeId) {
         let (now, detector) = (host.now.monotonic, host.timelines.get_failure_detector());
         let mut relays = host.placement.get_replicas(TimelineId::DIRECTORY).to_vec();
-        relays.retain(|&relay| relay != node && relay != self.services.node && !detector.is_suspected(relay));
+        let link_hosts = [self.services.node, node].map(NodeId::host);
+        relays.retain(|&relay| !link_hosts.contains(&relay.host()) && !detector.is_suspected(relay));
         // Consecutive trials, which are a second apart, take different relays.
         let Some(index) = (now.as_secs() as usize).checked_rem(relays.len()) else { return };
         let router = &mut self.services.router;

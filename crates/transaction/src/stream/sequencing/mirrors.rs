@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use rand::seq::SliceRandom;
+use smallvec::SmallVec;
 use vatline_commit::stream::Stream;
 use vatline_model::{NodeId, TimelineId, Timestamp};
 
@@ -37,8 +38,8 @@ struct Rank {
 }
 
 fn rank_mirror(host: &Host, sequencer: TimelineId, mirror: TimelineId) -> Rank {
-    let nodes = host.placement.get_replicas(mirror);
-    let [sequencer, witness] = [sequencer, TimelineId::DIRECTORY].map(|timeline| host.placement.get_replicas(timeline));
+    let [nodes, sequencer, witness] = &[mirror, sequencer, TimelineId::DIRECTORY]
+        .map(|timeline| NodeId::list_hosts::<SmallVec<[_; 6]>>(host.placement.get_replicas(timeline)));
     let count_shared = |replicas: &[NodeId]| nodes.iter().filter(|node| replicas.contains(node)).count();
     let count_in_majority = |replicas: &[NodeId]| count_shared(replicas).min(replicas.len() / 2 + 1);
     let can_commit_without = |lost_count: usize| 2 * lost_count < nodes.len();
