@@ -16,7 +16,16 @@ The engine treats an array or an object as changed as soon as it is read, so tha
 The tests are `a_stale_value_of_format_1_does_not_replace_an_initializer`, which inserts the stale cell under a bundle of 0.1.0, and
 `an_undeclared_field_keeps_its_value_under_a_new_initializer_only_by_an_assignment`.
 
-## Still open
+## Optional fields
 
-A field that returns without an initializer still has its old value: `known_issue_a_stale_value_of_format_1_does_not_return_in_an_optional_field`.
-A new optional field normally starts no upgrade, so no check of an upgrade can cover it.
+A field that returned without an initializer still had its old value, because a new optional field starts no upgrade.
+
+| Option | Tried | Result |
+|---|---|---|
+| The first backfill deletes undeclared cells | No | It would lose properties that the application stores without a declaration |
+| Every new optional field starts an upgrade | No | The most common schema change would need a backfill in all clusters, for a fault of one release |
+| Only in classes that 0.1.0 had | By reading | No bundle says which those are. `format_1_version` is set only above version 1, and 0.3.0 refines the derived shapes in place |
+| In classes that any of the three releases had | Yes | Chosen: `ClassGenerations::may_have_stale_fields`. It costs those classes a backfill per new optional field, and a hotfix cannot add one |
+
+The check now covers every new field that an upgrade checks. That also closed a second case: a stale value satisfied the check that `migrate` assigns a new constructor field.
+The test is `a_stale_value_of_format_1_does_not_return_in_an_optional_field`.

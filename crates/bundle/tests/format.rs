@@ -227,8 +227,13 @@ fn format_4_decodes() {
     let legacy = LegacyConversion { generations: vec![GenerationId(0)], checked_fields: ["total".into()].into() };
     for (class_name, source) in [("Root", Source::Generation(conversion)), ("Item", Source::Legacy(legacy))] {
         let (retyped_collections, stale_paths) = (["sales".into()].into(), ["total.tax".into()].into());
-        let generations =
-            ClassGenerations { target: create_generation(2), source: Some(source), retyped_collections, stale_paths };
+        let generations = ClassGenerations {
+            target: create_generation(2),
+            source: Some(source),
+            retyped_collections,
+            stale_paths,
+            may_have_stale_fields: false,
+        };
         bundle.schema.generations.insert(class_name.into(), generations);
     }
     bundle.schema.enumerations = vec![Enumeration::from_tuple_labels(&["price", "fee"], "app.ts Pair".into())];

@@ -71,7 +71,13 @@ impl<'a> ClassView<'a> {
     pub fn start_generations(&self, id: GenerationId) -> ClassGenerations {
         let versions = self.lineage.iter().map(|owner| (owner.name.to_owned(), owner.own_version)).collect();
         let target = Generation { id, versions };
-        ClassGenerations { target, source: None, retyped_collections: BTreeSet::new(), stale_paths: BTreeSet::new() }
+        ClassGenerations {
+            target,
+            source: None,
+            retyped_collections: BTreeSet::new(),
+            stale_paths: BTreeSet::new(),
+            may_have_stale_fields: false,
+        }
     }
 
     /// Returns the generations of this class in its `schema`. All those of a legacy format are sources, and the deploy
@@ -91,6 +97,7 @@ impl<'a> ClassView<'a> {
             source: Some(Source::Legacy(legacy.plan_conversion(self.name, classes))),
             retyped_collections: retyped.into_iter().flatten().map(|field| field.name).collect(),
             stale_paths: legacy.list_stale_paths(self.name, self.fields),
+            may_have_stale_fields: true,
         }
     }
 }

@@ -15,6 +15,8 @@ pub(super) struct StoredFields<'a> {
     pub fields: &'a [FieldShape],
     /// See [`crate::Conversion::is_approximate`].
     pub is_approximate: bool,
+    /// See [`crate::ClassGenerations::may_have_stale_fields`].
+    pub may_have_stale_fields: bool,
 }
 
 /// The sets are those of a [`crate::Conversion`].
@@ -23,6 +25,8 @@ pub(super) struct FieldDifferences {
     pub initialized_fields: BTreeSet<String>,
     pub removed_fields: BTreeSet<String>,
     pub checked_fields: BTreeMap<String, FieldCheck>,
+    /// The new optional fields for which an object may have the value of a removed field.
+    possibly_stale_fields: Vec<String>,
     /// Those that need a higher version.
     pub changes: Vec<Change>,
 }
@@ -47,6 +51,7 @@ impl FieldDifferences {
             let earlier = stored.fields.iter().find(|earlier| earlier.name == field.name);
             let is_initialized = field.origin == FieldOrigin::Initializer
                 && earlier.is_none_or(|earlier| earlier.origin == FieldOrigin::None && !field.names_undefined());
+            let may_be_stale = stored.may_have_stale_fields && earlier.is_none();
             let change = match (earlier, stored.is_approximate) {
                 (Some(earlier), true) if !may_have_same_type(earlier, field, classes) => {
                     Some(describe_type_change(earlier, field))
@@ -56,10 +61,13 @@ impl FieldDifferences {
             };
             if change.is_some() && earlier.is_some() {
                 differences.checked_fields.insert(field.name.clone(), FieldCheck::Exact);
-            } else if change.is_some() || is_initialized || stored.is_approximate {
+            } else if change.is_some() || is_initialized || stored.is_approximate || may_be_stale {
                 differences.checked_fields.insert(field.name.clone(), FieldCheck::AllowsUndeclared);
             }
             differences.initialized_fields.extend(is_initialized.then(|| field.name.clone()));
+            differences
+                .possibly_stale_fields
+                .extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
             differences.changes.extend(change.map(|(predicate, action)| Change {
                 description: format!("{} {predicate}", class.describe_field(&field.name)),
                 action: action.into(),
@@ -73,6 +81,12 @@ impl FieldDifferences {
         let initialized = self.initialized_fields.iter();
         (self.changes.iter().map(|change| change.description.clone()))
             .chain(initialized.map(|name| format!("{} has a new initializer", class.describe_field(name))))
+            .chain(self.possibly_stale_fields.iter().map(|name| {
+                format!(
+                    "{} is new, and an earlier release may have left a value with that name",
+                    class.describe_field(name)
+                )
+            }))
             .collect()
     }
 }

@@ -74,7 +74,8 @@ impl Planner<'_> {
                 ));
             }
         }
-        let fields = StoredFields { fields, is_approximate: false };
+        let fields =
+            StoredFields { fields, is_approximate: false, may_have_stale_fields: generations.may_have_stale_fields };
         let retyped = list_retyped_collections(fields, &generations.retyped_collections, class, &self.class_ids);
         generations.retyped_collections.extend(retyped);
         generations.source = Some(self.plan_conversion(generation, fields, class));

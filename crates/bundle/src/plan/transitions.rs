@@ -42,8 +42,9 @@ impl Planner<'_> {
         generations: ClassGenerations,
         class: &ClassView,
     ) -> ClassGenerations {
-        let ClassGenerations { target, source, mut retyped_collections, stale_paths } = generations;
-        let transition = self.compare_classes(active, &target, class);
+        let ClassGenerations { target, source, mut retyped_collections, stale_paths, may_have_stale_fields } =
+            generations;
+        let transition = self.compare_classes(active, &target, class, may_have_stale_fields);
         self.refuse_stale_paths(&transition, &stale_paths);
         // The names of removed collections stay as long as a revert can restore them.
         if source.is_none() {
@@ -57,7 +58,7 @@ impl Planner<'_> {
             (_, source) => self.plan_hotfix(&transition, source),
         };
         let unconverted_fields = match &source {
-            Some(Source::Generation(conversion)) => Some(conversion.get_stored_fields()),
+            Some(Source::Generation(conversion)) => Some(conversion.get_stored_fields(may_have_stale_fields)),
             Some(Source::Legacy(_)) => Some(transition.stored_fields),
             None => None,
         };
@@ -65,7 +66,7 @@ impl Planner<'_> {
             retyped_collections.extend(list_retyped_collections(fields, &retyped_collections, class, &self.class_ids));
         }
         let target = Generation { id, versions: transition.versions.versions };
-        ClassGenerations { target, source, retyped_collections, stale_paths }
+        ClassGenerations { target, source, retyped_collections, stale_paths, may_have_stale_fields }
     }
 
     fn compare_classes<'a>(
@@ -73,9 +74,10 @@ impl Planner<'_> {
         active: &'a ClassView<'a>,
         target: &Generation,
         class: &'a ClassView<'a>,
+        may_have_stale_fields: bool,
     ) -> Transition<'a> {
         let is_approximate = self.precision == Precision::Approximate && self.replaces_code();
-        let stored_fields = StoredFields { fields: active.fields, is_approximate };
+        let stored_fields = StoredFields { fields: active.fields, is_approximate, may_have_stale_fields };
         let mut fields = FieldDifferences::new(stored_fields, class, &self.class_ids);
         for base in class.lineage.iter().filter(|base| base.has_migration && base.own_version > 1) {
             fields.changes.extend(active.get_owner(base.name).is_none().then(|| Change {
@@ -124,7 +126,7 @@ impl Planner<'_> {
 
     /// Keeps both generations. The objects of the source are converted to the new declarations.
     fn plan_hotfix(&mut self, transition: &Transition, source: Option<Source>) -> (GenerationId, Option<Source>) {
-        let Transition { class, stored, fields, versions, .. } = transition;
+        let Transition { class, stored, stored_fields, fields, versions, .. } = transition;
         let remedy = match self.request.mode {
             DeployMode::Revert => {
                 "to revert this class, raise its `version` by 1, and convert the migrated objects back in `migrate`"
@@ -139,7 +141,11 @@ impl Planner<'_> {
             self.add_refusal(format!("{difference}; {remedy}"));
         }
         let source = source.map(|source| match source {
-            Source::Generation(source) => self.plan_conversion(&source.generation, source.get_stored_fields(), class),
+            Source::Generation(source) => self.plan_conversion(
+                &source.generation,
+                source.get_stored_fields(stored_fields.may_have_stale_fields),
+                class,
+            ),
             Source::Legacy(mut conversion) => {
                 conversion.checked_fields.extend(fields.checked_fields.keys().cloned());
                 Source::Legacy(conversion)
@@ -160,8 +166,12 @@ impl Planner<'_> {
             return (stored.id, None);
         };
         self.refusals.extend(versions.list_unconfirmed(active, class, &self.request));
-        let mut differences =
-            FieldDifferences::new(source.get_stored_fields(), class, &self.class_ids).describe_all(class);
+        let mut differences = FieldDifferences::new(
+            source.get_stored_fields(stored_fields.may_have_stale_fields),
+            class,
+            &self.class_ids,
+        )
+        .describe_all(class);
         differences.extend(source.fields.iter().filter_map(|stored| {
             let member = list_changed_enum_members(&stored.content, &class.get_field(&stored.name)?.content).pop()?;
             Some(format!("{member} changes its meaning in {}", class.describe_field(&stored.name)))
@@ -227,7 +237,7 @@ impl Planner<'_> {
 }
 
 impl Conversion {
-    fn get_stored_fields(&self) -> StoredFields<'_> {
-        StoredFields { fields: &self.fields, is_approximate: self.is_approximate }
+    fn get_stored_fields(&self, may_have_stale_fields: bool) -> StoredFields<'_> {
+        StoredFields { fields: &self.fields, is_approximate: self.is_approximate, may_have_stale_fields }
     }
 }

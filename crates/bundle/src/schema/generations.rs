@@ -35,6 +35,10 @@ pub struct ClassGenerations {
     /// The fields, and the nested properties as `field.property`, whose values releases up to 0.3.0 may have kept in
     /// the objects after a deploy removed them.
     pub stale_paths: BTreeSet<String>,
+    /// Whether the class existed under a release up to 0.3.0. Release 0.1.0 recorded no removals, and the later ones did
+    /// not record which classes it had. So an upgrade checks each new field for a stored value, even an optional one.
+    #[serde(default)]
+    pub may_have_stale_fields: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -212,13 +212,19 @@ fn a_stale_value_of_format_1_does_not_replace_an_initializer() {
 }
 
 #[test]
-#[should_panic(expected = "Item.notes has its stale value")]
-fn known_issue_a_stale_value_of_format_1_does_not_return_in_an_optional_field() {
-    let (mut harness, item) = store_item_with_stale_field();
-    harness.install_application(plan_added_members(&harness, "notes?: string[];").application);
-    match harness.call_on(item, "read", &[]) {
-        Ok(fields) => assert_ne!(fields.to_json()["notes"][0], "stale", "Item.notes has its stale value"),
-        Err(failure) => assert!(failure.message.contains("Item.notes"), "{failure:?}"),
+fn a_stale_value_of_format_1_does_not_return_in_an_optional_field() {
+    for earlier_deploy_count in 0..2 {
+        let (mut harness, item) = store_item_with_stale_field();
+        for _ in 0..earlier_deploy_count {
+            harness.install_application(plan_added_members(&harness, "").application);
+            harness.finish_backfill().unwrap();
+        }
+        harness.perform_dry_run(&plan_added_members(&harness, "tags?: string[];")).unwrap();
+        let failure = harness.perform_dry_run(&plan_added_members(&harness, "notes?: string[];")).unwrap_err();
+        assert!(failure.message.contains("Item.notes is new, but the object has a stored value"), "{failure:?}");
+        let members = "notes?: string[]; static version = 2; migrate() { delete this.notes; }";
+        harness.install_application(plan_added_members(&harness, members).application);
+        assert_eq!(harness.call_on(item, "read", &[]).unwrap().to_json().get("notes"), None);
     }
 }
 

@@ -3,7 +3,7 @@
 //! 1. The initializers of the new fields run in constructor order, including overridden ones.
 //! 2. `migrate` runs for each class whose version has risen, the base class first.
 //! 3. No stored field that an initializer has read may have changed since.
-//! 4. No removed field may have a value, and no new field with an initializer may keep an undeclared stored value.
+//! 4. No removed field may have a value, and no new field may keep an undeclared stored value.
 //! 5. Each new or changed field must match its declaration.
 //!
 //! The checks read declarations and values, and never the code of `migrate`.
@@ -81,7 +81,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
             self.verify_initializer_inputs()?;
             self.conversion.removed_fields.iter().try_for_each(|name| self.verify_removal(name))?;
-            self.conversion.initialized_fields.iter().try_for_each(|name| self.verify_initialization(name))?;
+            self.conversion.checked_fields.keys().try_for_each(|name| self.verify_no_stale_value(name))?;
             let checker = TypeChecker::new(runner, instance);
             checker.get_declared_fields().iter().try_for_each(|field| self.verify_assignment(field))?;
             checker.verify_fields().map(|()| runner.context.new_undefined())
@@ -156,8 +156,8 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.runner.define_field(self.instance, key.as_atom(), None)
     }
 
-    /// Fails if the new field `name` skipped its initializer because of a stored value, and `migrate` has not replaced that.
-    fn verify_initialization(&self, name: &str) -> JsResult<()> {
+    /// Fails if the field `name` is new, and has a stored value that `migrate` has not replaced.
+    fn verify_no_stale_value(&self, name: &str) -> JsResult<()> {
         if self.is_source_field(name)
             || self.instance.has_replaced_field(name.as_bytes())
             || self.get_defined_field(name.as_bytes())?.is_none()
