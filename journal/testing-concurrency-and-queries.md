@@ -44,7 +44,7 @@ These follow the rule, and stay:
 
 ## Two failed rules for the generators
 
-`known_issue_generators_whose_steps_a_package_interleaves_abort` sells 4 times. Two prototypes in `strands.patch` made it abort. Both passed the earlier tests of races, strands and execution order,
+`generators_whose_steps_a_package_interleaves_abort` sold 4 times. Two prototypes in `strands.patch` made it abort. Both passed the earlier tests of races, strands and execution order,
 and each aborted a correct program, which now has a test.
 
 | Rule | Correct program that aborts | Test |
@@ -54,6 +54,14 @@ and each aborted a correct program, which now has a test.
 
 By reading, neither is complete: the first misses a check and a sale in two calls of the mapper, and the second a pool without a tail call. Only the application can tell whether two functions that a package calls
 are steps of one job, and it does so by calling the package from an async function. The test confirms that this form aborts.
+
+## The third rule
+
+The first rule failed only because it compared a generator with its consumer. The chosen one compares generators with each other and with nothing else: the steps that packages request of
+one async generator share a second vertex in the conflict graph. The program now aborts, and both correct ones commit.
+
+Its cost is that a package which alternates two generators, such as a `zip`, aborts if both write one field in several steps. Callbacks and synchronous generators are no async functions,
+so promise 1 does not cover a job that consists only of those.
 
 ## Queries and compiled classes
 

@@ -152,6 +152,13 @@ impl Host for Runner<'_> {
             .map_or(0, |frame| self.races.start_strand(frame, parent, function, is_awaited))
     }
 
+    fn start_generator_step(&self, parent: u32, generator: &Value) -> u32 {
+        self.current_frame
+            .borrow()
+            .as_ref()
+            .map_or(0, |frame| self.races.start_generator_step(frame, parent, generator))
+    }
+
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
         self.current_frame.borrow().as_ref().map_or(0, |frame| self.races.handle_strand_event(frame, event, strand))
     }

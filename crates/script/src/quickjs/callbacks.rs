@@ -63,6 +63,11 @@ pub trait Host {
         0
     }
 
+    /// Like [`Self::start_strand`], for a step that a package requests of the async `generator`.
+    fn start_generator_step(&self, _parent: u32, _generator: &Value) -> u32 {
+        0
+    }
+
     /// Returns the strand in which the following code runs.
     fn track_strand(&self, _event: StrandEvent, _strand: u32) -> u32 {
         0

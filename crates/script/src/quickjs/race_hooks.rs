@@ -10,6 +10,7 @@ const ACCESS_WRITE: c_int = 1;
 const STRAND_FORK: c_int = 0;
 const STRAND_FORK_AWAITED: c_int = 1;
 const STRAND_ENTER: c_int = 2;
+const STRAND_FORK_STEP: c_int = 4;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
 type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
@@ -80,6 +81,7 @@ unsafe extern "C" fn track_strand(
     let result = context.with_host(|host| {
         Ok(match event {
             STRAND_FORK | STRAND_FORK_AWAITED => host.start_strand(strand, &function, event == STRAND_FORK_AWAITED),
+            STRAND_FORK_STEP => host.start_generator_step(strand, &function),
             STRAND_ENTER => host.track_strand(StrandEvent::Enter, strand),
             _ => host.track_strand(StrandEvent::End, strand),
         })

@@ -141,8 +141,7 @@ fn iterable_pool_runs_jobs_and_detects_their_race() {
 }
 
 #[test]
-#[should_panic(expected = "committed sale_count=4")]
-fn known_issue_generators_whose_steps_a_package_interleaves_abort() {
+fn generators_whose_steps_a_package_interleaves_abort() {
     let mut harness = deploy_with_packages(
         "import { Persistent } from 'vatline'; import pMap from 'p-map';
          export default class Root extends Persistent {
@@ -150,6 +149,11 @@ fn known_issue_generators_whose_steps_a_package_interleaves_abort() {
            private async *buy(buyer) { if (this.saleCount) return; yield buyer; this.saleCount++; }
            private runSteps(buyer) { return pMap(this.buy(buyer), async () => {}, { concurrency: 1 }); }
            sellInAsyncFunctions() { return Promise.all([1, 2, 3, 4].map(async (buyer) => this.runSteps(buyer))); }
+           private async *claim(buyer) { yield buyer; if (!this.saleCount) this.saleCount++; yield buyer; }
+           async sellInOneStep() {
+             await Promise.all([1, 2, 3, 4].map((buyer) => pMap(this.claim(buyer), async () => {})));
+             return this.saleCount;
+           }
            async sell() {
              await Promise.all([1, 2, 3, 4].map((buyer) => this.runSteps(buyer)));
              return this.saleCount;
@@ -157,8 +161,8 @@ fn known_issue_generators_whose_steps_a_package_interleaves_abort() {
          }",
     );
     harness.expect_failure("sellInAsyncFunctions", ErrorCode::UnawaitedCall, "race on Root.saleCount");
-    let result = harness.call("sell", &[]).inspect(|count| panic!("committed sale_count={}", count.to_json()));
-    expect_failure(result, ErrorCode::UnawaitedCall, "race on Root.saleCount");
+    harness.expect_failure("sell", ErrorCode::UnawaitedCall, "race on Root.saleCount");
+    harness.expect_result("sellInOneStep", "1");
 }
 
 #[test]

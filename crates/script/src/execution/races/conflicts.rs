@@ -5,6 +5,9 @@
 //! Two async calls that are not awaited at once can have either order. Every other branch is **ordered**: its edges must
 //! agree with call order, and it precedes the next ordered branch of its strand. A race is an edge against that, or a cycle.
 //!
+//! A package can run an async generator as a job. So the steps that packages request of one generator also count as one
+//! unit against those of other generators. They do not against other code: a generator always alternates with its consumer.
+//!
 //! Conflicts are never enumerated in pairs, so the graph is linear in the number of accesses.
 
 use std::ops::Range;
@@ -60,7 +63,13 @@ pub fn find_race(strands: &Strands, histories: &[History]) -> Option<Vec<usize>>
             if !follows_call_order(&branches) {
                 return Some(vec![location]);
             }
-            graph.add_conflicts(&branches, location);
+            graph
+                .ordered_branches
+                .extend(branches.iter().filter(|branch| branch.is_ordered).map(|branch| branch.start));
+            graph.add_conflicts(&branches, location, |start| Some(Vertex::Branch { start_time: start.time }));
+            graph.add_conflicts(&branches, location, |start| {
+                Some(Vertex::Generator { parent_strand: start.strand, identity: strands.find_generator(start)? })
+            });
         }
     }
     graph.link_ordered_branches();
@@ -154,6 +163,10 @@ enum Vertex {
     Branch {
         start_time: u32,
     },
+    Generator {
+        parent_strand: u32,
+        identity: usize,
+    },
     /// Stands for the edges from each branch of one set to each branch of another.
     Junction {
         id: u32,
@@ -180,14 +193,18 @@ impl Graph {
         }
     }
 
-    /// Adds a path for each conflict between `branches`.
-    fn add_conflicts(&mut self, branches: &[Branch], location: usize) {
+    /// Adds a path for each conflict between those `branches` whose start has a vertex.
+    fn add_conflicts(
+        &mut self,
+        branches: &[Branch],
+        location: usize,
+        find_vertex: impl Fn(Position) -> Option<Vertex>,
+    ) {
         let mut accesses = Vec::new();
         for branch in branches {
-            let vertex = Vertex::Branch { start_time: branch.start.time };
+            let Some(vertex) = find_vertex(branch.start) else { continue };
             accesses
                 .extend(branch.summary.iter().flat_map(|(access, bounds)| bounds.map(|index| (index, access, vertex))));
-            self.ordered_branches.extend(branch.is_ordered.then_some(branch.start));
         }
         accesses.sort_unstable();
         accesses.dedup();

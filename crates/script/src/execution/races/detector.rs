@@ -170,6 +170,17 @@ impl<'a> RaceDetector<'a> {
         strand.unwrap_or(0)
     }
 
+    /// Like [`Self::start_strand`], for a step that a package requests of the async `generator`.
+    pub fn start_generator_step(&self, frame: &Frame, parent: u32, generator: &Value) -> u32 {
+        let strand = self.start_strand(frame, parent, &self.context.new_undefined(), false);
+        self.with_log(frame, |state| {
+            self.context.budget().charge_heap(size_of::<(Value, Option<OwnedAtom>)>());
+            state.retained_keys.push((generator.clone(), None));
+            state.strands.set_generator(strand, generator.get_identity());
+        });
+        strand
+    }
+
     /// Returns the strand in which the following code runs.
     #[inline]
     pub fn handle_strand_event(&self, frame: &Frame, event: StrandEvent, strand: u32) -> u32 {

@@ -19,6 +19,8 @@ pub struct Strand {
     log_id: u32,
     /// False for a callback, a step of a generator, and a call that is awaited at once.
     is_concurrent_call: bool,
+    /// The identity of an async generator, if this is a step that a package has requested of it.
+    generator: Option<usize>,
 }
 
 /// The tree of strands, without its root.
@@ -36,8 +38,20 @@ impl Strands {
 
     /// Returns whether an async call that is not awaited at once starts at `position`.
     pub fn is_concurrent_call(&self, position: Position) -> bool {
-        let index = self.0.binary_search_by_key(&position.time, |strand| strand.start.time);
-        index.is_ok_and(|index| self.0[index].is_concurrent_call)
+        self.find_by_start(position).is_some_and(|strand| strand.is_concurrent_call)
+    }
+
+    /// Returns the [`Strand::generator`] of the strand that starts at `position`.
+    pub fn find_generator(&self, position: Position) -> Option<usize> {
+        self.find_by_start(position)?.generator
+    }
+
+    pub fn set_generator(&mut self, id: u32, generator: Option<usize>) {
+        self.0[id as usize - 1].generator = generator;
+    }
+
+    fn find_by_start(&self, position: Position) -> Option<&Strand> {
+        self.0.get(self.0.binary_search_by_key(&position.time, |strand| strand.start.time).ok()?)
     }
 
     fn count_ancestors(&self, id: u32) -> u32 {
@@ -63,6 +77,7 @@ impl Strands {
             jump,
             log_id,
             is_concurrent_call,
+            generator: None,
         });
         self.0.len() as u32
     }
