@@ -4,7 +4,7 @@
 //! receives [`Welcome`]; then it sends [`Request`] frames and receives one [`Response`] for each, in any order. The
 //! order of enum variants and of fields is part of the format.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de};
@@ -18,6 +18,8 @@ pub const MIN_PROTOCOL_VERSION: u32 = 1;
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Further acknowledged numbers of one request are ignored, and their results expire.
 pub const MAX_ACKNOWLEDGED_COUNT: usize = 16_384;
+/// The longest time for which a node holds a [`RequestBody::Watch`] whose result has not changed.
+pub const MAX_WATCH_HOLD_TIME: Duration = Duration::from_secs(30);
 
 /// The size of the length that starts a frame.
 pub const FRAME_HEADER_BYTES: usize = size_of::<u32>();
@@ -85,7 +87,14 @@ pub enum RequestBody {
     ReadClock,
     /// A call that the node does not execute once its clock has passed `deadline_ms`, however long it was in transit.
     DeadlineCall { call: Call, deadline_ms: u64 },
+    /// A query that is answered with [`ResponseBody::WatchResult`] once its result differs from that of `known_digest`, or with
+    /// [`ResponseBody::Done`] if it is to be sent again. `timeout_ms` limits each execution.
+    Watch { target: Token, method: String, arguments: Bytes, timeout_ms: u32, known_digest: Option<ResultDigest> },
 }
+
+/// Identifies the result of a live query, on every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultDigest(pub [u8; 16]);
 
 impl RequestBody {
     pub fn get_call(&self) -> Option<&Call> {
@@ -188,6 +197,10 @@ pub enum ResponseBody {
     Admin(String),
     /// A monotonic clock of the node's process, in milliseconds.
     Clock(u64),
+    WatchResult {
+        digest: ResultDigest,
+        result: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

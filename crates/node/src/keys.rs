@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use vatline_model::{ObjectId, Reference, Token};
+use vatline_model::{ObjectId, Reference, Token, client::ResponseBody};
 use vatline_value::{ClusterKey, KeyRing, TokenVerifier};
 
 /// A request that outlasts this many keys is repeated by its client if its result has references.
@@ -78,7 +78,12 @@ impl KeyTable {
         (result, self.ids[index])
     }
 
-    pub fn find_key(&self, id: u32) -> Option<&ClusterKey> {
+    /// A watch can be held for long, so it gets no result once its key is removed.
+    pub fn find_response_key(&self, id: u32, body: &ResponseBody) -> Option<&ClusterKey> {
+        self.find_key(id).filter(|_| !matches!(body, ResponseBody::WatchResult { .. }) || self.ids.contains(&id))
+    }
+
+    fn find_key(&self, id: u32) -> Option<&ClusterKey> {
         let index = self.ids.iter().position(|&other| other == id);
         index.map(|index| &self.accepted[index]).or_else(|| self.removed.get(&id))
     }

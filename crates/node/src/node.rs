@@ -570,7 +570,8 @@ impl Node {
                     self.outbox.push_deferrable(now.monotonic, node, &Message::Transaction(message));
                 }
                 Output::Respond { requester: Requester { connection, request_id, key_id }, body } => {
-                    let response = Response { request_id, body: export_response(self.keys.find_key(key_id), body) };
+                    let key = self.keys.find_response_key(key_id, &body);
+                    let response = Response { request_id, body: export_response(key, body) };
                     self.held_outputs.pass_effect(
                         now,
                         &self.replicator,

@@ -7,7 +7,7 @@ use vatline_model::{
     admin::{AdminRequest, backup::BackupRequest, directory::DirectoryRequest, replication::ReplicationRequest},
     client::{Call, CallKind, RequestBody, ResponseBody},
 };
-use vatline_transaction::ClientRequest;
+use vatline_transaction::{ClientRequest, WatchRequest};
 use vatline_value::{ClusterKey, TokenVerifier, ValueError, validate_transaction_id};
 
 /// The maximum length of a method's name, in bytes. The name is stored with each turn.
@@ -41,6 +41,12 @@ pub(crate) fn authorize_request(
             let (target, timeout) = (verifier.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
             check_method(&method)?;
             ClientRequest::Query { target, method, arguments: verifier.import_arguments(arguments)?, timeout }
+        }
+        RequestBody::Watch { target, method, arguments, timeout_ms, known_digest } => {
+            let (target, timeout) = (verifier.verify_token(&target)?, Duration::from_millis(timeout_ms.into()));
+            check_method(&method)?;
+            let arguments = verifier.import_arguments(arguments)?;
+            ClientRequest::Watch(WatchRequest { target, method, arguments, timeout, known_digest })
         }
         RequestBody::Outcome { target, id } => {
             let target = verifier.verify_token(&target)?;
@@ -136,7 +142,9 @@ fn check_method(method: &str) -> Result<(), Failure> {
 /// Returns the vat that the request's token claims to be for.
 pub(crate) fn get_claimed_vat(body: &RequestBody) -> Option<TimelineId> {
     match body {
-        RequestBody::Query { target, .. } | RequestBody::Outcome { target, .. } => Some(target.reference.timeline),
+        RequestBody::Query { target, .. } | RequestBody::Watch { target, .. } | RequestBody::Outcome { target, .. } => {
+            Some(target.reference.timeline)
+        }
         body => body.get_call().map(|call| call.target.reference.timeline),
     }
 }
@@ -146,6 +154,7 @@ pub(crate) fn get_target_vat(request: &ClientRequest) -> Option<TimelineId> {
     match request {
         ClientRequest::Call { target, .. }
         | ClientRequest::Query { target, .. }
+        | ClientRequest::Watch(WatchRequest { target, .. })
         | ClientRequest::Outcome { target, .. } => Some(target.timeline),
         _ => None,
     }
@@ -186,6 +195,12 @@ pub(crate) fn export_response(key: Option<&ClusterKey>, body: ResponseBody) -> R
             |error| ResponseBody::Aborted { failure: error.into(), is_retained: false },
             ResponseBody::QueryResult,
         ),
+        // The key of the request's token was retired while the request was held.
+        ResponseBody::WatchResult { .. } if key.is_none() => ResponseBody::Interrupted { leader: None },
+        ResponseBody::WatchResult { digest, result } => match export_response(key, ResponseBody::QueryResult(result)) {
+            ResponseBody::QueryResult(result) => ResponseBody::WatchResult { digest, result },
+            body => body,
+        },
         body => body,
     }
 }

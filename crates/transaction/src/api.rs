@@ -10,7 +10,7 @@ use vatline_model::{
     client::{CallKind, ResponseBody},
 };
 
-use crate::{BackgroundJob, Fetched, JobId, PeerMessage};
+use crate::{BackgroundJob, Fetched, JobId, PeerMessage, WatchRequest};
 
 /// The time and the other layers of the node, borrowed for one call.
 pub struct Host<'a> {
@@ -58,6 +58,7 @@ pub enum ClientRequest {
         numbers: Vec<u64>,
     },
     Admin(TransactionRequest),
+    Watch(WatchRequest),
 }
 
 #[derive(Debug)]

@@ -9,6 +9,7 @@
 //! - `witness`: recovers attempts that lack a participant, while the node leads the directory.
 //! - `stream`: the sequencers, the mirrors and the witness, through which transactions on hot rows commit.
 //! - `migration`: the backfill and the dry run of a deploy. Each is a `scan` of the led vats, whose tasks the executor runs.
+//! - `live`: holds the requests of live queries, and has the executor repeat each query when its reads change.
 //! - `router` and `relay`: find the leader of a timeline, and the way to its node.
 //!
 //! The one exception is the common case. A small transaction that stays within its root is executed on the leader's rows
@@ -27,6 +28,7 @@ mod context;
 mod executor;
 mod expiry;
 mod leader;
+mod live;
 mod migration;
 mod outcomes;
 mod prefetch;
@@ -51,6 +53,7 @@ pub use cells::{Fetched, Needs};
 pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
 pub use leader::{CommittedTurns, decide_salvaged_attempts, remove_branches_after_gaps};
+pub use live::WatchRequest;
 pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
 pub use stream::recover_lost_batches;
 
@@ -67,6 +70,7 @@ use crate::{
     executor::Executor,
     expiry::Expiry,
     leader::{Leader, Leaders},
+    live::{LiveQueries, ReadRegistry},
     migration::Migrations,
     prefetch::Inputs,
     services::Services,
@@ -97,6 +101,7 @@ pub struct Transactions {
     attempt_witness: Option<AttemptWitness>,
     executor: Executor,
     migrations: Migrations,
+    live_queries: LiveQueries,
     inputs: Inputs,
     /// `None` until the first call of `run`.
     expiry: Option<Expiry>,
@@ -124,6 +129,7 @@ impl Transactions {
             witness: None,
             attempt_witness: None,
             migrations: Migrations::new(&seed),
+            live_queries: LiveQueries::default(),
             inputs: Inputs::default(),
             expiry: None,
             interrupted_at: None,
@@ -162,6 +168,7 @@ impl Transactions {
                 let successor = self.call_executor(host, |_, context| context.find_other_leader(timeline));
                 self.sequencers.handle_leadership_loss(&mut self.services, timeline);
                 self.migrations.handle_leadership_loss(&mut self.executor, timeline);
+                self.live_queries.handle_leadership_loss(&mut self.services, timeline, successor);
                 if let Some(leader) = self.leaders.remove(&timeline) {
                     leader.stop(&mut self.services, successor);
                 }
@@ -222,6 +229,7 @@ impl Transactions {
 
     pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {
         self.services.router.handle_disconnect(host, node);
+        self.live_queries.handle_disconnect(host.now.monotonic, node);
     }
 
     pub fn handle_job_fetch(&mut self, host: &mut Host, job: JobId, needs: Needs) {
@@ -245,6 +253,7 @@ impl Transactions {
         let mut report = admin::create_report(&self.services, &self.leaders, &self.executor, now);
         report.acceptor_record_count +=
             self.attempt_witness.as_ref().map_or(0, AttemptWitness::get_record_count) as u64;
+        self.live_queries.extend_report(&self.services, &mut report);
         report
     }
 
@@ -294,6 +303,7 @@ impl Transactions {
         self.interrupted_at = has_backlog.then_some(host.now.monotonic);
         let mut context = Context { host, services: &mut self.services, leaders: &mut self.leaders };
         self.migrations.run_step(&mut self.executor, &mut context, has_backlog);
+        self.live_queries.run_step(&mut self.executor, &mut context);
         self.services.router.detour_packets(host);
         self.executor.has_ready_work()
     }
@@ -308,6 +318,7 @@ impl Transactions {
             .min(bulk_deadline)
             .min(self.executor.get_review_deadline())
             .min(self.migrations.get_deadline(&self.executor))
+            .min(self.live_queries.get_deadline(&self.services))
             .min(self.services.router.get_deadline())
     }
 
@@ -372,6 +383,7 @@ impl Transactions {
         match body {
             Body::Request(routed) => self.serve_request(host, routed),
             Body::Bounce(routed) => self.services.router.park_request(host, routed),
+            Body::Live(message) => self.live_queries.handle_message(&mut self.services, host.now.monotonic, *message),
             Body::RetainHistory => self.services.history.extend_retention(host.now),
             Body::Probe { timeline, origin } => {
                 let is_witness = timeline == TimelineId::DIRECTORY && self.witness.is_some();
@@ -430,6 +442,9 @@ impl Transactions {
             Request::Sequencer(request) => self.sequencers.handle_request(leader, services, host, request),
             Request::Mirror(request) => {
                 self.mirrors.handle_request(services, host, (routed.timeline, leader.epoch), routed.origin, request)
+            }
+            Request::Watch(registration) => {
+                ReadRegistry::handle_registration(services, host.now.monotonic, leader, *registration)
             }
             Request::Witness(_) => {}
             Request::Deliver { source, messages } => {

@@ -14,6 +14,7 @@ use vatline_model::{
 use crate::{
     ClientRequest, Host, Requester, Transactions,
     claim::Claim,
+    context::Context,
     leader::Leader,
     wire::{Body, Routed},
 };
@@ -42,8 +43,12 @@ impl Transactions {
             &mut requests,
             Self::prefetch_requests,
             |transactions, host, (requester, request)| {
-                transactions
-                    .call_executor(host, |executor, context| executor.handle_request(context, requester, request))
+                let Transactions { services, leaders, executor, live_queries, .. } = transactions;
+                let context = &mut Context { host, services, leaders };
+                match request {
+                    ClientRequest::Watch(request) => live_queries.handle_request(context, requester, request),
+                    request => executor.handle_request(context, requester, request),
+                }
             },
         );
         self.inputs = Inputs { messages, requests };

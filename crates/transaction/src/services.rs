@@ -14,6 +14,7 @@ use crate::{
     call_times::CallTimes,
     clock::Clock,
     leader::{Gated, HistoryAccount},
+    live::{LiveExecution, ReadRegistry},
     read_order::KnownClocks,
     router::Router,
     timeouts::Timeouts,
@@ -42,6 +43,9 @@ pub(crate) struct Services {
     pub stepping_leaders: VecDeque<TimelineId>,
     /// The code of the current dry run.
     pub candidate: Option<Candidate>,
+    pub read_registry: ReadRegistry,
+    /// The executions of live queries that have ended, with their answers.
+    pub live_results: Vec<(Box<LiveExecution>, ResponseBody)>,
 }
 
 impl Services {
@@ -66,6 +70,8 @@ impl Services {
             upload_memory: UploadMemory::default(),
             stepping_leaders: VecDeque::new(),
             candidate: None,
+            read_registry: ReadRegistry::default(),
+            live_results: Vec::new(),
         }
     }
 

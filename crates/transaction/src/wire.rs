@@ -12,6 +12,7 @@ use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddre
 use crate::{
     cells::Footprint,
     channel::ChannelId,
+    live::{LiveMessage, Registration},
     outcomes::Verdict,
     read_order::{Validation, ValidationRequest},
     relay::Packet,
@@ -76,6 +77,7 @@ pub(crate) enum Body {
         status: LeaderStatus,
         is_serving: bool,
     },
+    Live(Box<LiveMessage>),
 }
 
 impl Body {
@@ -169,6 +171,7 @@ pub(crate) enum Request {
         index: u32,
         part: Box<Footprint>,
     },
+    Watch(Box<Registration>),
 }
 
 /// A message to the executor that sent a request.

@@ -146,6 +146,12 @@ pub struct TransactionReport {
     pub acceptor_record_count: u64,
     pub running_transaction_count: u64,
     pub undelivered_message_count: u64,
+    #[serde(default)]
+    pub live_query_count: u64,
+    #[serde(default)]
+    pub watch_request_count: u64,
+    #[serde(default)]
+    pub watched_read_count: u64,
     /// When the earliest timer of the led timelines is due, in milliseconds since the Unix epoch.
     pub next_timer_due_ms: Option<u64>,
     pub contended_cells: Vec<ContendedCell>,

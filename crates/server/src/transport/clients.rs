@@ -38,7 +38,10 @@ pub(super) fn is_backlogged(connection: &Connection) -> bool {
 
 /// Returns true if `body` is a result that would leave a backlogged client less than [`BACKLOG_BYTES`] below `max_bytes`.
 fn is_result_excessive(connection: &Connection, body: &ResponseBody, max_bytes: usize) -> bool {
-    let (ResponseBody::QueryResult(result) | ResponseBody::Committed { result: Some(result), .. }) = body else {
+    let (ResponseBody::QueryResult(result)
+    | ResponseBody::WatchResult { result, .. }
+    | ResponseBody::Committed { result: Some(result), .. }) = body
+    else {
         return false;
     };
     is_backlogged(connection) && connection.stream.get_buffered_bytes() + result.len() + BACKLOG_BYTES > max_bytes

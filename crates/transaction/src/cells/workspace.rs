@@ -258,6 +258,18 @@ impl Workspace {
         }
     }
 
+    /// Returns the cells and ranges that a query has read, without versions.
+    pub fn copy_reads(&self) -> Footprints {
+        let mut copy = Self::default();
+        for (address, footprint) in self.iter_row_footprints() {
+            copy.rows.get_or_insert(address).footprint = footprint.clone();
+        }
+        for (timeline, footprint) in self.footprints.iter() {
+            copy.footprints.get_or_insert(timeline).scans = footprint.scans.clone();
+        }
+        copy.into_footprints()
+    }
+
     /// Like [`Self::into_footprints`], for an execution whose reads need no validation.
     pub fn into_unversioned_footprints(self) -> impl Iterator<Item = (TimelineId, Footprint)> {
         self.split_by_timeline(false).into_iter()

@@ -177,6 +177,7 @@ impl Executor {
         transaction.console_lines = std::mem::take(&mut workspace.console_lines);
         match execution {
             Execution::Returned(result) => {
+                transaction.record_live_reads(&workspace);
                 let (root, written_bytes) = (transaction.get_root(), workspace.get_written_byte_count());
                 if std::mem::take(&mut transaction.admission.is_on_log_reserve)
                     && transaction.lane == Lane::Inline

@@ -155,6 +155,7 @@ impl Executor {
             Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::ScanQuery => {
                 self.scan_results.push((transaction.id, body))
             }
+            Kind::LiveQuery(execution) => context.services.live_results.push((execution, body)),
             Kind::Call(Call { origin: Origin::Delivery, claim, .. }) => {
                 if let (Some(leader), Some(source)) = (leader, claim.get_channel())
                     && let Some(next) = leader.take_next_message(context.services, context.host, source)

@@ -18,6 +18,7 @@ mod guesses;
 mod job_queue;
 mod large_attempts;
 mod large_commits;
+mod live_queries;
 mod long_queries;
 mod phase_times;
 mod query_order;

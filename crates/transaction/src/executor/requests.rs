@@ -90,6 +90,7 @@ impl Executor {
             ClientRequest::Acknowledge { timeline, session, numbers } => {
                 self.handle_acknowledgement(context, requester, timeline, session, &numbers);
             }
+            ClientRequest::Watch(_) => unreachable!("the live queries take their own requests"),
             ClientRequest::Admin(request) => crate::admin::handle_admin_request(self, context, requester, request),
         }
     }

@@ -32,6 +32,8 @@ pub(super) enum Kind {
     Query { requester: Requester },
     /// Likewise, for a [`super::ScanTask`].
     ScanQuery,
+    /// Likewise, for a subscription.
+    LiveQuery(Box<crate::live::LiveExecution>),
 }
 
 #[derive(Debug)]
@@ -116,14 +118,14 @@ impl Transaction {
     pub fn as_call(&self) -> Option<&Call> {
         match &self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } | Kind::ScanQuery => None,
+            Kind::Query { .. } | Kind::ScanQuery | Kind::LiveQuery(_) => None,
         }
     }
 
     pub fn as_call_mut(&mut self) -> Option<&mut Call> {
         match &mut self.kind {
             Kind::Call(call) => Some(call),
-            Kind::Query { .. } | Kind::ScanQuery => None,
+            Kind::Query { .. } | Kind::ScanQuery | Kind::LiveQuery(_) => None,
         }
     }
 

@@ -39,7 +39,7 @@ use std::{
 pub(crate) use contention::touches_columns;
 pub(crate) use dead_letters::{StoredDeadLetter, list_dead_letters};
 pub(crate) use fetch::MAX_SCAN_BYTES;
-pub(crate) use history::HistoryAccount;
+pub(crate) use history::{Change, HistoryAccount};
 pub(crate) use joint_response::JointResponse;
 pub(crate) use locks::LockRequest;
 pub(crate) use participant::get_record_key;

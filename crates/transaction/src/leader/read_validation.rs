@@ -68,10 +68,7 @@ impl Leader {
         if timestamp < self.history.get_floor() {
             return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
         }
-        let is_read = |change: &Change| {
-            reads.get_row(&change.key).is_some_and(|row| change.is_read_by(row))
-                || reads.scans.iter().any(|scan| scan.range.contains(&change.key))
-        };
+        let is_read = |change: &Change| change.affects_reads(reads);
         // The writers that can have been acknowledged, each as its sequencer if it has one.
         let horizon = self.committed_clock;
         let mut writers: BTreeSet<_> = self.locks.iter_prepared().map(|(_, grant)| grant.get_sequencer()).collect();

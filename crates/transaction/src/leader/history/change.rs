@@ -5,7 +5,7 @@
 
 use vatline_model::{CellValue, Key, Row, TimelineId, Timestamp, decode_counter, encode_counter};
 
-use crate::cells::RowFootprint;
+use crate::cells::{Footprint, RowFootprint};
 
 /// Rows up to this size are retained whole, which is faster than comparing their columns.
 const MAX_RETAINED_ROW_BYTES: usize = 1024;
@@ -56,7 +56,20 @@ impl Difference {
 }
 
 impl Change {
-    pub fn is_read_by(&self, row: &RowFootprint) -> bool {
+    pub fn affects_reads(&self, reads: &Footprint) -> bool {
+        reads.get_row(&self.key).is_some_and(|row| self.is_read_by(row))
+            || reads.scans.iter().any(|scan| scan.range.contains(&self.key))
+    }
+
+    /// Calls `visit` with the name of each column whose value has changed.
+    pub fn visit_columns(&self, mut visit: impl FnMut(&[u8])) {
+        match &self.difference {
+            Difference::Rows { before, after, .. } => before.iter_differences(after).for_each(|(name, ..)| visit(name)),
+            Difference::Columns(columns) => columns.iter().for_each(|column| visit(&column.name)),
+        }
+    }
+
+    fn is_read_by(&self, row: &RowFootprint) -> bool {
         let is_read = |column: &[u8]| row.is_read_whole || row.get_cell(column).is_some();
         match &self.difference {
             Difference::Rows { before, after, .. } => before.iter_differences(after).any(|(name, ..)| is_read(name)),

@@ -7,12 +7,10 @@ use std::{cell::RefCell, collections::VecDeque, time::Duration};
 
 use vatline_model::{Key, MemoryPressure, Now, Timestamp, prefetch::prefetch_queue_ends};
 
-pub(super) use self::{
-    change::{Change, Difference},
-    index::Selection,
-};
+pub(crate) use self::change::Change;
+pub(super) use self::{change::Difference, index::Selection};
 use super::Leader;
-use crate::{Host, services::Services, timers::LeaderTimer};
+use crate::{Host, cells::Footprint, services::Services, timers::LeaderTimer};
 
 /// What the histories of a node's timelines have in common.
 #[derive(Debug, Default)]
@@ -127,7 +125,16 @@ impl History {
 }
 
 impl Leader {
+    /// Returns false if this leader knows that it has applied no change of `reads` above `timestamp`.
+    pub fn may_have_changed(&self, reads: &Footprint, timestamp: Timestamp) -> bool {
+        let (keys, ranges) = (reads.rows.iter().map(|(key, _)| key), reads.scans.iter().map(|scan| &scan.range));
+        timestamp < self.history.floor
+            || (self.history.select_changes(timestamp, keys, ranges).iter_changes_after(timestamp))
+                .any(|change| change.affects_reads(reads))
+    }
+
     pub(super) fn record_change(&mut self, services: &mut Services, host: &Host, change: Change) {
+        services.read_registry.report_change(&mut services.router, self.timeline, &change);
         if self.history.entries.is_empty() {
             self.schedule(services, host, services.settings.history_retention, LeaderTimer::TrimHistory);
         }
