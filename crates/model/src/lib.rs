@@ -8,6 +8,7 @@
 pub mod admin;
 mod byte_reserve;
 pub mod client;
+mod cluster_version;
 mod console;
 mod encoding;
 mod execution;
@@ -28,6 +29,7 @@ mod turn;
 mod worker;
 
 pub use byte_reserve::ByteReserve;
+pub use cluster_version::*;
 pub use console::*;
 pub use encoding::*;
 pub use execution::*;
