@@ -26,6 +26,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: More than a tenth of the nodes are down.
+      - alert: VatlineNoFailureTolerated
+        expr: max(vatline_directory_tolerated_node_failure_count) == 0 and max(vatline_directory_member_count) >= 3
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The cluster tolerates {{ $value }} further node failures, and repair has not changed that. Start or add nodes.
+      - alert: VatlineNoDomainFailureTolerated
+        expr: max(vatline_directory_tolerated_node_failure_count) > 0 and max(vatline_directory_tolerated_domain_failure_count) == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: The cluster tolerates {{ $value }} further node failure(s), but not that of a failure domain. Restore or add a third domain.
       - alert: VatlineNodeDown
         expr: up{job="vatline"} == 0
         for: 15m

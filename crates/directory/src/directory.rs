@@ -60,6 +60,9 @@ pub enum Event {
 pub struct DirectoryReport {
     pub map_version: u64,
     pub member_count: u64,
+    pub unreachable_node_count: u64,
+    pub tolerated_node_failure_count: u64,
+    pub tolerated_domain_failure_count: u64,
     pub timeline_count: u64,
     pub moving_timeline_count: u64,
     pub spare_vat_count: u64,
@@ -446,9 +449,13 @@ impl Directory {
     pub fn get_report(&self) -> DirectoryReport {
         let map = &self.context.map;
         let backfill = map.get_backfill().map(|_| &self.answerer.backfill);
+        let tolerance = map.compute_cluster_tolerance();
         DirectoryReport {
             map_version: map.version().0,
             member_count: self.get_members().count() as u64,
+            unreachable_node_count: map.unreachable_nodes().len() as u64,
+            tolerated_node_failure_count: tolerance.node_count.into(),
+            tolerated_domain_failure_count: tolerance.domain_count.into(),
             timeline_count: map.timeline_count().into(),
             moving_timeline_count: map.moving_timelines().len() as u64,
             spare_vat_count: self.pools.iter().map(Pool::get_spare_count).sum::<usize>() as u64,

@@ -156,10 +156,10 @@ pub enum Command {
         timeline: TimelineId,
         replicas: Vec<NodeId>,
     },
-    /// Like `DrainNode`, but the node stays a member until that command.
+    /// Like `DrainNode` for all `nodes` together, but each stays a member until that command.
     StartDrain {
         id: u64,
-        node: NodeId,
+        nodes: Vec<NodeId>,
     },
     AllocateRequestId,
     /// `AddNode`, unless a drain with a higher `id` has found that the node is no member.

@@ -10,6 +10,11 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use serde_json::json;
 use vatline_client::{Client, Destination};
 use vatline_model::{
@@ -30,7 +35,7 @@ use super::cluster::get_default_domain;
 use crate::{
     local_cluster::LocalCluster,
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_node_ids},
-    output::{print_json, print_line},
+    output::{format_list, print_json, print_line},
     progress::{allocate_request_id, wait_for_moves},
 };
 
@@ -42,12 +47,13 @@ const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the transfer of a drained node's turns is repeated after its first failure, and how long a silent node is awaited.
 const TRANSFER_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const TRANSFER_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_TRANSFERS: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Add a node to the cluster. On loopback, also start it and wait until it has its share of the replicas.
     Add(AddArguments),
-    /// Move all replicas off a node, and remove it from the cluster.
+    /// Move all replicas off a node or a failure domain, and remove it from the cluster.
     Drain(DrainArguments),
     /// Write another address into the files of a node. It takes effect when the node starts with them.
     SetAddress(SetAddressArguments),
@@ -77,8 +83,11 @@ pub struct AddArguments {
 
 #[derive(clap::Args)]
 pub struct DrainArguments {
-    #[arg(value_name = "ID")]
-    node: u32,
+    #[arg(value_name = "ID", required_unless_present = "domain")]
+    node: Option<u32>,
+    /// Drain every node with this failure domain, running or not.
+    #[arg(long, value_name = "LABEL", conflicts_with = "node")]
+    domain: Option<String>,
     /// Remove the node without copying its record or uploading its archive spool. Turns that only it has are lost.
     #[arg(long = "discard-record")]
     is_record_discarded: bool,
@@ -239,12 +248,16 @@ async fn wait_for_balance(client: &Client, node: NodeId) -> anyhow::Result<()> {
     .await
 }
 
-async fn drain_node(DrainArguments { node, is_record_discarded, cluster }: DrainArguments) -> anyhow::Result<()> {
-    let node = NodeId(node);
+async fn drain_node(
+    DrainArguments { node, domain, is_record_discarded, cluster }: DrainArguments,
+) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
-    // The drained node cannot report its own removal, because nobody talks to it any more.
-    let mut other_nodes = list_node_ids(&client).await?;
-    if !other_nodes.contains(&node) && unlist_unannounced_node(&client, &cluster, node).await? {
+    let Some(node) = node.map(NodeId) else {
+        let nodes = list_domain_nodes(&client, &cluster, &domain.expect("the parser requires ID or --domain")).await?;
+        let results = drain_members(client, &cluster, &nodes, is_record_discarded).await?;
+        return if cluster.is_json { print_json(&results) } else { Ok(()) };
+    };
+    if !list_node_ids(&client).await?.contains(&node) && unlist_unannounced_node(&client, &cluster, node).await? {
         return if cluster.is_json {
             print_json(&json!({"id": node, "state": MemberState::Removed, "is_stopped": false, "is_spool_empty": true,
                 "is_record_copied": true}))
@@ -252,48 +265,94 @@ async fn drain_node(DrainArguments { node, is_record_discarded, cluster }: Drain
             print_line(format!("Node {node} never became a member, and is removed from cluster.json."))
         };
     }
-    other_nodes.retain(|&other| other != node);
-    ensure!(!other_nodes.is_empty(), "node={node} is the only member: add a node first");
-    let id = allocate_request_id(&client).await?;
-    let mut liveness = check_liveness(&client, node).await?;
+    let results = drain_members(client, &cluster, &[node], is_record_discarded).await?;
+    if cluster.is_json { print_json(&results[0]) } else { Ok(()) }
+}
+
+/// Includes the removed nodes that an interrupted drain has left in the cluster directory.
+async fn list_domain_nodes(client: &Client, cluster: &ClusterOptions, domain: &str) -> anyhow::Result<Vec<NodeId>> {
+    let listed_nodes = match ClusterDirectory::exists(&cluster.directory) {
+        true => ClusterDirectory::open(&cluster.directory)?.read_manifest()?.nodes,
+        false => Vec::new(),
+    };
+    let mut members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
+    members.retain(|Membership { member, state }| {
+        let is_current = *state != MemberState::Removed || listed_nodes.iter().any(|listed| listed.id == member.id);
+        is_current && !member.failure_domain.is_empty()
+    });
+    let domains: BTreeSet<_> = members.iter().map(|membership| &*membership.member.failure_domain).collect();
+    ensure!(domains.contains(domain), "no member has failure_domain={domain:?}; the cluster has domains={domains:?}");
+    Ok(members.iter().filter(|other| other.member.failure_domain == domain).map(|other| other.member.id).collect())
+}
+
+/// Returns the JSON result for each of `nodes`.
+async fn drain_members(
+    client: Client,
+    cluster: &ClusterOptions,
+    nodes: &[NodeId],
+    is_record_discarded: bool,
+) -> anyhow::Result<Vec<serde_json::Value>> {
+    // A drained node cannot report its own removal, because nobody talks to it any more.
+    let mut other_nodes = list_node_ids(&client).await?;
+    other_nodes.retain(|other| !nodes.contains(other));
+    ensure!(
+        !other_nodes.is_empty(),
+        "no member would remain without node={}: add a node first",
+        format_list(nodes, 12)
+    );
+    let request = DirectoryRequest::StartDrain { id: allocate_request_id(&client).await?, nodes: nodes.into() };
+    let mut livenesses = try_join_all(nodes.iter().map(|&node| check_liveness(&client, node))).await?;
     let client = client.with_timeout(DRAIN_REQUEST_TIMEOUT);
+    let trackers = nodes.iter().zip(&mut livenesses).map(|(&node, liveness)| track_liveness(&client, node, liveness));
     tokio::select! {
-        result = wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::StartDrain { id, node }) => result?,
-        never = track_liveness(&client, node, &mut liveness) => match never {},
+        result = wait_for_drain(&client, nodes, &mut other_nodes, request) => result?,
+        never = join_all(trackers) => match never[0] {},
     }
 
-    let TransferResult { is_spool_empty, copy_error } = if is_record_discarded {
-        TransferResult { is_spool_empty: false, copy_error: Some(anyhow!("--discard-record was passed")) }
-    } else {
-        transfer_turns(&client, node, &other_nodes, liveness).await?
-    };
-    // Readers ignore a removed node, so this follows the copy.
-    wait_for_drain(&client, node, &mut other_nodes, DirectoryRequest::DrainNode { node }).await?;
-    let mut is_stopped = false;
-    if ClusterDirectory::exists(&cluster.directory) {
-        let directory = ClusterDirectory::open(&cluster.directory)?;
-        if directory.read_manifest()?.nodes.iter().any(|listed| listed.id == node && listed.pid.is_some()) {
-            LocalCluster::new(directory.clone()).stop_nodes(Some(node)).await?;
-            is_stopped = true;
+    let transfers = nodes.iter().zip(livenesses).map(async |(&node, liveness)| match is_record_discarded {
+        true => Ok(TransferResult { is_spool_empty: false, copy_error: Some(anyhow!("--discard-record was passed")) }),
+        false => transfer_turns(&client, node, &other_nodes, liveness).await,
+    });
+    let transfers: Vec<_> = stream::iter(transfers).buffered(MAX_CONCURRENT_TRANSFERS).try_collect().await?;
+    let mut results = Vec::new();
+    for (&node, transfer) in nodes.iter().zip(transfers) {
+        // Readers ignore a removed node, so this follows the copy.
+        wait_for_drain(&client, &[node], &mut other_nodes, DirectoryRequest::DrainNode { node }).await?;
+        let is_stopped = unlist_removed_node(cluster, node).await?;
+        results.push(json!({"id": node, "state": MemberState::Removed, "is_stopped": is_stopped,
+            "is_spool_empty": transfer.is_spool_empty, "is_record_copied": transfer.copy_error.is_none()}));
+        if !cluster.is_json {
+            print_line(describe_removal(node, transfer, is_stopped))?;
         }
-        directory.unlist_node(node)?;
     }
-    if cluster.is_json {
-        let state = MemberState::Removed;
-        print_json(&json!({"id": node, "state": state, "is_stopped": is_stopped, "is_spool_empty": is_spool_empty,
-            "is_record_copied": copy_error.is_none()}))
-    } else if !is_spool_empty {
-        print_line(format!(
+    Ok(results)
+}
+
+/// Returns true if `node` was a local process, which it has stopped.
+async fn unlist_removed_node(cluster: &ClusterOptions, node: NodeId) -> anyhow::Result<bool> {
+    if !ClusterDirectory::exists(&cluster.directory) {
+        return Ok(false);
+    }
+    let directory = ClusterDirectory::open(&cluster.directory)?;
+    let is_local = directory.read_manifest()?.nodes.iter().any(|listed| listed.id == node && listed.pid.is_some());
+    if is_local {
+        LocalCluster::new(directory.clone()).stop_nodes(Some(node)).await?;
+    }
+    directory.unlist_node(node)?;
+    Ok(is_local)
+}
+
+fn describe_removal(node: NodeId, transfer: TransferResult, is_stopped: bool) -> String {
+    if !transfer.is_spool_empty {
+        format!(
             "Node {node} is drained and removed. Its turns were not copied, so keep its data directory for its record and archive-spool."
-        ))
-    } else if let Some(error) = copy_error {
-        print_line(format!(
-            "Node {node} is drained and removed. Its record was not copied, so keep its data directory: {error:#}"
-        ))
+        )
+    } else if let Some(error) = transfer.copy_error {
+        format!("Node {node} is drained and removed. Its record was not copied, so keep its data directory: {error:#}")
     } else if is_stopped {
-        print_line(format!("Node {node} is drained, removed and stopped. Its data directory can be deleted."))
+        format!("Node {node} is drained, removed and stopped. Its data directory can be deleted.")
     } else {
-        print_line(format!("Node {node} is drained and removed. Stop it; its data directory can be deleted."))
+        format!("Node {node} is drained and removed. Stop it; its data directory can be deleted.")
     }
 }
 
@@ -397,8 +456,10 @@ async fn unlist_unannounced_node(client: &Client, cluster: &ClusterOptions, node
         return Ok(false);
     }
     // The directory stores its refusal, which cancels an announcement that is still in transit.
-    let request =
-        AdminRequest::Directory(DirectoryRequest::StartDrain { id: allocate_request_id(client).await?, node });
+    let request = AdminRequest::Directory(DirectoryRequest::StartDrain {
+        id: allocate_request_id(client).await?,
+        nodes: vec![node],
+    });
     if let Err(error) = client.send_admin_request::<Progress>(Destination::AnyNode, &request).await
         && error.code() != ErrorCode::InvalidRequest
     {
@@ -411,16 +472,17 @@ async fn unlist_unannounced_node(client: &Client, cluster: &ClusterOptions, node
     Ok(true)
 }
 
-/// Repeats `request` until `node` has no replicas. Afterwards the first of `other_nodes` is one that has answered.
+/// Repeats `request` until `nodes` have no replicas. Afterwards the first of `other_nodes` is one that has answered.
 async fn wait_for_drain(
     client: &Client,
-    node: NodeId,
+    nodes: &[NodeId],
     other_nodes: &mut [NodeId],
     request: DirectoryRequest,
 ) -> anyhow::Result<()> {
     let request = AdminRequest::Directory(request);
-    let is_awaited = |location: &Location| location.replicas.contains(&node) || location.moving_to.is_some();
-    wait_for_moves(client, &format!("draining node {node}"), is_awaited, async || {
+    let is_awaited =
+        |location: &Location| location.replicas.iter().any(|node| nodes.contains(node)) || location.moving_to.is_some();
+    wait_for_moves(client, &format!("draining node {}", format_list(nodes, 12)), is_awaited, async || {
         let reply = client.send_admin_request::<Progress>(Destination::Node(other_nodes[0]), &request).await;
         Ok(reply.inspect_err(|_| other_nodes.rotate_left(1))?.remaining_timeline_count)
     })

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use vatline_model::admin::{
     directory::{
-        CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, LOST_TIMELINES_MESSAGE, MemberState, NodeStatus,
+        CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, FailureTolerance, LOST_TIMELINES_MESSAGE, MemberState,
+        NodeStatus,
     },
     replication::{DiskState, UNTRUSTED_DISK_REMEDY},
 };
@@ -38,6 +39,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
          Timelines         {}, {} without a leader, {} moving\n\
          Unavailable       {}\n\
          Under-replicated  {}\n\
+         Tolerates         {}\n\
          Prepared          {}, the oldest for {} ms\n\
          Record            {}\n\
          Deploy            {}\n\
@@ -50,6 +52,7 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         status.moving_timeline_count,
         format_list(&status.unavailable_timelines, 12),
         format_list(&status.under_replicated_timelines, 12),
+        describe_tolerance(status.tolerated_failures),
         status.prepared_count,
         status.oldest_prepare_age_ms,
         describe_record(status.record),
@@ -88,6 +91,14 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         print_table(&["OBJECT", "FIELD", "TRANSACTIONS"], rows)?;
     }
     loss_description.map_or(Ok(()), |description| print_line(format!("\n{description}")))
+}
+
+fn describe_tolerance(FailureTolerance { node_count, domain_count }: FailureTolerance) -> String {
+    match (node_count, domain_count) {
+        (0, _) => "no further failure".into(),
+        (_, 0) => format!("the failure of {node_count} more node(s), but not that of a whole failure domain"),
+        _ => format!("the failure of {node_count} more node(s), or of {domain_count} failure domain(s)"),
+    }
 }
 
 fn describe_record(record: vatline_model::admin::record::RecordReport) -> String {

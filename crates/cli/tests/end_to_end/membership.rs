@@ -162,3 +162,25 @@ fn a_repeated_add_finishes_one_whose_reply_was_lost() {
     assert_eq!(add_node("127.0.0.2"), first_reply);
     assert_eq!(add_node("127.0.0.2")["id"], 4);
 }
+
+#[test]
+fn a_failure_domain_with_a_killed_node_is_drained_by_its_label() {
+    let cluster = TestCluster::new();
+    let hosts_path = cluster.path.with_file_name("hosts");
+    let hosts = ["a", "b", "c"].map(|label| format!("127.0.0.1:{} nodes=2 domain={label}\n", reserve_ports(4)));
+    std::fs::write(&hosts_path, hosts.concat()).unwrap();
+    cluster.run(&["cluster", "init", "--hosts-file", hosts_path.to_str().unwrap()]);
+    cluster.run(&["cluster", "start"]);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let wait_for_tolerance = |expected| wait_until(|| cluster.run_json(&["status"])["tolerated_failures"] == expected);
+    wait_for_tolerance(json!({"node_count": 1, "domain_count": 1}));
+
+    cluster.signal_node(6, Signal::KILL);
+    wait_until(|| cluster.run(&["status"]).contains("no further failure"));
+    cluster.assert_failure(&["node", "drain", "--domain", "d"], r#"the cluster has domains={"a", "b", "c"}"#);
+    let results = cluster.run_json(&["node", "drain", "--domain", "c", "--discard-record"]);
+    assert_eq!(Vec::from_iter(results.as_array().unwrap().iter().map(|result| &result["id"])), [5, 6]);
+    wait_for_tolerance(json!({"node_count": 1, "domain_count": 0}));
+    assert_eq!(cluster.run(&["query", &account, "getBalance"]).trim(), "70");
+}

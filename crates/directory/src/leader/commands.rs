@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, ErrorCode, Failure, Key, NodeId, Reference, Row, TimelineId, Timelines,
+    DeployNumber, ErrorCode, Failure, NodeId, Reference, Row, TimelineId, Timelines,
     admin::{
         deploy::MigrationState,
         directory::{Member, MemberState, Membership, Progress},
@@ -22,10 +22,7 @@ use crate::{
     map::Deploy,
     message::{Command, DeployKind, PlannedDeploy, Reply},
     operations::{check_application, refuse_request},
-    planning::{
-        Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, can_have_majority,
-        limit_replica_count, plan_moves,
-    },
+    planning::{Balancing, DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, can_dedicate_node, plan_moves},
     pool::MAX_GRANT_SIZE,
     profile::write_profile,
 };
@@ -36,21 +33,11 @@ const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
 /// That of the row with the counter that [`Command::AdvanceSearchEpoch`] raises.
 const SEARCH_EPOCH_KEY: &[u8] = b"e";
-/// A row with this byte and the big-endian node id as its key marks a node that only [`Command::DrainNode`] removes.
-const RETAINED_NODE_KEY_PREFIX: u8 = b'h';
 pub(super) const RECOVERING_MAJORITY_MESSAGE: &str = "most of its nodes would be on replaced disks that still lack \
     replicas; repeat this when `vatline status` lists no lost or under-replicated timelines";
 
 fn read_search_epoch(timelines: &mut impl Timelines) -> i64 {
     decode_counter(timelines.read_row(TimelineId::DIRECTORY, &SEARCH_EPOCH_KEY.into()).get_value())
-}
-
-fn encode_retained_node_key(node: NodeId) -> Key {
-    Key::from(&[RETAINED_NODE_KEY_PREFIX][..]).with_suffix(&node.0.to_be_bytes())
-}
-
-pub(super) fn is_node_retained(timelines: &mut impl Timelines, node: NodeId) -> bool {
-    !timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node)).is_empty()
 }
 
 impl Leader {
@@ -152,33 +139,14 @@ impl Leader {
                 }
                 return self.add_node(member);
             }
-            Command::StartDrain { id, node } => {
-                let subject = Subject::Drain(node);
-                if let (last_id, Some(refusal)) = subject.read_last_request(timelines)
-                    && id <= last_id
-                {
-                    return Err(refusal);
-                }
-                self.drain_node(context, node)
-                    .inspect_err(|refusal| subject.write_last_request(timelines, id, Some(refusal)))?;
-                timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::from_value(&[]));
-                let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
-                return Ok(report_progress(if is_draining { self.map.count_hosted_timelines(node) } else { 0 }));
-            }
+            Command::StartDrain { id, nodes } => return self.start_drain(context, timelines, id, &nodes),
             Command::DrainNode(node) => {
-                self.drain_node(context, node)?;
+                self.drain_nodes(context, &[node])?;
                 let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
                 return Ok(report_progress(if is_draining { self.remove_if_drained(node) } else { 0 }));
             }
-            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, sender, &suspects),
-            Command::Activate => {
-                if matches!(self.map.get_state(sender), Some(MemberState::Dead | MemberState::Joining)) {
-                    tracing::info!(node = %sender, "activating a node");
-                    self.health.mark_reachable(context.now, sender);
-                    self.map.set_state(sender, MemberState::Active);
-                    plan_moves(&mut self.map, Balancing::Level);
-                }
-            }
+            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, sender, &suspects),
+            Command::Activate => self.activate_node(context, sender),
         }
         Ok(Reply::Done)
     }
@@ -245,16 +213,6 @@ impl Leader {
         Ok(Reply::DeployStored(number))
     }
 
-    /// Returns the number of timelines that `node` still hosts.
-    pub(super) fn remove_if_drained(&mut self, node: NodeId) -> u32 {
-        let hosted_count = self.map.count_hosted_timelines(node);
-        if hosted_count == 0 {
-            tracing::info!(%node, "removed a drained node");
-            self.map.set_state(node, MemberState::Removed);
-        }
-        hosted_count
-    }
-
     fn add_node(&mut self, member: Member) -> Result<Reply, Failure> {
         let node = member.id;
         check_node_id(node).or_else(|error| refuse_request(error.to_string()))?;
@@ -275,52 +233,21 @@ impl Leader {
         Ok(report_progress(0))
     }
 
-    fn drain_node(&mut self, context: &Context, node: NodeId) -> Result<(), Failure> {
-        match self.map.get_state(node) {
-            None => return refuse_request(format!("node={node} is not a member")),
-            Some(MemberState::Removed) => {}
-            // Other nodes can have died since the drain began.
-            Some(MemberState::Draining) => {
-                self.check_capacity_without(node)?;
-                self.check_drain_destinations(node)?;
+    fn activate_node(&mut self, context: &Context, node: NodeId) {
+        let nodes = match self.map.get_state(node) {
+            Some(MemberState::Joining) => vec![node],
+            Some(MemberState::Dead) => self.activations.handle_request(context, &self.map, node),
+            _ => Vec::new(),
+        };
+        if !nodes.is_empty() {
+            tracing::info!(?nodes, "activating nodes");
+            for node in nodes {
+                self.health.mark_reachable(context.now, node);
+                self.map.set_state(node, MemberState::Active);
             }
-            Some(_) => {
-                self.check_capacity_without(node)?;
-                self.spares.check_spares_on(context, &self.map, node);
-                self.map.set_state(node, MemberState::Draining);
-                plan_moves(&mut self.map, Balancing::Level);
-            }
+            self.map.set_unreachable_nodes(self.health.list_unreachable_nodes());
+            plan_moves(&mut self.map, Balancing::Level);
         }
-        Ok(())
-    }
-
-    /// Fails if recovering disks leave a timeline of the draining `node` without a destination.
-    fn check_drain_destinations(&self, node: NodeId) -> Result<(), Failure> {
-        let has_recovering_node = self.map.get_nodes().into_iter().any(|other| self.map.is_recovering(other));
-        let mut assignments = self.map.live_assignments().take_while(|_| has_recovering_node);
-        let blocked = assignments
-            .find(|(_, assignment)| assignment.goal().contains(&node) && can_have_majority(&self.map, assignment));
-        blocked.map_or(Ok(()), |(timeline, _)| {
-            refuse_request(format!("cannot move timeline={timeline} off node={node}: {RECOVERING_MAJORITY_MESSAGE}"))
-        })
-    }
-
-    /// Only the directory may lose replicas through a drain, and it keeps three.
-    fn check_capacity_without(&self, node: NodeId) -> Result<(), Failure> {
-        let active_count = self.map.get_nodes_in(&[MemberState::Active]).iter().filter(|&&other| other != node).count();
-        for (timeline, assignment) in self.map.live_assignments() {
-            let replica_count = match timeline {
-                TimelineId::DIRECTORY => limit_replica_count(DEFAULT_REPLICA_COUNT, assignment.goal().len()),
-                _ => assignment.goal().len(),
-            };
-            if replica_count > active_count && assignment.hosts().contains(&node) {
-                return refuse_request(format!(
-                    "draining node={node} would leave active_node_count={active_count}, and timeline={timeline} needs \
-                     replica_count={replica_count}; add a node first, or start one that is dead"
-                ));
-            }
-        }
-        Ok(())
     }
 }
 

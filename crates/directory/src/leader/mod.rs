@@ -9,9 +9,11 @@
 //! - Every reply, a refusal too, waits for an entry that was proposed after its command arrived. So it reflects every
 //!   earlier command, and a deposed leader never answers.
 
+mod activation;
 mod backfill;
 mod commands;
 mod disks;
+mod drains;
 mod health;
 mod moves;
 mod repeats;
@@ -19,6 +21,7 @@ mod spares;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use activation::Activations;
 use backfill::BackfillMonitor;
 use health::Health;
 use spares::Spares;
@@ -55,6 +58,7 @@ pub struct Leader {
     map: ClusterMap,
     spares: Spares,
     health: Health,
+    activations: Activations,
     pub backfill: BackfillMonitor,
     /// Replies to the commands that arrived since the last proposal.
     replies: Replies,
@@ -95,11 +99,12 @@ impl Leader {
             plan_domain_moves(&mut map);
             Spares::load(context, &map, timelines)
         };
-        let health = Health::new(context.now);
+        let health = Health::new(context.now, &map);
         let mut leader = Self {
             map,
             spares,
             health,
+            activations: Activations::default(),
             backfill: BackfillMonitor::default(),
             replies: Replies::new(),
             proposal: None,
@@ -162,15 +167,7 @@ impl Leader {
             self.publish_proposal(context, timelines, proposal);
         }
         self.backfill.tick(context, exchanges, timelines, &mut self.map);
-        let dead_nodes = self.health.tick(context, &self.map);
-        if !dead_nodes.is_empty() {
-            tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");
-            for node in dead_nodes {
-                self.map.set_state(node, MemberState::Dead);
-                self.spares.check_spares_on(context, &self.map, node);
-            }
-            plan_moves(&mut self.map, Balancing::RepairOnly);
-        }
+        self.update_health(context);
         if !self.map.moving_timelines().is_empty()
             && context.poll_timer(&mut self.next_repair_check, REPAIR_CHECK_INTERVAL)
         {
@@ -188,6 +185,25 @@ impl Leader {
             } else {
                 context.wake_at(self.next_version_time);
             }
+        }
+    }
+
+    fn update_health(&mut self, context: &mut Context) {
+        self.health.send_pings(context, &self.map);
+        let unreachable_nodes = self.health.list_unreachable_nodes();
+        let has_returned_node = !self.map.unreachable_nodes().is_subset(&unreachable_nodes);
+        self.map.set_unreachable_nodes(unreachable_nodes);
+        if has_returned_node {
+            plan_domain_moves(&mut self.map);
+        }
+        let dead_nodes = self.health.find_dead_nodes(context, &self.map);
+        if !dead_nodes.is_empty() {
+            tracing::warn!(nodes = ?dead_nodes, "rebuilding the replicas of unreachable nodes");
+            for node in dead_nodes {
+                self.map.set_state(node, MemberState::Dead);
+                self.spares.check_spares_on(context, &self.map, node);
+            }
+            plan_moves(&mut self.map, Balancing::RepairOnly);
         }
     }
 

@@ -4,7 +4,8 @@ use vatline_model::{Failure, Key, NodeId, Row, TimelineId, Timelines, admin::dir
 
 use super::{
     Leader,
-    commands::{RECOVERING_MAJORITY_MESSAGE, is_node_retained, report_progress},
+    commands::{RECOVERING_MAJORITY_MESSAGE, report_progress},
+    drains::is_node_retained,
 };
 use crate::{
     map::{Assignment, Generation, is_same_set},

@@ -1,4 +1,4 @@
-//! The cluster map: members, their disks, copysets, the assignment of each timeline, the deployed code and its migration.
+//! The cluster map: members, their disks and reachability, copysets, the assignment of each timeline, the deployed code and its migration.
 //!
 //! The map is a set of records, each stamped with the version in which it last changed. Records are never deleted, so
 //! any node can compute the delta from any older version without a change log.
@@ -13,6 +13,7 @@ mod migration;
 mod record;
 #[cfg(test)]
 mod tests;
+mod tolerance;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +25,7 @@ use bytes::Bytes;
 pub use disks::NodeDisks;
 pub use migration::Migration;
 pub use record::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use vatline_model::{
     DeployNumber, NodeId, TimelineId,
     admin::directory::{MemberState, Membership},
@@ -35,13 +36,14 @@ pub struct ClusterMap {
     version: Version,
     record_versions: BTreeMap<RecordKey, Version>,
     members: BTreeMap<NodeId, Membership>,
+    /// The members that do not answer the directory's leader.
+    unreachable_nodes: BTreeSet<NodeId>,
     /// The sets of nodes on which vats with the default replica count are placed. Each is sorted.
     copysets: Vec<Nodes>,
     /// Indexed by timeline id. Equal assignments are shared, so a timeline costs 8 bytes.
     assignments: Vec<Arc<Assignment>>,
-    distinct_assignments: FxHashSet<Arc<Assignment>>,
-    /// The size of `distinct_assignments` after its unused elements were last dropped.
-    purged_assignment_count: usize,
+    /// Each distinct assignment, with the number of timelines that have it.
+    assignment_counts: FxHashMap<Arc<Assignment>, u32>,
     moving_timelines: BTreeSet<TimelineId>,
     deploy: Option<Deploy>,
     migration: Option<Migration>,
@@ -96,6 +98,21 @@ impl ClusterMap {
     /// Returns the nodes that are not removed, in ascending order.
     pub fn get_nodes(&self) -> Vec<NodeId> {
         self.get_nodes_in(&[MemberState::Joining, MemberState::Active, MemberState::Dead, MemberState::Draining])
+    }
+
+    pub fn unreachable_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.unreachable_nodes
+    }
+
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        !self.unreachable_nodes.contains(&node)
+    }
+
+    pub fn set_unreachable_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        if nodes != self.unreachable_nodes {
+            self.edited_records.insert(RecordKey::UnreachableNodes);
+            self.unreachable_nodes = nodes;
+        }
     }
 
     pub fn copysets(&self) -> &[Nodes] {
@@ -279,6 +296,7 @@ impl ClusterMap {
                 Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Archives(archives) => self.archives = archives,
                 Record::Closed(is_closed) => self.is_closed = is_closed,
+                Record::UnreachableNodes(nodes) => self.unreachable_nodes = nodes,
                 Record::Disks { disks, .. } => self.disks.extend(disks),
                 Record::Timelines { page, assignments } => {
                     for (timeline, assignment) in (page * TIMELINES_PER_PAGE..).map(TimelineId).zip(assignments) {
@@ -299,25 +317,16 @@ impl ClusterMap {
         } else {
             self.moving_timelines.remove(&timeline);
         }
-        let shared = self.share_assignment(assignment);
-        if timeline.0 == self.timeline_count() {
-            self.assignments.push(shared);
-        } else {
-            self.assignments[timeline.0 as usize] = shared;
+        let existing = self.assignment_counts.get_key_value(&assignment).map(|(shared, _)| shared.clone());
+        let shared = existing.unwrap_or_else(|| Arc::new(assignment));
+        *self.assignment_counts.entry(shared.clone()).or_default() += 1;
+        let Some(slot) = self.assignments.get_mut(timeline.0 as usize) else { return self.assignments.push(shared) };
+        let previous = std::mem::replace(slot, shared);
+        let count = self.assignment_counts.get_mut(&previous).expect("every assignment is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.assignment_counts.remove(&previous);
         }
-    }
-
-    fn share_assignment(&mut self, assignment: Assignment) -> Arc<Assignment> {
-        if let Some(shared) = self.distinct_assignments.get(&assignment) {
-            return shared.clone();
-        }
-        if self.distinct_assignments.len() > 2 * self.purged_assignment_count {
-            self.distinct_assignments.retain(|shared| Arc::strong_count(shared) > 1);
-            self.purged_assignment_count = self.distinct_assignments.len();
-        }
-        let shared = Arc::new(assignment);
-        self.distinct_assignments.insert(shared.clone());
-        shared
     }
 
     fn encode_record(&self, key: RecordKey) -> Bytes {
@@ -338,6 +347,7 @@ impl ClusterMap {
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
             RecordKey::Archives => Record::Archives(self.archives.clone()),
             RecordKey::Closed => Record::Closed(self.is_closed),
+            RecordKey::UnreachableNodes => Record::UnreachableNodes(self.unreachable_nodes.clone()),
             RecordKey::Disks(page) => {
                 let disks = self.disks.range(get_ids(page)).map(|(&node, disks)| (node, disks.clone())).collect();
                 Record::Disks { page, disks }

@@ -1,7 +1,7 @@
 //! The encoding of the cluster map. The same bytes are a row of the directory timeline, a part of a [`Delta`] and an
 //! entry of a node's stored cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,7 @@ pub enum Record {
     Disks { page: u32, disks: BTreeMap<NodeId, NodeDisks> },
     Migration(Migration),
     Closed(bool),
+    UnreachableNodes(BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +58,7 @@ pub enum RecordKey {
     Disks(u32),
     Migration,
     Closed,
+    UnreachableNodes,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +92,7 @@ impl RecordKey {
             Self::Disks(page) => (6, page),
             Self::Migration => (7, 0),
             Self::Closed => (8, 0),
+            Self::UnreachableNodes => (9, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -106,6 +109,7 @@ impl Record {
             Self::Archives(_) => RecordKey::Archives,
             Self::Disks { page, .. } => RecordKey::Disks(page),
             Self::Closed(_) => RecordKey::Closed,
+            Self::UnreachableNodes(_) => RecordKey::UnreachableNodes,
             Self::Migration(_) => RecordKey::Migration,
         }
     }

@@ -10,7 +10,7 @@ use std::{
 
 use vatline_model::{
     NodeId, TimelineId,
-    admin::directory::{ClusterStatus, MemberState, NodeStatus},
+    admin::directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
 };
 
 use crate::{
@@ -27,9 +27,8 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         .into_iter()
         .filter_map(|(node, answer)| if let Answer::Status(status) = answer { Some((node, status)) } else { None })
         .collect();
-    let count_working = |timeline: TimelineId, nodes: &[NodeId]| {
-        let answers = nodes.iter().filter_map(|node| answers.get(node));
-        answers.filter(|answer| answer.working_timelines.binary_search(&timeline).is_ok()).count()
+    let is_working = |timeline: TimelineId, node: NodeId| {
+        answers.get(&node).is_some_and(|answer| answer.working_timelines.binary_search(&timeline).is_ok())
     };
     let lag_reports =
         answers.iter().flat_map(|(&node, answer)| answer.lagging_timelines.iter().map(move |&id| (node, id)));
@@ -45,7 +44,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         leaderless_timeline_count += 1;
     }
     let mut hosted_timelines = BTreeMap::<NodeId, Vec<TimelineId>>::new();
-    let mut blocked_moves = Vec::new();
+    let (mut blocked_moves, mut tolerances) = (Vec::new(), BTreeSet::new());
     for (timeline, assignment) in map.live_assignments() {
         for node in
             assignment.goal().iter().filter(|node| !assignment.replicas().contains(node) && answers.contains_key(node))
@@ -62,8 +61,10 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         let is_missing = |node: &&NodeId| {
             answers.get(node).is_some_and(|answer| answer.missing_timelines.binary_search(&timeline).is_ok())
         };
+        let compute_tolerance = |nodes| map.compute_tolerance(nodes, |node| is_working(timeline, node));
+        tolerances.extend(configurations.clone().map(compute_tolerance).max());
         for nodes in configurations {
-            let working_count = count_working(timeline, nodes);
+            let working_count = nodes.iter().filter(|&&node| is_working(timeline, node)).count();
             has_majority |= working_count >= get_majority(nodes.len());
             is_lost &= nodes.iter().filter(is_missing).count() >= get_majority(nodes.len());
             is_complete |= working_count >= assignment.goal().len();
@@ -111,6 +112,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         unavailable_timelines,
         under_replicated_timelines,
         lost_timelines,
+        tolerated_failures: tolerances.into_iter().reduce(FailureTolerance::intersect).unwrap_or_default(),
         prepared_count: reports().map(|report| report.prepared_count).sum(),
         oldest_prepare_age_ms: reports().map(|report| report.oldest_prepare_age_ms).max().unwrap_or(0),
         leaderless_timeline_count,

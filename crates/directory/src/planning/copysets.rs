@@ -21,6 +21,7 @@ const SEARCH_BUDGET: usize = 4096;
 /// The number of violated rules, with the more important rule first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
+    unreachable_node_count: usize,
     overfull_domain_count: usize,
     repeated_pair_count: usize,
 }
@@ -68,11 +69,13 @@ pub fn update_copysets(previous: &[Nodes], domains: &Domains) -> Vec<Nodes> {
     }
     while let Some(index) = layout.copysets.iter().position(|copyset| copyset.len() < COPYSET_SIZE) {
         let survivors = layout.remove_copyset(index);
-        if survivors.iter().any(|&node| layout.get_degree(node) < layout.target_degree) {
+        // Otherwise its timelines move to the other copysets of the survivors.
+        let has_unreachable_peer = |node| layout.peers[&node].iter().any(|&peer| !domains.is_reachable(peer));
+        if survivors.iter().any(|&node| layout.get_degree(node) < layout.target_degree || has_unreachable_peer(node)) {
             layout.complete_copyset(survivors);
         }
     }
-    for &node in domains.nodes() {
+    for &node in domains.nodes().iter().filter(|&&node| domains.is_reachable(node)) {
         let is_new = layout.get_degree(node) == 0;
         if is_new && layout.has_no_excess() {
             layout.split_copysets(node);
@@ -146,6 +149,7 @@ impl<'a> Layout<'a> {
 
     fn get_cost(&self, partial: &[NodeId], candidate: NodeId) -> Cost {
         Cost {
+            unreachable_node_count: (!self.domains.is_reachable(candidate)).into(),
             overfull_domain_count: self.domains.exceeds_share(partial, candidate, COPYSET_SIZE).into(),
             repeated_pair_count: partial.iter().map(|node| self.count_shared_copysets(*node, candidate)).sum(),
         }
@@ -175,6 +179,7 @@ impl<'a> Layout<'a> {
         let mut total = self.cost;
         while copyset.len() < COPYSET_SIZE {
             let (cost, next_node) = self.choose_next_node(&copyset);
+            total.unreachable_node_count += cost.unreachable_node_count;
             total.overfull_domain_count += cost.overfull_domain_count;
             total.repeated_pair_count += cost.repeated_pair_count;
             copyset.push(next_node);
@@ -193,7 +198,7 @@ impl<'a> Layout<'a> {
         while let Some(&(_, _, node)) = self.nodes_by_degree.iter().find(|rank| !saturated_nodes.contains(&rank.2))
             && self.get_degree(node) < self.target_degree
         {
-            if !self.complete_copyset(Nodes::from_slice(&[node])) {
+            if !self.domains.is_reachable(node) || !self.complete_copyset(Nodes::from_slice(&[node])) {
                 saturated_nodes.insert(node);
             }
         }

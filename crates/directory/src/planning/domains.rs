@@ -1,6 +1,6 @@
 //! Failure domains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use vatline_model::{
@@ -11,13 +11,15 @@ use vatline_model::{
 use super::copysets::COPYSET_SIZE;
 use crate::map::{ClusterMap, Nodes};
 
-/// The nodes that can receive replicas, and their failure domains.
+/// The nodes that can have replicas, and their failure domains.
 #[derive(Clone)]
 pub struct Domains {
     nodes: Vec<NodeId>,
     /// Each domain is named by its lowest node.
     domain_of_node: FxHashMap<NodeId, NodeId>,
     domain_count: usize,
+    /// They keep their replicas, and receive further ones only if no other node can.
+    unreachable_nodes: BTreeSet<NodeId>,
 }
 
 impl Domains {
@@ -31,7 +33,7 @@ impl Domains {
             domain_of_node.insert(node, domain);
         }
         let domain_count = domain_of_node.iter().filter(|(node, domain)| node == domain).count();
-        Self { nodes, domain_of_node, domain_count }
+        Self { nodes, domain_of_node, domain_count, unreachable_nodes: map.unreachable_nodes().clone() }
     }
 
     /// Takes the dedicated nodes of `map` out of the set. Their domains stay known, since they keep some replicas.
@@ -58,6 +60,10 @@ impl Domains {
         self.nodes.binary_search(&node).is_ok()
     }
 
+    pub fn is_reachable(&self, node: NodeId) -> bool {
+        !self.unreachable_nodes.contains(&node)
+    }
+
     pub fn contains_all(&self, nodes: &[NodeId]) -> bool {
         nodes.iter().all(|&node| self.contains(node))
     }
@@ -74,11 +80,11 @@ impl Domains {
     }
 
     /// Returns the index of the first of `nodes` that exceeds its domain's share of a set of `replica_count` nodes, if
-    /// another domain has a node to replace it.
+    /// another domain has a reachable node to replace it.
     pub fn find_violation(&self, nodes: &[NodeId], replica_count: usize) -> Option<usize> {
         let index = (0..nodes.len()).find(|&index| self.exceeds_share(&nodes[..index], nodes[index], replica_count))?;
         let is_alternative = |node: &NodeId| !nodes.contains(node) && !self.exceeds_share(nodes, *node, replica_count);
-        self.nodes.iter().any(is_alternative).then_some(index)
+        self.nodes.iter().filter(|&&node| self.is_reachable(node)).any(is_alternative).then_some(index)
     }
 
     /// Removes from `nodes` each result of [`Self::find_violation`].

@@ -120,7 +120,7 @@ fn get_singletons(domains: &Domains) -> Vec<Nodes> {
 }
 
 /// Adds candidates to `replicas`, up to `replica_count`: from the least used domains, and preferably existing peers.
-/// Within a domain, recovering nodes are last.
+/// Unreachable nodes are last, and within a domain, recovering ones.
 /// The choice depends only on `replicas`, so timelines that share nodes keep sharing them.
 fn extend_replicas(replicas: &mut Nodes, replica_count: usize, map: &ClusterMap, candidates: &Domains) {
     while replicas.len() < replica_count {
@@ -128,6 +128,7 @@ fn extend_replicas(replicas: &mut Nodes, replica_count: usize, map: &ClusterMap,
         let salt = replicas.iter().map(|node| u64::from(node.0)).sum::<u64>() << 32;
         let best = candidates.nodes().iter().filter(|node| !replicas.contains(node)).min_by_key(|&&node| {
             (
+                !candidates.is_reachable(node),
                 candidates.count_in_domain(replicas, node),
                 map.is_recovering(node),
                 !peers.contains(&node),

@@ -161,13 +161,21 @@ impl Planner {
         limit_replica_count(assignment.requested_replica_count, node_count)
     }
 
-    /// Returns the copyset that has most of the goal and then of the settled replicas, and among those the emptiest.
+    /// Among the copysets that add the fewest unreachable nodes, returns the one that has most of the goal and then of the
+    /// settled replicas, and among those the emptiest.
     /// It has a recovering majority only if the timeline may move there, or if all have one.
     fn find_nearest_copyset(&self, map: &ClusterMap, assignment: &Assignment) -> usize {
         let get_distance = |&index: &usize| {
             let copyset = &self.copysets[index].0;
             let count_shared = |nodes: &[NodeId]| Reverse(copyset.iter().filter(|node| nodes.contains(node)).count());
-            (count_shared(assignment.goal()), count_shared(assignment.replicas()), self.count_replicas(copyset))
+            let is_added = |node: &&NodeId| !assignment.goal().contains(node) && !assignment.replicas().contains(node);
+            let unreachable_count = copyset.iter().filter(is_added).filter(|&&node| !map.is_reachable(node)).count();
+            (
+                unreachable_count,
+                count_shared(assignment.goal()),
+                count_shared(assignment.replicas()),
+                self.count_replicas(copyset),
+            )
         };
         let nearby = assignment.hosts().iter().filter_map(|node| self.copysets_by_node.get(node)).flatten().copied();
         let is_allowed = |&index: &usize| can_move_to(map, assignment, &self.copysets[index].0);
@@ -180,8 +188,10 @@ impl Planner {
     fn balance_replicas(&mut self, map: &ClusterMap) {
         let mut nodes: Vec<NodeId> = self.copysets_by_node.keys().copied().collect();
         let mean = self.count_replicas(&nodes) as f64 / nodes.len() as f64;
-        let has_recovering_majority: Vec<_> =
-            self.copysets.iter().map(|(copyset, _)| map.has_recovering_majority(copyset)).collect();
+        let can_receive = |copyset: &[NodeId]| {
+            !map.has_recovering_majority(copyset) && copyset.iter().all(|&node| map.is_reachable(node))
+        };
+        let is_target: Vec<_> = self.copysets.iter().map(|(copyset, _)| can_receive(copyset)).collect();
         let tolerance = (mean * REPLICA_COUNT_TOLERANCE).max(2.0);
         let get_excess = |planner: &Self, node: &NodeId| planner.count_replicas([node]) as f64 - mean;
         while let Some(&node) = nodes.iter().max_by_key(|node| get_excess(self, node).abs() as u64)
@@ -192,7 +202,7 @@ impl Planner {
                 let others = (0..self.copysets.len()).filter(|&other| !self.copysets[other].0.contains(&node));
                 others.map(move |other| if is_overloaded { (own, other) } else { (other, own) })
             });
-            let pairs = pairs.filter(|&(_, target)| !has_recovering_majority[target]);
+            let pairs = pairs.filter(|&(_, target)| is_target[target]);
             let moves = pairs.filter_map(|(source, target)| Some((self.get_gain(source, target)?, source, target)));
             let Some((_, source, target)) = moves.max() else {
                 nodes.retain(|&other| other != node);

@@ -84,13 +84,24 @@ impl Cluster {
     }
 
     pub fn start_with(node_count: u32, seed: u64, settings: Settings) -> Self {
+        Self::start_members((1..=node_count).map(build_member).collect(), seed, settings)
+    }
+
+    /// Puts each node into the failure domain `zone{id % 3}`.
+    pub fn start_in_zones(node_count: u32, seed: u64) -> Self {
+        let build_member = |id| Member { failure_domain: format!("zone{}", id % 3), ..build_member(id) };
+        Self::start_members((1..=node_count).map(build_member).collect(), seed, Settings::default())
+    }
+
+    fn start_members(founders: Vec<Member>, seed: u64, settings: Settings) -> Self {
+        let node_count = founders.len() as u32;
         let mut cluster = Self {
             time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
             fault_ratio: 0.0,
             received_counts: BTreeMap::new(),
             settings,
-            founders: (1..=node_count).map(build_member).collect(),
+            founders,
             last_known_members: BTreeMap::new(),
             permit_holders: (1..=node_count).map(NodeId).collect(),
             machines: BTreeMap::new(),

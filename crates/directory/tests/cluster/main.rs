@@ -11,3 +11,4 @@ mod repair;
 mod spares;
 mod status;
 mod vat_leaders;
+mod zones;

@@ -291,8 +291,8 @@ fn a_late_copy_of_a_move_does_not_replace_a_later_move() {
 #[test]
 fn a_started_drain_removes_its_node_only_on_request() {
     let (mut cluster, node) = (Cluster::start(4, 1), NodeId(4));
-    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, node });
-    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, node });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, nodes: vec![node] });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, nodes: vec![node] });
     cluster.run_for(10 * SECOND);
     let status = cluster.get_status().nodes.pop().unwrap();
     assert_eq!((status.member.id, status.state, status.replica_count), (node, MemberState::Draining, 0));
@@ -325,14 +325,14 @@ fn a_move_that_first_arrives_after_a_later_one_does_not_replace_it() {
 #[test]
 fn a_late_copy_of_a_refused_drain_is_refused() {
     let (mut cluster, node) = (Cluster::start(3, 1), NodeId(3));
-    let request = DirectoryRequest::StartDrain { id: allocate_id(&mut cluster), node };
+    let request = DirectoryRequest::StartDrain { id: allocate_id(&mut cluster), nodes: vec![node] };
     let refusal = cluster.ask::<Progress>(request.clone()).unwrap_err();
     add_node(&mut cluster, 4);
     cluster.run_for(10 * SECOND);
     assert_eq!(cluster.ask::<Progress>(request).unwrap_err(), refusal);
     assert!(cluster.get_status().nodes.iter().all(|status| status.state == MemberState::Active));
     let id = allocate_id(&mut cluster);
-    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id, node });
+    wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id, nodes: vec![node] });
 }
 
 #[test]
@@ -340,7 +340,7 @@ fn an_announcement_that_arrives_after_the_drain_of_its_node_is_refused() {
     let (mut cluster, member) = (Cluster::start(3, 1), build_member(4));
     let [early_id, drain_id, late_id] = [(); 3].map(|()| allocate_id(&mut cluster));
     let build_request = |id| DirectoryRequest::AnnounceNode { id, member: member.clone() };
-    cluster.ask::<Progress>(DirectoryRequest::StartDrain { id: drain_id, node: member.id }).unwrap_err();
+    cluster.ask::<Progress>(DirectoryRequest::StartDrain { id: drain_id, nodes: vec![member.id] }).unwrap_err();
     assert_eq!(cluster.ask::<Progress>(build_request(early_id)).unwrap_err().code, ErrorCode::InvalidRequest);
     assert_eq!(cluster.get_status().nodes.len(), 3);
     wait_for_completion(&mut cluster, build_request(late_id));

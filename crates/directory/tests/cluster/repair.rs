@@ -5,7 +5,7 @@ use vatline_model::{admin::directory::*, *};
 
 use crate::harness::{Cluster, SECOND};
 
-fn get_placement(cluster: &mut Cluster) -> Vec<Vec<NodeId>> {
+pub fn get_placement(cluster: &mut Cluster) -> Vec<Vec<NodeId>> {
     cluster.get_process(cluster.get_gateway()).directory.get_topology(TimelineId(0), u32::MAX).replicas
 }
 

@@ -77,9 +77,9 @@ pub enum DirectoryRequest {
     /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
     /// [`Progress`]; repeat the request until that is complete.
     DrainNode { node: NodeId },
-    /// Like `DrainNode`, but `node` stays a member until that request, so that its record is read until it has been copied.
-    /// After a refusal, only a request with a higher `id` starts the drain.
-    StartDrain { id: u64, node: NodeId },
+    /// Like `DrainNode` for all `nodes` together, but each stays a member until that request, so that its record is read
+    /// until it has been copied. After a refusal, only a request with a higher `id` starts the drain.
+    StartDrain { id: u64, nodes: Vec<NodeId> },
     /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
     ListMembers,
     /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.
@@ -207,6 +207,8 @@ pub struct ClusterStatus {
     /// The unavailable timelines of which a majority of the nodes run without a replica, or withhold it.
     #[serde(default)]
     pub lost_timelines: Vec<TimelineId>,
+    #[serde(default)]
+    pub tolerated_failures: FailureTolerance,
     pub prepared_count: u64,
     pub oldest_prepare_age_ms: u64,
     /// Timelines that no reachable node leads, whether or not they have a majority.
@@ -223,6 +225,25 @@ pub struct ClusterStatus {
     /// Of all reachable nodes together.
     #[serde(default)]
     pub record: super::record::RecordReport,
+}
+
+/// How many further failures, whichever they are, leave every timeline a majority of working replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FailureTolerance {
+    pub node_count: u32,
+    /// Of whole failure domains, instead of `node_count` nodes.
+    pub domain_count: u32,
+}
+
+impl FailureTolerance {
+    /// Returns the failures that both tolerate.
+    #[must_use]
+    pub fn intersect(self, other: Self) -> Self {
+        Self {
+            node_count: self.node_count.min(other.node_count),
+            domain_count: self.domain_count.min(other.domain_count),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
