@@ -1,11 +1,11 @@
-//! Bounds the trips, frames and log entries of each kind of transaction in `examples/furlong`.
+//! Bounds the trips, frames, log entries, allocations and bytes of each kind of transaction in `examples/furlong`.
 //!
 //! A trip is a one-way network hop on the critical path, including the request and the answer. Every hop takes exactly
 //! `TRIP_TIME` and all else takes almost no time, so the median latency gives the trips, whatever the messages are.
 //! A wait for a timer or for another transaction counts as the trips that would fit in it. Frames are those between
 //! nodes, including those after the answer, less those of an idle cluster. `--no-capture` prints the costs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use vatline_bench::{
@@ -23,6 +23,8 @@ const RIGHTS_PER_LABEL: usize = 10;
 const ISOLATED_INTERVAL: Duration = Duration::from_millis(200);
 /// 1,200 per second.
 const HOT_INTERVAL: Duration = Duration::from_micros(833);
+/// 10,000 per second, so that transactions share frames and syncs, as on a busy node.
+const BUSY_INTERVAL: Duration = Duration::from_micros(100);
 /// Long enough for the cleanup that follows an answer.
 const CLEANUP_TIME: Duration = Duration::from_secs(3);
 /// Long enough for the directory to drop the unused spare vats and balance the rest.
@@ -35,6 +37,15 @@ struct Cost {
     trip_count: f64,
     frame_count: f64,
     entry_count: f64,
+}
+
+/// Per transaction, over all replicas. The allocations are those of the protocol threads, and one for each frame.
+#[derive(Debug)]
+struct Work {
+    allocation_count: u64,
+    allocated_bytes: u64,
+    logged_bytes: u64,
+    sent_bytes: u64,
 }
 
 struct Label {
@@ -86,18 +97,51 @@ impl Marketplace {
         Self { runner, sales }
     }
 
-    fn measure_cost(&mut self, request_count: u32, interval: Duration, create_request: fn(Sale) -> Request) -> Cost {
+    /// Returns the latencies in ascending order.
+    fn run_requests(
+        &mut self,
+        request_count: u32,
+        interval: Duration,
+        create_request: fn(Sale) -> Request,
+    ) -> Vec<Duration> {
         let Self { runner, sales } = self;
         let mut requests = (0..request_count).zip(sales.iter().cycle()).map(|(index, &sale)| ScheduledRequest {
             send_time: interval * index,
             retry_timeout: Duration::ZERO,
             request: create_request(sale),
         });
-        let (start, initial) = (runner.cluster.time(), runner.count_traffic().unwrap());
         let replies = (0..).zip(runner.run_schedule(&mut requests).unwrap());
         let mut latencies: Vec<_> =
             replies.map(|(index, reply)| reply.result.map(|_| reply.time - interval * index).unwrap()).collect();
         latencies.sort_unstable();
+        latencies
+    }
+
+    fn measure_work(&mut self, interval: Duration, create_request: fn(Sale) -> Request) -> Work {
+        thread_local! {
+            static ALLOCATION_TOTALS: Cell<[u64; 2]> = const { Cell::new([0; 2]) };
+        }
+        self.runner.cluster.measure_iteration = |run_iteration| {
+            let (allocations, [count, bytes]) = (allocation_counter::measure(run_iteration), ALLOCATION_TOTALS.get());
+            ALLOCATION_TOTALS.set([count + allocations.count_total, bytes + allocations.bytes_total]);
+        };
+        let request_count = 1200;
+        // The first load fills the caches and grows the tables.
+        let [initial, loaded] = [(); 2].map(|()| {
+            self.run_requests(request_count, interval, create_request);
+            self.runner.run_for(CLEANUP_TIME);
+            let [count, bytes] = ALLOCATION_TOTALS.get();
+            [count, bytes, self.runner.cluster.logged_bytes, self.runner.cluster.sent_bytes]
+        });
+        let [allocation_count, allocated_bytes, logged_bytes, sent_bytes] =
+            std::array::from_fn(|index| (loaded[index] - initial[index]) / u64::from(request_count));
+        Work { allocation_count, allocated_bytes, logged_bytes, sent_bytes }
+    }
+
+    fn measure_cost(&mut self, request_count: u32, interval: Duration, create_request: fn(Sale) -> Request) -> Cost {
+        let (start, initial) = (self.runner.cluster.time(), self.runner.count_traffic().unwrap());
+        let latencies = self.run_requests(request_count, interval, create_request);
+        let runner = &mut self.runner;
         // Each node gossips once a second, so the idle traffic of two periods is equal only if they are whole seconds.
         let subsecond_time = Duration::from_nanos((runner.cluster.time() - start).subsec_nanos().into());
         runner.run_for(CLEANUP_TIME + Duration::from_secs(1) - subsecond_time);
@@ -152,6 +196,43 @@ fn assert_within_bounds(actual: Cost, max: Cost) {
     let [counts, max_counts] = [&actual, &max].map(|cost| [cost.trip_count, cost.frame_count, cost.entry_count]);
     let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (0.75 * max..=max).contains(count));
     assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
+}
+
+#[track_caller]
+fn assert_work_within_bounds(actual: Work, max: Work) {
+    println!("{actual:?}");
+    let [counts, max_counts] =
+        [&actual, &max].map(|work| [work.allocation_count, work.allocated_bytes, work.logged_bytes, work.sent_bytes]);
+    let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (max * 3 / 4..=max).contains(count));
+    assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
+}
+
+#[test]
+fn one_timeline_call_has_bounded_work() {
+    let work =
+        Marketplace::new(9, false).measure_work(BUSY_INTERVAL, |sale| Request::call(sale.right, "recordPlay", []));
+    assert_work_within_bounds(
+        work,
+        Work { allocation_count: 36, allocated_bytes: 16_500, logged_bytes: 1_100, sent_bytes: 770 },
+    );
+}
+
+#[test]
+fn ordinary_purchase_has_bounded_work() {
+    let work = Marketplace::new(9, false).measure_work(10 * TRIP_TIME, create_purchase);
+    assert_work_within_bounds(
+        work,
+        Work { allocation_count: 470, allocated_bytes: 187_000, logged_bytes: 10_000, sent_bytes: 8_500 },
+    );
+}
+
+#[test]
+fn hot_purchase_has_bounded_work() {
+    let work = Marketplace::new(9, true).measure_work(HOT_INTERVAL, create_purchase);
+    assert_work_within_bounds(
+        work,
+        Work { allocation_count: 440, allocated_bytes: 195_000, logged_bytes: 9_300, sent_bytes: 8_800 },
+    );
 }
 
 #[test]

@@ -109,6 +109,12 @@ pub struct Cluster {
     pub key: ClusterKey,
     /// While it is `Some`, every frame that is sent is also added here.
     pub captured_frames: Option<Vec<Frame>>,
+    /// The size of all log records that nodes have written.
+    pub logged_bytes: u64,
+    /// The size of all frames that nodes have sent.
+    pub sent_bytes: u64,
+    /// Must call its argument once, which runs one iteration of a node's event loop and none of its disk's work.
+    pub measure_iteration: fn(&mut dyn FnMut()),
     /// Whether the requests that wait for one iteration of a node share `CLIENT_CONNECTION_COUNT` frames.
     pub are_requests_pipelined: bool,
     create_engine: EngineFactory,
@@ -139,6 +145,9 @@ impl Cluster {
             network: Network::new(options.network_latency),
             key: ClusterKey::new(rng.random()),
             captured_frames: None,
+            logged_bytes: 0,
+            sent_bytes: 0,
+            measure_iteration: |run_iteration| run_iteration(),
             packets: None,
             are_requests_pipelined: false,
             create_engine,
@@ -269,7 +278,13 @@ impl Cluster {
     fn handle_process_event(&mut self, node: NodeId, event: ProcessEvent) {
         match event {
             ProcessEvent::Input(input) => self.queue_input(node, input),
-            ProcessEvent::Run => self.run_loop_iteration(node),
+            ProcessEvent::Run => {
+                let mut is_complete = false;
+                (self.measure_iteration)(&mut || is_complete = self.run_loop_iteration(node));
+                if is_complete {
+                    self.write_log(node);
+                }
+            }
             _ if self.get_machine(node).is_disk_stalled => self.schedule(node, STALL_POLL_INTERVAL, event),
             ProcessEvent::SyncLog => {
                 let process = self.get_process(node);
@@ -317,10 +332,13 @@ impl Cluster {
         }
     }
 
-    fn run_loop_iteration(&mut self, node: NodeId) {
+    /// Returns false if the iteration is not due, or if the process ends in it.
+    fn run_loop_iteration(&mut self, node: NodeId) -> bool {
         let machine = &mut self.machines[node.0 as usize - 1];
         let now = machine.read_clocks(self.time);
-        let Some(process) = machine.process.as_mut().filter(|process| process.next_run_at == self.time) else { return };
+        let Some(process) = machine.process.as_mut().filter(|process| process.next_run_at == self.time) else {
+            return false;
+        };
         process.next_run_at = Duration::MAX;
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         let is_run_without_input = process.inputs.is_empty();
@@ -349,6 +367,7 @@ impl Cluster {
             match effect {
                 Effect::SendFrame { peer, frame } => {
                     let departure = get_departure(frame.len());
+                    self.sent_bytes += frame.len() as u64;
                     let frame = Frame { sender: node, receiver: peer, bytes: Bytes::copy_from_slice(frame) };
                     self.captured_frames.iter_mut().for_each(|frames| frames.push(frame.clone()));
                     if self.packets.is_some() && !self.network.is_blocked(node, peer) {
@@ -381,7 +400,10 @@ impl Cluster {
                     let arrival = self.time + self.network.draw_latency(&mut self.rng);
                     self.events.push(arrival, Event::Response(Response { request_id, body }));
                 }
-                Effect::AppendLog(batch) => process.unwritten_batches.push(batch),
+                Effect::AppendLog(batch) => {
+                    self.logged_bytes += batch.byte_count() as u64;
+                    process.unwritten_batches.push(batch);
+                }
                 Effect::ApplyCheckpoint(checkpoint) => {
                     assert!(process.checkpoint.replace(checkpoint).is_none(), "two checkpoints are outstanding");
                     events.push(ProcessEvent::ApplyCheckpoint);
@@ -403,7 +425,8 @@ impl Cluster {
 
         if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
             let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };
-            return self.crash_node(node, crash);
+            self.crash_node(node, crash);
+            return false;
         }
         let deadline = process.started_at.saturating_add(process.node.get_deadline());
         let is_idle_run = is_run_without_input && response_count == 0;
@@ -415,7 +438,7 @@ impl Cluster {
             let delay = draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50));
             self.schedule(node, delay, event);
         }
-        self.write_log(node);
+        true
     }
 
     /// Writes the waiting batches, unless a sync is in progress. A crash before their sync can tear them.
