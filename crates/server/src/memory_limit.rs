@@ -6,6 +6,9 @@ use rustix::process::{Resource, getrlimit};
 
 /// Nodes that share memory rarely need their whole shares at once, and a smaller share would refuse ordinary work.
 const MIN_SHARE_BYTES: usize = 512 << 20;
+/// The kernel kills a process above the limit of its control group, and these bytes are outside the budget: stacks, socket
+/// buffers, and the free pages that each thread's heap keeps.
+const CONTROL_GROUP_RESERVE_BYTES: usize = 64 << 20;
 /// The mount point, the controller's name in `/proc/self/cgroup` and the limit's file, for versions 2 and 1.
 const CONTROL_GROUP_LAYOUTS: [(&str, &str, &str); 2] =
     [("sys/fs/cgroup", "", "memory.max"), ("sys/fs/cgroup/memory", "memory", "memory.limit_in_bytes")];
@@ -48,7 +51,8 @@ fn read_control_group_limit(root: &Path, local_node_count: usize) -> Option<usiz
             let read_file = |name| fs::read_to_string(root.join(mount_point).join(group).join(name)).ok();
             let limit_bytes = read_file(file_name)?.trim().parse().ok()?;
             let is_exclusive = read_file("cgroup.procs").is_some_and(|processes| processes.lines().count() == 1);
-            Some(compute_share(limit_bytes, if is_exclusive { 1 } else { local_node_count }))
+            let share_bytes = compute_share(limit_bytes, if is_exclusive { 1 } else { local_node_count });
+            Some(share_bytes - CONTROL_GROUP_RESERVE_BYTES.min(share_bytes / 2))
         });
         limits.min()
     };
@@ -64,12 +68,12 @@ mod tests {
         let (version_1, version_2) = ("5:cpu:/\n4:memory:/a/b\n0::/\n", "0::/a/b\n");
         let cases: [(&str, &[(&str, &str)], _); 6] = [
             (version_2, &[("a/b/memory.max", "max\n")], None),
-            (version_2, &[("a/b/memory.max", "8589934592\n"), ("a/b/cgroup.procs", "7\n")], Some(8 << 30)),
-            (version_2, &[("a/b/memory.max", "8589934592\n"), ("a/b/cgroup.procs", "7\n8\n")], Some(2 << 30)),
-            (version_2, &[("a/b/memory.max", "max\n"), ("a/memory.max", "1073741824\n")], Some(MIN_SHARE_BYTES)),
-            (version_1, &[("memory/a/b/memory.limit_in_bytes", "8589934592\n")], Some(2 << 30)),
+            (version_2, &[("a/b/memory.max", "8589934592\n"), ("a/b/cgroup.procs", "7\n")], Some(8128 << 20)),
+            (version_2, &[("a/b/memory.max", "8589934592\n"), ("a/b/cgroup.procs", "7\n8\n")], Some(1984 << 20)),
+            (version_2, &[("a/b/memory.max", "max\n"), ("a/memory.max", "1073741824\n")], Some(448 << 20)),
+            (version_1, &[("memory/a/b/memory.limit_in_bytes", "8589934592\n")], Some(1984 << 20)),
             // A container mounts its own group at the root.
-            (version_1, &[("memory/memory.limit_in_bytes", "268435456\n")], Some(256 << 20)),
+            (version_1, &[("memory/memory.limit_in_bytes", "268435456\n")], Some(192 << 20)),
         ];
         for (memberships, files, expected) in cases {
             let root = tempfile::tempdir().unwrap();
