@@ -133,6 +133,7 @@ fn describe_node(
         lagging_timelines: replicator.list_lagging_timelines(),
         led_timelines: context.led_timelines.iter().copied().collect(),
         version: env!("CARGO_PKG_VERSION").into(),
+        supported_versions: context.settings.supported_versions,
         suspected_nodes: replicator.suspected_peers().collect(),
         has_map: context.map.version() > Version(0),
         degradation: replicator.get_degradation(),

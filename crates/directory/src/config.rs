@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatline_model::{NodeId, ObjectId, Reference, Token, admin::directory::Member};
+use vatline_model::{NodeId, ObjectId, Reference, SupportedVersions, Token, admin::directory::Member};
 
 /// The highest node id. It bounds the tables that are indexed by id.
 pub const MAX_NODE_ID: u32 = 1_000_000;
@@ -34,6 +34,8 @@ pub struct Settings {
     pub max_concurrent_moves: usize,
     /// A node that leads less than this many writes per second keeps its leaderships. Default 1,000.
     pub min_shedding_load: u32,
+    /// Those of the binary. Only tests change them.
+    pub supported_versions: SupportedVersions,
 }
 
 impl Default for Settings {
@@ -43,6 +45,7 @@ impl Default for Settings {
             spare_lifetime: Duration::from_secs(30),
             max_concurrent_moves: 64,
             min_shedding_load: 1000,
+            supported_versions: SupportedVersions::THIS_RELEASE,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::rngs::SmallRng;
-use vatline_model::{NodeId, TimelineId, admin::deploy::MigrationState};
+use vatline_model::{NodeId, TimelineId, Timestamp, admin::deploy::MigrationState};
 
 use crate::{Event, Message, Settings, map::ClusterMap, message::Body};
 
@@ -20,6 +20,8 @@ pub struct Context {
     pub settings: Settings,
     /// The monotonic time of the current input.
     pub now: Duration,
+    /// See [`crate::Directory::set_clock`].
+    pub clock: Timestamp,
     /// The node's cache. It holds only committed versions.
     pub map: ClusterMap,
     /// The timelines that this node serves as leader.

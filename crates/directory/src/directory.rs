@@ -6,12 +6,14 @@ use bytes::Bytes;
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    ConnectionId, DeployNumber, Failure, NodeId, Now, Placement, TimelineEvent, TimelineId, Timelines,
+    ClusterVersion, ConnectionId, DeployNumber, Failure, NodeId, Now, Placement, TimelineEvent, TimelineId, Timelines,
+    Timestamp,
     admin::{
         directory::{DirectoryRequest, Member, MemberState},
         transaction::TransactionReport,
     },
     client::{Response, Topology},
+    decode_test_format, encode_test_format,
     migration::{MigrationCommand, MigrationReports},
 };
 use vatline_replication::Replicator;
@@ -59,6 +61,7 @@ pub enum Event {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DirectoryReport {
     pub map_version: u64,
+    pub cluster_version: u64,
     pub member_count: u64,
     pub unreachable_node_count: u64,
     pub tolerated_node_failure_count: u64,
@@ -82,6 +85,8 @@ enum DeployCheck {
 
 pub struct Directory {
     context: Context,
+    /// See [`Self::set_active_version`].
+    active_version: ClusterVersion,
     /// The members that are known from outside the data directory, while the map lacks them.
     seed_members: Vec<Member>,
     witness_count: u32,
@@ -113,6 +118,7 @@ impl Directory {
             node_id,
             settings,
             now: now.monotonic,
+            clock: Timestamp::default(),
             map: ClusterMap::default(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
@@ -129,14 +135,18 @@ impl Directory {
         let mut seed_members = if has_only_founders { initial_members } else { last_known_members };
         seed_members.sort_by_key(|member| member.id);
         let seeds: Vec<_> = seed_members.iter().map(|member| member.id).collect();
+        let supported_versions = context.settings.supported_versions;
         let values = replicator.take_recovered_node_values();
-        let records =
-            values.iter().filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX)).map(|(_, record)| record.clone());
+        let records = values
+            .iter()
+            .filter(|(key, _)| key.first() == Some(&RECORD_KEY_PREFIX))
+            .map(|(_, record)| record.slice_ref(decode_test_format(supported_versions, record)));
         let describe_error = |error: RecordError| StartError::UnreadableMap(error.to_string());
         let changes = context.map.apply_records(records).map_err(describe_error)?;
         let registration = Registration::load(replicator, node_id, &values, &context.map)
             .map_err(|error| StartError::UnreadableMap(error.to_string()))?;
         let mut directory = Self {
+            active_version: supported_versions.oldest,
             gossip: Gossip::new(context.now, seeds.clone()),
             exchanges: Exchanges::new(&mut context),
             context,
@@ -282,6 +292,30 @@ impl Directory {
     /// Sets the credentials whose commands this node executes as the directory's leader.
     pub fn set_accepted_credentials(&mut self, credentials: Vec<CredentialId>) {
         self.accepted_credentials = credentials;
+    }
+
+    /// Sets the reading of the node's hybrid clock that the directory's entries carry, by which a restore orders them
+    /// with those of vats. It precedes [`Self::handle_message`], and [`Self::flush`] if that is due.
+    #[inline]
+    pub fn set_clock(&mut self, clock: Timestamp) {
+        self.context.clock = clock;
+    }
+
+    /// Returns the cluster version in this node's map.
+    #[inline]
+    pub fn get_finalized_version(&self) -> ClusterVersion {
+        self.context.map.cluster_version()
+    }
+
+    /// Selects the formats that the node writes. The driver has stored `version`, so no older release opens its data.
+    #[inline]
+    pub fn set_active_version(&mut self, version: ClusterVersion) {
+        self.active_version = version;
+    }
+
+    #[inline]
+    pub fn active_version(&self) -> ClusterVersion {
+        self.active_version
     }
 
     /// Returns `None` until this node's map has a deploy.
@@ -452,6 +486,7 @@ impl Directory {
         let tolerance = map.compute_cluster_tolerance();
         DirectoryReport {
             map_version: map.version().0,
+            cluster_version: self.active_version.0.into(),
             member_count: self.get_members().count() as u64,
             unreachable_node_count: map.unreachable_nodes().len() as u64,
             tolerated_node_failure_count: tolerance.node_count.into(),
@@ -487,7 +522,8 @@ impl Directory {
     fn update_map(&mut self, replicator: &mut Replicator, records: Vec<Bytes>) -> Result<(), RecordError> {
         let changes = self.context.map.apply_records(records)?;
         for (key, record) in &changes.records {
-            replicator.put_node_value(key.encode(), Some(record.clone()));
+            let record = encode_test_format(self.active_version, record).into_owned();
+            replicator.put_node_value(key.encode(), Some(record.into()));
         }
         self.handle_changes(replicator, &changes);
         Ok(())

@@ -268,6 +268,7 @@ mod tests {
         let store = Arc::new(MemoryStore::new());
         let replicator = Replicator::open(now, Config::new(node_id, 1), store, &log.get_handle()).unwrap();
         let mut context = Context {
+            clock: Default::default(),
             node_id,
             settings: Default::default(),
             now: Duration::ZERO,

@@ -33,5 +33,5 @@ pub use message::{CredentialId, Message};
 pub use message_search::MessageDecoder;
 pub use planning::DEFAULT_REPLICA_COUNT;
 pub use profile::NodeProfile;
-pub use restore::RestoredMap;
+pub use restore::{CatalogChange, RestoredMap};
 pub use unknown_vats::UnknownVatRequest;

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Degradation, DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, TimelineId,
+    ClusterVersion, Degradation, DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, SupportedVersions, TimelineId,
     admin::{
         directory::{Application, Member, Progress},
         transaction::TransactionReport,
@@ -173,6 +173,7 @@ pub enum Command {
         id: u64,
         is_paused: bool,
     },
+    RaiseClusterVersion(ClusterVersion),
 }
 
 /// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.
@@ -319,6 +320,7 @@ pub struct StatusAnswer {
     pub suspected_nodes: Vec<NodeId>,
     pub has_map: bool,
     pub version: String,
+    pub supported_versions: SupportedVersions,
     pub degradation: Option<Degradation>,
     pub deploy: DeployNumber,
     pub transactions: TransactionReport,

@@ -3,26 +3,60 @@
 use bytes::Bytes;
 use vatline_bundle::has_legacy_format;
 use vatline_model::{
-    Key, NodeId, Row, TimelineId,
+    Key, NodeId, Row, SupportedVersions, TimelineId,
+    admin::deploy::MigrationState,
     admin::directory::{Catalog, CatalogTimeline, DeployedCode, Member},
 };
 
 use crate::{
     leader::encode_free_spare,
-    map::{ClusterMap, Deploy, Migration, Version},
+    map::{
+        Assignment, ClusterMap, Deploy, Migration, RECORD_KEY_PREFIX, Record, RecordError, TIMELINES_PER_PAGE, Version,
+    },
     planning::{DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, build_founding_map},
 };
 
 const MAX_CATALOG_TIMELINE_COUNT: usize = 16_384;
 
-pub(crate) fn build_catalog(map: &ClusterMap, first_timeline: TimelineId) -> Catalog {
-    let assignments = map.assignments().skip(first_timeline.0 as usize).take(MAX_CATALOG_TIMELINE_COUNT);
-    let timelines = assignments.map(|(_, assignment)| CatalogTimeline {
+fn describe_assignment(assignment: &Assignment) -> CatalogTimeline {
+    CatalogTimeline {
         replicas: assignment.replicas().to_vec(),
         destination: assignment.destination().unwrap_or_default().to_vec(),
         requested_replica_count: assignment.requested_replica_count,
         is_abandoned: assignment.is_abandoned,
-    });
+    }
+}
+
+/// The effect of one row of the directory on its [`Catalog`].
+pub enum CatalogChange {
+    Timelines(Vec<(TimelineId, CatalogTimeline)>),
+    Deploy(Box<DeployedCode>),
+    MigrationState(MigrationState),
+}
+
+impl CatalogChange {
+    /// Returns `None` for a row that no catalog shows.
+    pub fn decode(key: &Key, row: &Row) -> Result<Option<Self>, RecordError> {
+        let Some(encoded) = row.get_value().filter(|_| key.first() == Some(&RECORD_KEY_PREFIX)) else {
+            return Ok(None);
+        };
+        Ok(match Record::decode(encoded)?.1 {
+            Record::Timelines { page, assignments } => {
+                let timelines = (page * TIMELINES_PER_PAGE..).map(TimelineId);
+                Some(Self::Timelines(timelines.zip(assignments.iter().map(describe_assignment)).collect()))
+            }
+            Record::Deploy(Deploy { number, root, application, .. }) => {
+                Some(Self::Deploy(DeployedCode { number, root, application, migration_state: None }.into()))
+            }
+            Record::Migration(migration) => Some(Self::MigrationState(migration.state)),
+            _ => None,
+        })
+    }
+}
+
+pub(crate) fn build_catalog(map: &ClusterMap, first_timeline: TimelineId) -> Catalog {
+    let assignments = map.assignments().skip(first_timeline.0 as usize).take(MAX_CATALOG_TIMELINE_COUNT);
+    let timelines = assignments.map(|(_, assignment)| describe_assignment(assignment));
     let deploy = map.deploy().filter(|_| first_timeline == TimelineId::DIRECTORY).cloned();
     let migration_state = Some(map.get_migration_state());
     Catalog {
@@ -64,6 +98,7 @@ impl RestoredMap {
                 .then(|| Migration::new(&application).inherit_pause(migration_state.unwrap_or_default()));
             map.set_deploy(Deploy { number, nonce: 0, root, application }, migration);
         }
+        map.raise_cluster_version(SupportedVersions::THIS_RELEASE.newest);
         map.seal_edits();
         Self(map)
     }

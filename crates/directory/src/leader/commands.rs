@@ -60,6 +60,7 @@ impl Leader {
         match command {
             Command::Synchronize => {}
             Command::OpenCluster => self.map.set_closed(false),
+            Command::RaiseClusterVersion(version) => self.map.raise_cluster_version(version),
             Command::RegisterDisk { incarnation, stored_first_covered_vat, has_kept_replicas } => {
                 register_disk(
                     &mut self.map,

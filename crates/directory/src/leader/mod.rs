@@ -27,7 +27,7 @@ use health::Health;
 use spares::Spares;
 pub use spares::encode_free_spare;
 use vatline_model::{
-    Failure, Key, KeyRange, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
+    Failure, Key, KeyRange, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timelines, Urgency,
     admin::directory::MemberState,
 };
 
@@ -84,6 +84,7 @@ impl Leader {
                 timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
             }
             disks::expect_first_disks(&map, timelines);
+            map.raise_cluster_version(context.settings.supported_versions.newest);
             // The founders are waiting to register their disks and profiles.
             map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));
             Spares::found(&map)
@@ -217,7 +218,7 @@ impl Leader {
     fn propose_edits(&mut self, context: &Context, timelines: &mut impl Timelines) {
         self.write_edits(timelines);
         self.proposal = Some(Proposal {
-            entry: timelines.request_commit(TimelineId::DIRECTORY, Timestamp::default(), Urgency::Immediate),
+            entry: timelines.request_commit(TimelineId::DIRECTORY, context.clock, Urgency::Immediate),
             is_committed: false,
             delta: self.map.get_delta(context.map.version()),
             replies: std::mem::take(&mut self.replies),

@@ -27,7 +27,7 @@ pub use migration::Migration;
 pub use record::*;
 use rustc_hash::FxHashMap;
 use vatline_model::{
-    DeployNumber, NodeId, TimelineId,
+    ClusterVersion, DeployNumber, NodeId, TimelineId,
     admin::directory::{MemberState, Membership},
 };
 
@@ -54,6 +54,7 @@ pub struct ClusterMap {
     disks: BTreeMap<NodeId, NodeDisks>,
     /// Set by a restore, until the operator opens the cluster. It never becomes true again.
     is_closed: bool,
+    cluster_version: ClusterVersion,
     /// Records that were edited since the last [`Self::seal_edits`].
     edited_records: BTreeSet<RecordKey>,
 }
@@ -241,6 +242,18 @@ impl ClusterMap {
         }
     }
 
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
+    }
+
+    /// Never lowers the version, so a late copy of a command has no effect.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        if version > self.cluster_version {
+            self.cluster_version = version;
+            self.edited_records.insert(RecordKey::ClusterVersion);
+        }
+    }
+
     pub fn has_edits(&self) -> bool {
         !self.edited_records.is_empty()
     }
@@ -296,6 +309,7 @@ impl ClusterMap {
                 Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Archives(archives) => self.archives = archives,
                 Record::Closed(is_closed) => self.is_closed = is_closed,
+                Record::ClusterVersion(version) => self.cluster_version = version,
                 Record::UnreachableNodes(nodes) => self.unreachable_nodes = nodes,
                 Record::Disks { disks, .. } => self.disks.extend(disks),
                 Record::Timelines { page, assignments } => {
@@ -347,6 +361,7 @@ impl ClusterMap {
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
             RecordKey::Archives => Record::Archives(self.archives.clone()),
             RecordKey::Closed => Record::Closed(self.is_closed),
+            RecordKey::ClusterVersion => Record::ClusterVersion(self.cluster_version),
             RecordKey::UnreachableNodes => Record::UnreachableNodes(self.unreachable_nodes.clone()),
             RecordKey::Disks(page) => {
                 let disks = self.disks.range(get_ids(page)).map(|(&node, disks)| (node, disks.clone())).collect();

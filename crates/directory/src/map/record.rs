@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    DeployNumber, Key, NodeId, Reference, TimelineId,
+    ClusterVersion, DeployNumber, Key, NodeId, Reference, TimelineId,
     admin::directory::{Application, Membership},
 };
 
@@ -45,6 +45,7 @@ pub enum Record {
     Migration(Migration),
     Closed(bool),
     UnreachableNodes(BTreeSet<NodeId>),
+    ClusterVersion(ClusterVersion),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +60,7 @@ pub enum RecordKey {
     Migration,
     Closed,
     UnreachableNodes,
+    ClusterVersion,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -93,6 +95,7 @@ impl RecordKey {
             Self::Migration => (7, 0),
             Self::Closed => (8, 0),
             Self::UnreachableNodes => (9, 0),
+            Self::ClusterVersion => (10, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -111,6 +114,7 @@ impl Record {
             Self::Closed(_) => RecordKey::Closed,
             Self::UnreachableNodes(_) => RecordKey::UnreachableNodes,
             Self::Migration(_) => RecordKey::Migration,
+            Self::ClusterVersion(_) => RecordKey::ClusterVersion,
         }
     }
 

@@ -5,6 +5,7 @@ mod dry_run;
 mod locate;
 mod migration_status;
 pub(crate) mod status;
+mod upgrade;
 
 use std::time::Duration;
 
@@ -58,6 +59,8 @@ enum Operation {
     /// A command that continues as `Status` or `MigrationStatus`. A node answers their question only when it has its effect.
     CommandWithStatus(ExchangeId, Question, fn(ExchangeId) -> Operation),
     MigrationStatus(ExchangeId),
+    /// The survey that precedes [`Command::RaiseClusterVersion`].
+    UpgradeCheck(ExchangeId),
 }
 
 struct RunningOperation {
@@ -143,6 +146,10 @@ impl Operations {
             DirectoryRequest::OpenCluster => {
                 let call = exchanges.start_call(context, Command::OpenCluster, CALL_TIMEOUT);
                 Operation::CommandWithStatus(call, Question::Status, Operation::Status)
+            }
+            DirectoryRequest::FinalizeUpgrade => {
+                let call = exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT);
+                Operation::CommandWithStatus(call, Question::Status, Operation::UpgradeCheck)
             }
             DirectoryRequest::Locate { timeline } => Operation::Locate(Locator::start(context, exchanges, timeline)),
             DirectoryRequest::GetStatus => {
@@ -284,6 +291,17 @@ impl Operations {
                         None => None,
                     }
                 }
+                Operation::UpgradeCheck(id) => exchanges.take_answers(context, timelines, *id).and_then(|answers| {
+                    match upgrade::choose_version(&status::build_status(&context.map, &self.seeds, answers)) {
+                        Ok(version) => {
+                            let call =
+                                exchanges.start_call(context, Command::RaiseClusterVersion(version), CALL_TIMEOUT);
+                            running.operation = Operation::CommandWithStatus(call, Question::Status, Operation::Status);
+                            None
+                        }
+                        Err(failure) => Some(Err(failure)),
+                    }
+                }),
                 Operation::MigrationStatus(id) => exchanges
                     .take_answers(context, timelines, *id)
                     .map(|answers| Ok(encode_json(&build_migration_status(context, &answers)))),

@@ -96,6 +96,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             replica_count: timelines.len() as u32,
             affected_timelines: if answer.is_some() { Vec::new() } else { timelines },
             version: answer.map(|answer| answer.version.clone()),
+            supported_versions: answer.map(|answer| answer.supported_versions),
             leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
             degradation: answer.and_then(|answer| answer.degradation),
             disk: answer.map(|answer| answer.disk),
@@ -119,6 +120,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         moving_timeline_count: map.moving_timelines().len() as u32,
         blocked_moves,
         deploy: map.deploy_number(),
+        cluster_version: map.cluster_version(),
         migration_state: map.get_migration_state(),
         contended_cells,
         record: vatline_model::admin::record::RecordReport::combine(

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::deploy::{DeployOptions, DryRunSummary, MigrationState};
 use super::transaction::{ContendedCell, TransactionReport};
-use crate::{ClassId, Degradation, DeployNumber, NodeId, Reference, TimelineId, Token};
+use crate::{
+    ClassId, ClusterVersion, Degradation, DeployNumber, NodeId, Reference, SupportedVersions, TimelineId, Token,
+};
 
 /// The maximum size of a compiled application, in bytes.
 pub const MAX_BUNDLE_BYTES: usize = 8 << 20;
@@ -93,6 +95,9 @@ pub enum DirectoryRequest {
     DescribeDeploy,
     /// Answered with a [`Catalog`] that reflects every earlier change, or if `is_cached`, from the node's cache.
     ReadCatalog { first_timeline: TimelineId, is_cached: bool },
+    /// Raises [`ClusterStatus::cluster_version`] for good, to the newest version of the members' binaries. It is refused
+    /// unless they all support that. Answered with a [`ClusterStatus`], whose reachable nodes have the change.
+    FinalizeUpgrade,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +230,8 @@ pub struct ClusterStatus {
     /// Of all reachable nodes together.
     #[serde(default)]
     pub record: super::record::RecordReport,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// How many further failures, whichever they are, leave every timeline a majority of working replicas.
@@ -264,6 +271,7 @@ pub struct NodeStatus {
     pub leader_count: Option<u32>,
     /// The release of the node's binary.
     pub version: Option<String>,
+    pub supported_versions: Option<SupportedVersions>,
     pub degradation: Option<Degradation>,
     pub disk: Option<super::replication::DiskState>,
     pub deploy: Option<DeployNumber>,
