@@ -50,6 +50,8 @@ enum Command {
     Call(commands::request::CallArguments),
     /// Run a method without writes, on one consistent snapshot.
     Query(commands::request::QueryArguments),
+    /// Print the result of a query, and a line for each later result.
+    Watch(commands::request::WatchArguments),
     /// Ask whether a call committed. A call that has not arrived is aborted.
     Outcome(commands::request::OutcomeArguments),
     /// Show the class and the fields of an object.
@@ -96,6 +98,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Migration(command) => block_on(commands::migration::run(command)),
         Command::Call(arguments) => block_on(commands::request::run_call(arguments)),
         Command::Query(arguments) => block_on(commands::request::run_query(arguments)),
+        Command::Watch(arguments) => block_on(commands::request::run_watch(arguments)),
         Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),
         Command::Inspect(arguments) => block_on(commands::inspect::run(arguments)),
         Command::Record(arguments) => block_on(commands::record::run(arguments)),

@@ -138,6 +138,13 @@ impl PreparedCall {
         self.allocate_id()
     }
 
+    /// Declares that no process has sent its numbered id, so that it can be refused like a new call.
+    pub fn mark_first_copy(&mut self) {
+        if let Some(TransactionId::Numbered { .. }) = self.id.get() {
+            (self.progress, self.is_unstarted) = (Arc::default(), true);
+        }
+    }
+
     /// Sends the call, and repeats it through failovers until it has an answer or the timeout expires.
     ///
     /// `Ok` means committed. It holds `None` if the call had committed earlier and its result has expired. After an

@@ -25,6 +25,7 @@ use crate::{
     retry_budget::{BudgetKey, RetryBudget},
     router::Router,
     session::Session,
+    watch::Feeds,
 };
 
 /// How long an outcome request waits for the replicas of a timeline without a majority.
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub session: Session,
     pub retry_budget: RetryBudget,
     pub sent_keys: Arc<SentKeys>,
+    pub feeds: Feeds,
     acknowledger_start: Once,
 }
 
@@ -93,6 +95,7 @@ impl Client {
             session,
             retry_budget: RetryBudget::default(),
             sent_keys,
+            feeds: Feeds::default(),
             acknowledger_start: Once::new(),
         });
         Ok(Self { shared, timeout: DEFAULT_TIMEOUT })

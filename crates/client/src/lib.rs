@@ -35,6 +35,7 @@ mod record;
 mod retry_budget;
 mod router;
 mod session;
+mod watch;
 
 pub use admin::{Deployer, Destination, MemberList};
 pub use call::{CallOptions, PreparedCall};
@@ -53,3 +54,4 @@ pub use vatline_model::{
 pub use vatline_value::{
     Value, decode_error_data, format_token, format_transaction_id, parse_token, parse_transaction_id,
 };
+pub use watch::Watch;

@@ -118,6 +118,7 @@ async fn record_history(
     );
     let (stop, is_stopped) = watch::channel(false);
     let operations = tokio::spawn(load.clone().run_operations(is_stopped.clone()));
+    let watchers = load.start_watchers()?;
     let (set_idle, is_idle) = watch::channel(false);
     let follower = tokio::spawn(follow_record(create_client(&load.operator)?, is_idle));
     let mut history = History::default();
@@ -138,6 +139,7 @@ async fn record_history(
         follower.await?
     };
     load.record_final_state(&mut history, scenario_runs, followed_turns).await;
+    watchers.finish(&mut history).await;
     Ok(history)
 }
 

@@ -1,5 +1,7 @@
 //! Simulated clients. They follow the client protocol, retry until they get a final answer, and record a [`History`].
 
+mod watches;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -11,6 +13,7 @@ use vatline_model::{
     client::{Call, CallKind, Request, RequestBody, Response, ResponseBody},
 };
 
+pub use self::watches::{Watcher, WatcherId};
 use crate::{
     checker::{Answer, EventIndex, History, Operation, OperationKind, Promise, Violation, ensure},
     cluster::Cluster,
@@ -46,6 +49,8 @@ pub struct Task {
     route: Route,
     body: RequestBody,
     program: Option<ProgramId>,
+    /// Such a task can stay unanswered, and does not count as pending.
+    watcher: Option<WatcherId>,
     /// The only transmission whose failure causes a retry.
     latest_request_id: Option<u64>,
     /// That transmission did not reach its node, so no later ping on its connection would.
@@ -91,6 +96,7 @@ pub struct Clients {
     rng: SmallRng,
     tasks: Vec<Task>,
     pending_task_count: usize,
+    watchers: Vec<Watcher>,
     /// Indexed by request id.
     transmissions: Vec<(TaskId, NodeId)>,
     /// Each entry transmits a task, unless its latest request id has changed.
@@ -119,6 +125,7 @@ impl Clients {
             rng,
             tasks: Vec::new(),
             pending_task_count: 0,
+            watchers: Vec::new(),
             transmissions: Vec::new(),
             timers: EventQueue::new(),
             calls: BTreeMap::new(),
@@ -278,6 +285,9 @@ impl Clients {
             self.handle_retryable_response(time, task_id, response);
             return Ok(());
         }
+        if let Some(watcher) = task.watcher {
+            return self.handle_watch_response(time, watcher, task_id, response.body);
+        }
         if let Some(program) = task.program {
             self.record_answer(task_id, program, &response.body)?;
         }
@@ -400,6 +410,7 @@ impl Clients {
             route,
             body,
             program,
+            watcher: None,
             latest_request_id: None,
             is_request_lost: false,
             retry_count: 0,

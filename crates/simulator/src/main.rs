@@ -15,7 +15,8 @@ use std::{
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use vatline_simulator::scenario::{
-    PeakOptions, Statistics, run_migration_scenario, run_peak_scenario, run_scale_scenario, run_seed,
+    PeakOptions, Statistics, run_live_query_scenario, run_migration_scenario, run_peak_scenario, run_scale_scenario,
+    run_seed,
 };
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
@@ -45,6 +46,9 @@ struct Arguments {
     /// Run random deploys with dry runs and backfills instead, on the script engine.
     #[arg(long = "migrations", conflicts_with = "scale")]
     has_migrations: bool,
+    /// Add live queries to the workload.
+    #[arg(long = "live-queries", conflicts_with_all = ["scale", "has_migrations"])]
+    has_live_queries: bool,
     #[command(flatten)]
     peak: Option<PeakOptions>,
 }
@@ -87,6 +91,7 @@ fn main() -> ExitCode {
                     Statistics::collect(&run.simulation)
                 }),
                 (None, None) if arguments.has_migrations => run_migration_scenario(seed),
+                (None, None) if arguments.has_live_queries => run_live_query_scenario(seed),
                 (None, None) => run_seed(seed),
             });
             match result {

@@ -77,8 +77,10 @@ impl Simulation {
         let delivery_result = self.retry_check(|simulation| simulation.read_records(&timelines));
         self.clients.history.records_listed_at = self.clients.take_event_index();
         self.read_final_state(&timelines)?;
+        let watch_result = self.finish_watchers();
         check_history(&self.clients.history)?;
         delivery_result?;
+        watch_result?;
 
         self.retry_check(Self::check_fully_replicated)?;
         self.retry_check(|simulation| simulation.check_replicas_equal(&timelines))?;

@@ -22,18 +22,27 @@ function sendCommand(command) {
   return new Promise((resolve, reject) => state.waiters.set(id, { resolve, reject, error }));
 }
 
-function createReference(token, isQuery = false) {
-  const invoke = (method, args) => {
-    return sendCommand({ type: "invoke", token, method, arguments: toJson(args, "arguments", 0), isQuery });
-  };
-  const reference = new Proxy(Object.freeze({}), {
+function createStub(token, invoke) {
+  const stub = new Proxy(Object.freeze({}), {
     get(target, name) {
       const isLocal = typeof name === "symbol" || name === "then" || name === "toJSON" || name in target;
-      return isLocal ? target[name] : async (...args) => invoke(name, args);
+      return isLocal ? target[name] : (...args) => invoke(name, args);
     },
   });
-  tokens.set(reference, token);
-  return reference;
+  tokens.set(stub, token);
+  return stub;
+}
+
+function createReference(token, isQuery = false) {
+  return createStub(token, async (method, args) => {
+    return sendCommand({ type: "invoke", token, method, arguments: toJson(args, "arguments", 0), isQuery });
+  });
+}
+
+async function* watchResults(token, method, args) {
+  for (let knownDigest, result; ; yield result) {
+    [knownDigest, result] = await sendCommand({ type: "watch", token, method, arguments: args, knownDigest });
+  }
 }
 
 function requireToken(reference) {
@@ -168,6 +177,10 @@ function createCluster(rootToken, timeMs) {
   return {
     getRoot: () => createReference(rootToken),
     query: (target) => createReference(requireToken(target), true),
+    watch(target) {
+      const token = requireToken(target);
+      return createStub(token, (method, args) => watchResults(token, method, toJson(args, "arguments", 0)));
+    },
     getTime: () => timeMs,
     async advanceTime(durationMs) {
       if (!Number.isSafeInteger(durationMs) || durationMs < 0) {

@@ -91,7 +91,9 @@ impl Requests {
         for (id, request) in self.pending.extract_if(.., |_, request| now >= request.deadline) {
             let message = format!("no answer within timeout={REQUEST_TIMEOUT:?} of virtual time");
             let is_effect_possible = request.may_be_proposed && matches!(request.body, RequestBody::Call(_));
-            let refusal = request.refusal.filter(|_| !is_effect_possible);
+            let is_held =
+                matches!((request.body, request.progress), (RequestBody::Watch { .. }, RequestState::Sent(_)));
+            let refusal = request.refusal.filter(|_| !is_effect_possible && !is_held);
             self.responses
                 .insert(id, ResponseBody::Refused(refusal.unwrap_or(Failure::new(ErrorCode::Timeout, message))));
             limit = now;
@@ -133,6 +135,11 @@ impl Requests {
                 ) =>
             {
                 (None, failure)
+            }
+            ResponseBody::Done if matches!(request.body, RequestBody::Watch { .. }) => {
+                request.refusal = None;
+                request.progress = RequestState::Waiting { resend_time: self.cluster.now.monotonic, leader: None };
+                return;
             }
             _ => {
                 self.pending.remove(&request_id);

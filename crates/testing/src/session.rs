@@ -18,7 +18,7 @@ use vatline_model::{
         directory::{Application, ClusterStatus, DeployReply, DirectoryRequest, Location},
         transaction::{DeadLetter, NodeDeadLetters, TransactionRequest},
     },
-    client::{Call, CallKind, RequestBody, ResponseBody},
+    client::{Call, CallKind, RequestBody, ResponseBody, ResultDigest},
 };
 use vatline_value::{Value, parse_token};
 
@@ -40,6 +40,7 @@ const MAX_CRASH_DELAY_MS: u64 = 16;
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub(crate) enum Command {
     Invoke { token: String, method: String, arguments: Json, is_query: bool },
+    Watch { token: String, method: String, arguments: Json, known_digest: Option<ResultDigest> },
     AdvanceTime { duration_ms: u64 },
     DrainMessages,
     ListDeadLetters,
@@ -60,6 +61,8 @@ pub(crate) struct Session<'a, 'b> {
     load_application: &'a mut LoadApplication<'b>,
     /// The calls and queries in progress.
     invocations: BTreeMap<RequestId, CommandId>,
+    /// The watches that wait for a change. A test can end before they do.
+    watches: BTreeMap<RequestId, CommandId>,
     next_numbers: BTreeMap<TimelineId, u64>,
     has_listed_dead_letters: bool,
     deploy_count: u64,
@@ -78,6 +81,7 @@ impl<'a, 'b> Session<'a, 'b> {
             test_directory,
             load_application,
             invocations: BTreeMap::new(),
+            watches: BTreeMap::new(),
             next_numbers: BTreeMap::new(),
             has_listed_dead_letters: false,
             deploy_count: 0,
@@ -111,14 +115,19 @@ impl<'a, 'b> Session<'a, 'b> {
     pub fn execute_command(&mut self, id: CommandId, command: Command) -> anyhow::Result<Option<Json>> {
         match command {
             Command::Invoke { token, method, arguments, is_query } => {
-                let encoded = Value::from_json(&arguments).and_then(|value| value.encode());
-                let (target, arguments) = (parse_token(&token)?, encoded.map_err(Failure::from)?);
+                let (target, arguments) = (parse_token(&token)?, encode_arguments(&arguments)?);
                 let body = if is_query {
                     RequestBody::Query { target, method, arguments, timeout_ms: 10_000 }
                 } else {
                     self.create_call(CallKind::Retained, target, method, arguments)
                 };
                 self.invocations.insert(self.requests.start_request(None, body), id);
+                return Ok(None);
+            }
+            Command::Watch { token, method, arguments, known_digest } => {
+                let (target, arguments) = (parse_token(&token)?, encode_arguments(&arguments)?);
+                let body = RequestBody::Watch { target, method, arguments, timeout_ms: 10_000, known_digest };
+                self.watches.insert(self.requests.start_request(None, body), id);
                 return Ok(None);
             }
             Command::AdvanceTime { duration_ms } => self.advance_time(Duration::from_millis(duration_ms))?,
@@ -150,14 +159,16 @@ impl<'a, 'b> Session<'a, 'b> {
         Ok(Some(Json::Null))
     }
 
-    /// Runs the cluster until a call or query has finished. Returns nothing if none is in progress.
+    /// Runs the cluster until a call, a query or a watch has an answer. Returns nothing if none is in progress.
     pub fn wait_for_invocations(&mut self) -> anyhow::Result<Vec<(CommandId, anyhow::Result<Json>)>> {
-        while !self.invocations.is_empty() && self.requests.responses.is_empty() {
+        while !(self.invocations.is_empty() && self.watches.is_empty()) && self.requests.responses.is_empty() {
             self.requests.step(Duration::MAX)?;
         }
         let responses = std::mem::take(&mut self.requests.responses).into_iter();
         Ok(responses
-            .filter_map(|(id, response)| Some((self.invocations.remove(&id)?, convert_response(response))))
+            .filter_map(|(id, response)| {
+                Some((self.invocations.remove(&id).or(self.watches.remove(&id))?, convert_response(response)))
+            })
             .collect())
     }
 
@@ -305,6 +316,10 @@ impl<'a, 'b> Session<'a, 'b> {
     }
 }
 
+fn encode_arguments(arguments: &Json) -> Result<bytes::Bytes, Failure> {
+    Ok(Value::from_json(arguments)?.encode()?)
+}
+
 /// Returns the result as JSON. The error is a [`Failure`] if the request was aborted or refused.
 fn convert_response(response: ResponseBody) -> anyhow::Result<Json> {
     match response {
@@ -312,6 +327,7 @@ fn convert_response(response: ResponseBody) -> anyhow::Result<Json> {
             Ok(Value::decode(&result)?.to_json())
         }
         ResponseBody::Committed { result: None, .. } => Ok(Value::Undefined.to_json()),
+        ResponseBody::WatchResult { digest, result } => Ok(json!([digest, Value::decode(&result)?.to_json()])),
         ResponseBody::Admin(json) => Ok(serde_json::from_str(&json)?),
         ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) => Err(failure.into()),
         _ => Err(anyhow!(Failure::new(ErrorCode::InvalidRequest, "the response does not match the request"))),

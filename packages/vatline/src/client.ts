@@ -1,11 +1,14 @@
 // The client: calls, queries and outcomes.
 
-import type { CallableName, NotAMethod, Ref } from "../types/index.js";
+import type { Ref, WatchedRef } from "../types/index.js";
+import { DEFAULT_TIMEOUT_MS, validateTimeout } from "./api.js";
+import type { CallOptions, CallPreparer, ClientOptions, Outcome, WatchOptions } from "./api.js";
 import { SentKeys } from "./call-progress.js";
+import { iterateUntilAborted } from "./cancellation.js";
 import { validateClientConfig, type ClientConfig } from "./config.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
 import { RefusedError, VatlineError } from "./errors.js";
-import { Call, type CallContext, type PreparedCall } from "./prepared-call.js";
+import { Call, type CallContext } from "./prepared-call.js";
 import {
   MAX_FRAME_BYTES,
   encodeAcknowledgement,
@@ -23,10 +26,8 @@ import { waitAtMost } from "./timing.js";
 import { parseToken, type Token } from "./token.js";
 import { parseTransactionId } from "./transaction-id.js";
 import { decodeValue, encodeValue } from "./value.js";
+import { Watches } from "./watch.js";
 
-const DEFAULT_TIMEOUT_MS = 10_000;
-/** The longest delay of a Node.js timer. */
-const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 /** Acknowledgements that no call has carried are sent at this interval. */
 const ACKNOWLEDGEMENT_INTERVAL_MS = 10_000;
 const STORED_OUTCOME_TIMEOUT_MS = 500;
@@ -36,39 +37,15 @@ const MAX_ACKNOWLEDGEMENT_CONCURRENCY = 32;
 /** The rest of a frame is reserved for ids and acknowledgements. */
 const MAX_INVOCATION_BYTES = MAX_FRAME_BYTES - (1 << 20);
 
-export interface ClientOptions {
-  /** The limit of a request, including its repeats. The default is 10,000. */
-  timeoutMs?: number;
-}
-
 export interface SessionOptions extends ClientOptions {
-  /** The contents of `operator.credential`. Only the record needs it. */
+  /** The contents of `operator.credential`. Only the record and stack traces need it. */
   operatorCredential?: string;
 }
-
-export interface CallOptions extends ClientOptions {
-  /**
-   * An idempotency key, or the id of an earlier call that is repeated. The default is the next number of the client's
-   * session, which costs the cluster less than a key.
-   */
-  id?: string;
-  /** Keeps the result for 24 hours, so that another process can repeat the call and get it. A key implies this. */
-  isRetained?: boolean;
-}
-
-/** The final outcome of a call. It never changes and never expires. */
-export type Outcome = "committed" | "aborted";
-
-/** The methods of an object, each of which returns a call without sending it. */
-export type CallPreparer<Target> = {
-  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => infer Result
-    ? (...args: Args) => PreparedCall<Awaited<Result>>
-    : NotAMethod;
-};
 
 /** A session with a cluster. Create one for each process. It connects to a node when a request first needs it. */
 export class Client {
   readonly #context: CallContext;
+  readonly #watches: Watches;
   readonly #timeoutMs: number;
   readonly #acknowledgementTimer: NodeJS.Timeout;
 
@@ -78,6 +55,7 @@ export class Client {
     const decodeResult = (encoded: Buffer) => decodeValue(encoded, (token) => this.#createReference(token));
     const retryBudget = new RetryBudget((timeline) => router.findLeader(timeline));
     this.#context = { session, router, retryBudget, sentKeys: new SentKeys(), decodeResult };
+    this.#watches = new Watches(router, decodeResult);
     this.#timeoutMs = validateTimeout(timeoutMs);
     this.#acknowledgementTimer = setInterval(() => this.#flushAcknowledgements(), ACKNOWLEDGEMENT_INTERVAL_MS).unref();
   }
@@ -105,6 +83,18 @@ export class Client {
       retryBudget.recordAnswer(invocation);
       if (response.type !== "query_result") throw convertFailedResponse(response);
       return this.#context.decodeResult(response.result);
+    });
+  }
+
+  /**
+   * Returns the methods as live queries: `for await (const balance of client.watch(account).getBalance())`. Each value is one
+   * snapshot, and never older than the last. The first fails like a query, and later ones wait out every retryable error.
+   */
+  watch<Target>(target: Ref<Target>, { timeoutMs = this.#timeoutMs, signal }: WatchOptions = {}): WatchedRef<Target> {
+    const [token, limitMs] = [requireToken(target), validateTimeout(timeoutMs)];
+    return createStub(token, (method, args) => {
+      const invocation = createInvocation(token, method, args);
+      return iterateUntilAborted(signal, (innerSignal) => this.#watches.readResults(invocation, limitMs, innerSignal));
     });
   }
 
@@ -174,11 +164,6 @@ export class Client {
     };
     await Promise.all(Array.from({ length: MAX_ACKNOWLEDGEMENT_CONCURRENCY }, acknowledgeRoots));
   }
-}
-
-function validateTimeout(timeoutMs: number): number {
-  if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs=${timeoutMs} must be a positive number`);
-  return Math.min(timeoutMs, MAX_TIMEOUT_MS);
 }
 
 /** Refuses a request that a node would answer by closing the connection, which other requests share. */

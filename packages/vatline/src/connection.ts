@@ -35,6 +35,8 @@ const MIN_LOSS_PROBE_DELAY_MS = 10;
 const KEEPALIVE_INTERVAL_MS = 10_000;
 /** Writing a chunk of this size counts as activity of the node, since a ping waits behind a large request. */
 const WRITE_CHUNK_BYTES = 256 << 10;
+/** Up to this many bytes cannot delay a ping for long, even on a slow link. */
+const MAX_PROMPT_OUTPUT_BYTES = 16 << 10;
 const DETOUR_PING_TIMEOUT_MS = 500;
 const DETOUR_IDLE_TIMEOUT_MS = 10_000;
 
@@ -90,6 +92,8 @@ export class Connection {
   #timer: NodeJS.Timeout | undefined;
   #isMonitoring = false;
   #silentCheckCount = 0;
+  /** The bytes that were queued since the connection was last idle. */
+  #busyOutputByteCount = 0;
   #lossProbeTimer: NodeJS.Timeout | undefined;
   #isLossProbePending = false;
   #roundTripMs = 0;
@@ -190,6 +194,10 @@ export class Connection {
     this.#status = "connecting";
     this.#handshake = new Promise((resolve) => (this.#finishHandshake = resolve));
     this.#setTimer(CONNECT_TIMEOUT_MS, () => this.#disconnect(`no handshake within timeout_ms=${CONNECT_TIMEOUT_MS}`));
+    this.#dialAddresses();
+  }
+
+  #dialAddresses(): void {
     try {
       for (const address of new Set([this.seedAddress ?? this.address, this.address])) this.#dialAddress(address);
     } catch (error) {
@@ -220,6 +228,7 @@ export class Connection {
     socket.unref().setNoDelay(true);
     socket.on("secureConnect", () => {
       if (!this.#dialingSockets.has(socket)) return;
+      if (this.#socket) return this.#disconnect("the node answers only on a new connection");
       this.#socket = socket;
       this.#cancelDials();
       this.#queueFrame([this.#settings.hello]);
@@ -255,6 +264,7 @@ export class Connection {
   }
 
   #queueRequest(body: Buffer, handleResponse: ResponseHandler): void {
+    this.#busyOutputByteCount = body.length + (this.#handlers.size > 0 ? this.#busyOutputByteCount : 0);
     this.#handlers.set(++this.#nextRequestId, handleResponse);
     this.#queueFrame([new ByteWriter().writeVarint(this.#nextRequestId).finish(), body]);
     if (!this.#isMonitoring) {
@@ -287,7 +297,10 @@ export class Connection {
 
   #handleInput(chunk: Buffer): void {
     this.#silentCheckCount = -1;
-    if (this.#status === "suspected") [this.#status, this.error] = ["ready", undefined];
+    if (this.#status === "suspected") {
+      [this.#status, this.error] = ["ready", undefined];
+      this.#cancelDials();
+    }
     this.#input.push(chunk);
     this.#inputByteCount += chunk.length;
     if (this.#inputByteCount < this.#neededByteCount) return;
@@ -356,8 +369,11 @@ export class Connection {
     this.#setTimer(MONITOR_INTERVAL_MS, () => this.#checkNode());
     this.#silentCheckCount++;
     if (this.#silentCheckCount === 1) ping();
-    if (this.#silentCheckCount === SUSPICION_CHECK_COUNT)
+    if (this.#silentCheckCount === SUSPICION_CHECK_COUNT) {
       [this.#status, this.error] = ["suspected", "no answer to a ping"];
+      // A process that was frozen, as a serverless function is, can have lost the connection without a reset.
+      if (this.#busyOutputByteCount <= MAX_PROMPT_OUTPUT_BYTES) this.#dialAddresses();
+    }
     if (this.#silentCheckCount === DISCONNECT_CHECK_COUNT) this.#disconnect("no answer to a ping");
   }
 

@@ -38,7 +38,7 @@ export abstract class VatlineError extends Error {
 /** The transaction or query failed and had no effect. This is final for a call's id. */
 export class AbortedError extends VatlineError {
   readonly isRetryable = false;
-  /** The stack trace inside the application, if the error arose there. */
+  /** The stack trace inside the application, if the error arose there. It needs the operator's credential or `vatline dev`. */
   readonly applicationStack: string | undefined;
   /** The name of the error that the application threw, such as `SoldOutError`. */
   readonly applicationName: string | undefined;
@@ -88,5 +88,14 @@ export class UnresolvedError extends VatlineError {
   constructor(failure: Failure, id: string) {
     super(failure);
     this.id = id;
+  }
+}
+
+/** The call committed earlier, and the cluster no longer has its result. Do not repeat it under another id. */
+export class ResultExpiredError extends Error {
+  override readonly name = "ResultExpiredError";
+
+  constructor(readonly id: string) {
+    super(`the call with id=${id} has committed, but its result is no longer retained`);
   }
 }

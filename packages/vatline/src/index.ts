@@ -1,8 +1,7 @@
-export { Client } from "./client.js";
-export type { CallOptions, CallPreparer, ClientOptions, Outcome, SessionOptions } from "./client.js";
+export type { CallOptions, CallPreparer, ClientOptions, Outcome, PreparedCall, WatchOptions } from "./api.js";
+export { Client, type SessionOptions } from "./client.js";
 export { loadClientConfig, type ClientConfig } from "./config.js";
-export { AbortedError, RefusedError, TimeoutError, UnresolvedError, VatlineError } from "./errors.js";
-export { ResultExpiredError, type PreparedCall } from "./prepared-call.js";
+export { AbortedError, RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, VatlineError } from "./errors.js";
 export type { FollowOptions, RecordBatch, RecordCursor, RecordedChange, RecordedTurn, RecordedValue } from "./record.js";
 export { getToken } from "./reference.js";
-export type { ErrorCode, Ref } from "../types/index.js";
+export type { ErrorCode, Ref, WatchedRef } from "../types/index.js";

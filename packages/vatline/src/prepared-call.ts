@@ -1,34 +1,14 @@
 // Calls whose id is fixed before they are sent.
 
+import type { PreparedCall } from "./api.js";
 import { CallProgress, type SentKeys } from "./call-progress.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
-import { RefusedError, TimeoutError, UnresolvedError, VatlineError, mayFollowRotation } from "./errors.js";
+import { RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, VatlineError, mayFollowRotation } from "./errors.js";
 import { encodeCall, type CallExpiry, type Invocation, type Response } from "./protocol.js";
 import type { RetryBudget } from "./retry-budget.js";
 import type { Router } from "./router.js";
 import type { Session } from "./session.js";
 import { formatTransactionId, isAssignedId, parseTransactionId, type TransactionId } from "./transaction-id.js";
-
-/** A call with a fixed id. However often it is sent, it takes effect at most once. */
-export interface PreparedCall<Result> {
-  /** Store it before `send`. After a crash, any process can pass it to `Client.getOutcome`. */
-  readonly id: string;
-
-  /**
-   * Sends the call, and repeats it through failovers until it has an answer or the timeout expires. After an error
-   * with `isRetryable`, call this again. After an answer, it returns that answer.
-   */
-  send(): Promise<Result>;
-}
-
-/** The call committed earlier, and the cluster no longer has its result. Do not repeat it under another id. */
-export class ResultExpiredError extends Error {
-  override readonly name = "ResultExpiredError";
-
-  constructor(readonly id: string) {
-    super(`the call with id=${id} has committed, but its result is no longer retained`);
-  }
-}
 
 export interface CallContext {
   router: Router;

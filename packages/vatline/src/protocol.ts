@@ -46,6 +46,7 @@ const enum RequestType {
   Forward,
   ReadClock,
   DeadlineCall,
+  Watch,
 }
 
 /** `deadlineMs` is in the node's clock. `timeoutMs` counts from the arrival, for a node of release 0.2.0. */
@@ -74,7 +75,8 @@ export type Response =
   | { type: "topology"; topology: Topology }
   | { type: "done" }
   | { type: "admin"; json: string }
-  | { type: "clock"; timeMs: number };
+  | { type: "clock"; timeMs: number }
+  | { type: "watch_result"; digest: Buffer; result: Buffer };
 
 export const PING = Buffer.of(RequestType.Ping);
 export const READ_CLOCK = Buffer.of(RequestType.ReadClock);
@@ -105,6 +107,11 @@ export function encodeCall(
 export function encodeQuery(invocation: Invocation, timeoutMs: number): Buffer {
   const writer = writeInvocation(new ByteWriter().writeByte(RequestType.Query), invocation);
   return writer.writeVarint(Math.ceil(timeoutMs)).finish();
+}
+
+export function encodeWatch(invocation: Invocation, timeoutMs: number, knownDigest?: Buffer): Buffer {
+  const writer = writeInvocation(new ByteWriter().writeByte(RequestType.Watch), invocation).writeVarint(Math.ceil(timeoutMs));
+  return (knownDigest ? writer.writeByte(1).writeBytes(knownDigest) : writer.writeByte(0)).finish();
 }
 
 export function encodeOutcomeRequest(target: Token, id: TransactionId): Buffer {
@@ -199,6 +206,8 @@ function readResponseBody(reader: ByteReader): Response {
       return { type: "admin", json: reader.readString() };
     case 10:
       return { type: "clock", timeMs: reader.readVarint() };
+    case 11:
+      return { type: "watch_result", digest: reader.readBytes(16), result: reader.readSizedBytes() };
     default:
       throw new RangeError(`response has the unknown variant=${variant}`);
   }

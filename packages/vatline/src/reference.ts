@@ -1,22 +1,14 @@
 // Stubs: objects on which every property is a method of a remote object.
 
 import type { Ref } from "../types/index.js";
+import { createProxy } from "./api.js";
 import { formatToken, type Token } from "./token.js";
 
 const tokens = new WeakMap<object, Token>();
 
-/** The target of every stub. Printing a stub shows this class's name, and never the token. */
-class Reference {}
-
 /** Returns a stub for `token` whose methods call `invoke`. */
 export function createStub<Stub>(token: Token, invoke: (method: string, args: unknown[]) => unknown): Stub {
-  const stub = new Proxy(Object.freeze(new Reference()), {
-    get(target, name) {
-      // `await`, `JSON.stringify` and string conversion must not start a transaction.
-      const isLocal = typeof name === "symbol" || name === "then" || name === "toJSON" || name in target;
-      return isLocal ? Reflect.get(target, name) : (...args: unknown[]) => invoke(name, args);
-    },
-  });
+  const stub = createProxy(invoke);
   tokens.set(stub, token);
   return stub as Stub;
 }

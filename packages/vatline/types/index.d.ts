@@ -42,6 +42,13 @@ export type Ref<out Target = Persistent> = {
     : RemoteMethod<Target[Name]>;
 };
 
+/** The methods of an object as live queries. */
+export type WatchedRef<Target> = {
+  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => infer Result
+    ? (...args: Args) => AsyncIterableIterator<Awaited<Result>>
+    : NotAMethod;
+};
+
 type SentMethod<Method> = Method extends (...args: infer Args) => void ? (...args: Args) => void : NotAMethod;
 
 /** The methods of an object as one-way messages. */

@@ -1,6 +1,6 @@
 // The API of the tests that `vatline test` runs.
 
-import type { CallFailure, ErrorCode, Ref } from "./index.js";
+import type { CallFailure, ErrorCode, Ref, WatchedRef } from "./index.js";
 
 /** A new cluster on which the application has just been deployed. Its time is virtual. */
 export interface TestCluster {
@@ -9,6 +9,9 @@ export interface TestCluster {
 
   /** Returns a reference whose calls are read-only queries. */
   query<Target>(target: Ref<Target>): Ref<Target>;
+
+  /** Returns the methods as live queries. `next()` fails with `timeout` if the result does not change within 30 s of virtual time. */
+  watch<Target>(target: Ref<Target>): WatchedRef<Target>;
 
   /** Returns the cluster's `Date.now()`. */
   getTime(): number;

@@ -1,9 +1,9 @@
-//! `vatline call`, `query` and `outcome`. With `--json` they print the documents of the HTTP API.
+//! `vatline call`, `query`, `watch` and `outcome`. With `--json` they print the documents of the HTTP API.
 
 use std::time::Duration;
 
 use anyhow::Context;
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use vatline_client::{
     CallKind, CallOptions, Client, Error, Outcome, Value, format_token, format_transaction_id, parse_transaction_id,
 };
@@ -51,6 +51,15 @@ pub struct CallArguments {
 }
 
 #[derive(clap::Args)]
+pub struct WatchArguments {
+    #[command(flatten)]
+    invocation: QueryArguments,
+    /// Exit after this many results.
+    #[arg(long = "count", value_name = "COUNT")]
+    result_count: Option<u64>,
+}
+
+#[derive(clap::Args)]
 pub struct OutcomeArguments {
     #[command(flatten)]
     target: Target,
@@ -78,12 +87,12 @@ fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
 }
 
 /// A reference is printed as its bare token, so that a shell can capture it.
-fn print_result(encoded: &[u8]) -> anyhow::Result<()> {
+fn print_result(encoded: &[u8], print_document: fn(&Json) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let result = Value::decode(encoded)?;
     match result.as_token() {
         Some(token) => print_line(format_token(&token)),
-        None if result == Value::Undefined => print_json(&json!(null)),
-        None => print_json(&result.to_json()),
+        None if result == Value::Undefined => print_document(&json!(null)),
+        None => print_document(&result.to_json()),
     }
 }
 
@@ -96,7 +105,7 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
     let id = format_transaction_id(call.id());
     match call.send_encoded().await {
         Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: Some(id), result }),
-        Ok(Some(result)) => print_result(&result),
+        Ok(Some(result)) => print_result(&result, print_json),
         Ok(None) => {
             eprintln!("The call committed earlier, and its result has expired.");
             Ok(())
@@ -109,9 +118,30 @@ pub async fn run_query(QueryArguments { target, method, arguments }: QueryArgume
     let (client, token) = target.resolve()?;
     match client.query_encoded(token, &method, &parse_arguments(&arguments)?).await {
         Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: None, result: Some(result) }),
-        Ok(result) => print_result(&result),
+        Ok(result) => print_result(&result, print_json),
         Err(error) => target.report_error(error, None),
     }
+}
+
+pub async fn run_watch(WatchArguments { invocation, result_count }: WatchArguments) -> anyhow::Result<()> {
+    let QueryArguments { target, method, arguments } = invocation;
+    let (client, token) = target.resolve()?;
+    let mut watch = client.watch(token, &method, &parse_arguments(&arguments)?)?;
+    for _ in 0..result_count.unwrap_or(u64::MAX) {
+        match watch.next_encoded_result().await {
+            Ok(result) if target.cluster.is_json => {
+                print_line(serde_json::to_string(&ResultDocument { id: None, result: Some(result) })?)?
+            }
+            Ok(result) => print_result(&result, |document| print_line(document))?,
+            Err(error) => {
+                if target.cluster.is_json {
+                    print_line(ApiError::from_client_error(error.clone(), || None).into_document())?;
+                }
+                return Err(explain_error(error));
+            }
+        }
+    }
+    Ok(())
 }
 
 pub async fn run_outcome(OutcomeArguments { target, id }: OutcomeArguments) -> anyhow::Result<()> {

@@ -130,8 +130,10 @@ impl<'a> Graph<'a> {
         };
         let mut pending_indexes: Vec<usize> =
             self.modules.iter().filter(has_class).map(|module| module.index).chain([0]).collect();
+        let linked_indexes = self.find_linked_scripts();
         for module in &mut self.modules {
-            module.is_library = module.file.is_in_package() && !pending_indexes.contains(&module.index);
+            module.is_library = (module.file.is_in_package() || linked_indexes.contains(&module.index))
+                && !pending_indexes.contains(&module.index);
         }
         while let Some(index) = pending_indexes.pop() {
             let module = &mut self.modules[index];
@@ -140,6 +142,21 @@ impl<'a> Graph<'a> {
                     .extend(module.list_value_imports().filter_map(|specifier| module.dependencies.get(specifier)));
             }
         }
+    }
+
+    /// Returns the JavaScript modules that are reached through the name of a package. A workspace links to its packages, so their
+    /// paths are outside `node_modules`.
+    fn find_linked_scripts(&self) -> BTreeSet<usize> {
+        let imports = self.modules.iter().flat_map(|module| &module.dependencies);
+        let package_imports = imports.filter(|(specifier, _)| !specifier.starts_with(['.', '/', '#']));
+        let (mut pending_indexes, mut indexes) =
+            (Vec::from_iter(package_imports.map(|(_, &index)| index)), BTreeSet::new());
+        while let Some(index) = pending_indexes.pop() {
+            if self.modules[index].file.name.ends_with("js") && indexes.insert(index) {
+                pending_indexes.extend(self.modules[index].dependencies.values());
+            }
+        }
+        indexes
     }
 
     pub fn list_runtime_modules(&self) -> impl Iterator<Item = &SourceModule<'a>> {

@@ -13,6 +13,7 @@ mod record;
 mod scenarios;
 #[cfg(test)]
 mod tests;
+mod watches;
 
 use std::collections::BTreeMap;
 
@@ -20,13 +21,14 @@ use crate::history::{AccountIndex, Action, History, Observation, Operation, Time
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 25] = [
+const CHECKS: [(&str, Check); 26] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
     ("serial numbers", atomicity::check_serial_numbers),
     ("counters", counters::check_counters),
     ("strict serializability", order::check_strict_serializability),
     ("query snapshots", order::check_query_snapshots),
+    ("live queries", watches::check_live_queries),
     ("turn order", order::check_turn_order),
     ("messages", messages::check_messages),
     ("timers", messages::check_timers),

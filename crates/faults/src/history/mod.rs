@@ -47,6 +47,9 @@ pub struct History {
     /// The operations whose messages are dead letters at the end of the run, once per letter.
     pub dead_letters: Vec<Transaction>,
     pub operations: Vec<Operation>,
+    /// The live queries, with an exchange for each value.
+    #[serde(default)]
+    pub watches: Vec<Operation>,
     pub backups: Vec<Backup>,
     /// Absent only after an incident.
     pub record: Option<Record>,
@@ -271,6 +274,15 @@ impl History {
         let mut file = BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
         serde_json::to_writer(&mut file, self)?;
         Ok(file.flush()?)
+    }
+
+    /// Returns true if the last value of `watch` is the final state of its accounts.
+    pub fn has_final_value(&self, watch: &Operation) -> bool {
+        let is_final = |seen: &Observation| {
+            let state = self.accounts.get(seen.account).map(|account| account.observation);
+            state.is_none_or(|state| *seen == Observation { credit: seen.credit.and(state.credit), ..state })
+        };
+        matches!(watch.exchanges.last(), Some(Exchange { answer: Answer::Committed(Some(value)), .. }) if value.iter().all(is_final))
     }
 
     /// Returns the timelines that `action` names, without those of its message.

@@ -9,6 +9,7 @@ mod record;
 mod rotation;
 mod scenarios;
 mod transport;
+mod watches;
 
 use std::{
     collections::BTreeMap,
@@ -68,6 +69,9 @@ pub struct LoadOptions {
     /// Workers whose calls and queries throw or exceed a limit if they see part of a transaction.
     #[arg(long = "comparison-workers", default_value_t = 0)]
     pub comparison_worker_count: u16,
+    /// Live queries of a few accounts each. The fault `rotate` would retire their tokens.
+    #[arg(long = "watchers", default_value_t = 0)]
+    pub watcher_count: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,

@@ -43,8 +43,15 @@ pub fn run_two_old_copies_scenario(seed: u64) -> Result<Statistics, Violation> {
     run_fault_scenario(seed, FaultSelection::TwoOldCopies)
 }
 
+/// Adds watchers to the workload of [`run_seed`].
+pub fn run_live_query_scenario(seed: u64) -> Result<Statistics, Violation> {
+    run_fault_scenario(seed, FaultSelection::AnyWithWatchers)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum FaultSelection {
     Any,
+    AnyWithWatchers,
     Membership,
     TwoOldCopies,
 }
@@ -57,7 +64,7 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
         options.settings.transaction.hot_conflict_count = rng.random_range(1..=4);
     }
     let (fault_kinds, max_burst_fault_count) = match selection {
-        FaultSelection::Any => (draw_fault_kinds(&mut rng), 3),
+        FaultSelection::Any | FaultSelection::AnyWithWatchers => (draw_fault_kinds(&mut rng), 3),
         FaultSelection::Membership => {
             options.node_count = options.node_count.max(4);
             (MEMBERSHIP_KINDS.to_vec(), 10)
@@ -76,6 +83,9 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     simulation.deploy(rng.random_range(2..=6))?;
     if is_hot_seed(seed) {
         simulation.generator.concentrate_on_hot_fields();
+    }
+    if selection == FaultSelection::AnyWithWatchers {
+        simulation.start_random_watchers();
     }
 
     let mut time = simulation.time();

@@ -19,6 +19,7 @@ mod failures;
 mod founding;
 mod group_commit;
 mod large_commits;
+mod live_queries;
 mod messages;
 mod migrations;
 mod object_size;

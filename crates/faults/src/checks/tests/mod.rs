@@ -5,6 +5,7 @@ mod order;
 mod record;
 mod scenarios;
 mod strict_availability;
+mod watches;
 
 use vatline_client::ErrorCode;
 

@@ -1,0 +1,5 @@
+export type { CallOptions, CallPreparer, ClientOptions, Outcome, PreparedCall, WatchOptions } from "../api.js";
+export { AbortedError, RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, VatlineError } from "../errors.js";
+export { BrowserClient, type BrowserClientOptions } from "./client.js";
+export { getToken } from "./json.js";
+export type { ErrorCode, Ref, WatchedRef } from "../../types/index.js";

@@ -1,0 +1,82 @@
+// Live queries.
+//
+// A request without a digest is answered promptly, so it finds the leader as a query does. One with a digest is held, and goes only
+// to that leader. Each request is sent when the reader asks for a value, so a slow reader skips values.
+
+import { computeRetryDelay, sleepUnlessAborted, waitForCallback } from "./cancellation.js";
+import type { Connection } from "./connection.js";
+import { convertFailedResponse, deliverRequest } from "./delivery.js";
+import { RefusedError, VatlineError } from "./errors.js";
+import { encodeWatch, type Invocation, type Response } from "./protocol.js";
+import type { Router } from "./router.js";
+
+/** A node holds a request for up to 30 s. */
+const HOLD_TIMEOUT_MS = 35_000;
+const CONNECTION_CHECK_INTERVAL_MS = 100;
+
+export class Watches {
+  /** What interrupts each held request. */
+  readonly #interruptions = new Map<Connection, Set<() => void>>();
+
+  constructor(
+    private readonly router: Router,
+    private readonly decodeResult: (encoded: Buffer) => unknown,
+  ) {}
+
+  /** Yields results, each different from the one before. */
+  async *readResults(invocation: Invocation, timeoutMs: number, signal: AbortSignal): AsyncGenerator<unknown> {
+    let digest: Buffer | undefined;
+    for (let failureCount = 0; !signal.aborted; ) {
+      const answer =
+        digest && failureCount === 0
+          ? await this.#waitForChange(invocation, timeoutMs, digest, signal)
+          : await this.#fetchResult(invocation, timeoutMs, signal);
+      if (signal.aborted || this.router.isClosed) return;
+      if (answer instanceof Error) {
+        if (!(digest && answer instanceof VatlineError && answer.isRetryable)) throw answer;
+        const hintMs = answer instanceof RefusedError ? answer.retryDelayMs : undefined;
+        await sleepUnlessAborted(Math.max(hintMs ?? 0, computeRetryDelay(++failureCount)), signal);
+      } else if (answer?.type === "watch_result") {
+        failureCount = 0;
+        if (digest?.equals(answer.digest)) continue;
+        digest = Buffer.from(answer.digest);
+        yield this.decodeResult(answer.result);
+      } else if (answer?.type === "aborted") {
+        throw convertFailedResponse(answer);
+      } else if (answer?.type !== "done") {
+        await sleepUnlessAborted(computeRetryDelay(++failureCount), signal);
+      }
+    }
+  }
+
+  #fetchResult(invocation: Invocation, timeoutMs: number, signal: AbortSignal): Promise<Response | Error | undefined> {
+    const request = { timeline: invocation.target.timeline, body: encodeWatch(invocation, timeoutMs) };
+    return waitForCallback(Infinity, signal, (finish) => deliverRequest(this.router, request, timeoutMs).then(finish, finish));
+  }
+
+  async #waitForChange(invocation: Invocation, timeoutMs: number, digest: Buffer, signal: AbortSignal) {
+    const { leader } = this.router.getRoute(invocation.target.timeline);
+    if (!leader) return undefined;
+    const interruptions = this.#interruptions.get(leader) ?? this.#monitorConnection(leader);
+    let interrupt = () => {};
+    const response = await waitForCallback<Response>(HOLD_TIMEOUT_MS, signal, (finish) => {
+      interruptions.add((interrupt = finish));
+      if (!leader.sendRequest(encodeWatch(invocation, timeoutMs, digest), finish)) finish();
+    });
+    interruptions.delete(interrupt);
+    return response;
+  }
+
+  /** Interrupts the held requests of `connection` when it is no longer ready. One timer checks that for all. */
+  #monitorConnection(connection: Connection): Set<() => void> {
+    const interruptions = new Set<() => void>();
+    const timer = setInterval(() => {
+      if (connection.isReady && interruptions.size > 0) return;
+      clearInterval(timer);
+      this.#interruptions.delete(connection);
+      for (const interrupt of interruptions) interrupt();
+    }, CONNECTION_CHECK_INTERVAL_MS).unref();
+    this.#interruptions.set(connection, interruptions);
+    return interruptions;
+  }
+}
