@@ -14,7 +14,7 @@ page request. Nodes, spools and the archive omit every turn that it does not cov
 | The epoch in each turn | One entry has one leader, so the bytes would be redundant |
 
 **Limits.** Without a leader nobody lists the epochs. A search then waits 5 s, and reads unverified turns, which a salvage needs. A source skips files outside a search's period
-unread, also discarded ones. So if no node has the turns that replaced those, such a search can omit them without reporting a gap.
+unread, also discarded ones. So if no node has the turns that replaced those, such a search can omit them without reporting a gap. [Both were fixed later](bug-unverified-turns.md).
 
 **Large arguments.** Each part of a large turn converted all its arguments to JSON again, also a part that had only changes. They are now converted only for their own line,
 and a node keeps the one line in which a part has ended, for at most 30 s. Readers of different large turns on one node can still evict each other's line.

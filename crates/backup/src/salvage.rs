@@ -14,10 +14,10 @@ use vatline_model::{
     Key, NodeId, Row, TimelineId, Timestamp,
     admin::{
         AdminRequest,
-        record::{PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnFilter},
+        record::{EpochEnds, PageRequest, RecordPage, RecordRequest, RecordedTurn, TurnFilter},
     },
 };
-use vatline_replication::HistoryRun;
+use vatline_replication::{HistoryRun, decode_epoch_ends};
 use vatline_transaction::{
     CommittedTurns, decide_salvaged_attempts, decode_prepared_turns, remove_branches_after_gaps,
 };
@@ -84,7 +84,12 @@ pub(crate) async fn resolve_transactions(
     commit_rows: &mut [Vec<(Key, Row)>],
     describe_run: DescribeRun,
 ) -> SalvageReport {
-    let reader = SurvivorReader::connect(client, salvaged_runs, describe_run, FULL_SCAN_TIMEOUT).await;
+    let epoch_ends = commit_rows
+        .iter()
+        .zip(&manifest.timelines)
+        .map(|(rows, record)| decode_epoch_ends(rows, record.position.turn_count))
+        .collect();
+    let reader = SurvivorReader::connect(client, salvaged_runs, epoch_ends, describe_run, FULL_SCAN_TIMEOUT).await;
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
     let count_turns = |timeline: TimelineId| manifest.timelines[timeline.0 as usize].position.turn_count;
@@ -157,6 +162,8 @@ pub(crate) async fn resolve_transactions(
 /// Reads turns from whichever node has them. Unlike a scan, it needs no leader, and does not wait for lost nodes again.
 struct SurvivorReader<'a> {
     salvaged_runs: &'a SalvagedRuns,
+    /// Those of each timeline in the backup. A surviving node can have turns of another history.
+    epoch_ends: Vec<EpochEnds>,
     describe_run: DescribeRun,
     client: Client,
     /// The nodes that answer, each with its replicas.
@@ -168,6 +175,7 @@ impl<'a> SurvivorReader<'a> {
     async fn connect(
         client: &Client,
         salvaged_runs: &'a SalvagedRuns,
+        epoch_ends: Vec<EpochEnds>,
         describe_run: DescribeRun,
         timeout: Duration,
     ) -> Self {
@@ -176,7 +184,7 @@ impl<'a> SurvivorReader<'a> {
         let request = AdminRequest::Record(RecordRequest::ListTimelines);
         let replies = client.send_admin_requests(members.iter().map(|member| (member.id, request.clone()))).await;
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect();
-        Self { salvaged_runs, describe_run, client, nodes, deadline: Instant::now() + timeout }
+        Self { salvaged_runs, epoch_ends, describe_run, client, nodes, deadline: Instant::now() + timeout }
     }
 
     /// Returns the time of the earliest turn that has a partner in `vats`, and whether all turns could be read.
@@ -212,8 +220,9 @@ impl<'a> SurvivorReader<'a> {
         mut visit: impl FnMut(RecordedTurn),
     ) -> Option<u64> {
         let filter = TurnFilter { since, ..TurnFilter::default() };
+        let epoch_ends = Some(self.epoch_ends[timeline.0 as usize].clone());
         let mut request =
-            PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, ..PageRequest::default() };
+            PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, epoch_ends, ..PageRequest::default() };
         let runs = self.salvaged_runs.get(&timeline).map_or(&[][..], Vec::as_slice);
         let last_stored_index = runs.first().map_or(last_index, |run| run.get_start().turn_count);
         let mut unread_index = None;

@@ -35,7 +35,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// A salvage writes the rows of these key spaces only after [`resolve_transactions`] has changed them.
 const RESOLVED_SPACES: &[KeySpace] = &[KeySpace::Prepared, KeySpace::Acceptor, KeySpace::StreamRecovery];
 /// It also reads these.
-const INSPECTED_SPACES: &[KeySpace] = &[KeySpace::Mirror, KeySpace::Stream, KeySpace::ClassCount];
+const INSPECTED_SPACES: &[KeySpace] = &[KeySpace::TurnEpoch, KeySpace::Mirror, KeySpace::Stream, KeySpace::ClassCount];
 
 pub struct BackupOptions {
     /// Authenticates the manifest.

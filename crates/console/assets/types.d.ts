@@ -75,6 +75,7 @@ export interface Turn {
   object: string;
   method: string;
   error: string | null;
+  is_unverified?: true;
 }
 
 export interface Change extends ObjectName {

@@ -1,7 +1,7 @@
 // The parts that pages share.
 
 /** @import { Content } from "./dom.js" */
-/** @import { List, ObjectName } from "./types.js" */
+/** @import { List, ObjectName, Turn } from "./types.js" */
 import { h } from "./dom.js";
 import { formatNumber } from "./format.js";
 
@@ -109,6 +109,12 @@ export function linkNode(node) {
 /** @param {number} timeline */
 export function linkTimeline(timeline) {
   return h("a", { href: `#/timelines/${timeline}` }, timeline);
+}
+
+/** @param {Turn} turn */
+export function renderOutcome({ error, is_unverified }) {
+  if (is_unverified) return renderBadge("warning", "unverified");
+  return error ? renderBadge("warning", error) : renderBadge("good", "committed");
 }
 
 /** @param {ObjectName} name */

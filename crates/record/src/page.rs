@@ -1,4 +1,7 @@
 //! Builds one page of a timeline's turns from runs that may overlap or have gaps.
+//!
+//! A run can also be from a history that a rollback has discarded. So the page returns or skips a turn only if
+//! [`PageRequest::count_common_turns`] shows that the run's history equals the leader's up to there.
 
 use std::{ops::ControlFlow, sync::Arc};
 
@@ -38,6 +41,8 @@ pub struct PageReader<'a> {
     lacks_deploy: bool,
     /// The page ends before a turn that needs parts, or has only a part.
     has_found_large_turn: bool,
+    /// The history of the node's replica equals the requested one up to this turn.
+    replica_common_count: u64,
     page: RecordPage,
     scanned_bytes: usize,
 }
@@ -61,6 +66,7 @@ impl<'a> PageReader<'a> {
             line_cache: Arc::default(),
             lacks_deploy: false,
             has_found_large_turn: false,
+            replica_common_count: 0,
             page,
             scanned_bytes: 0,
         }
@@ -71,12 +77,17 @@ impl<'a> PageReader<'a> {
         Self { line_cache, ..self }
     }
 
+    /// Declares that the node's replica has the last turn of [`PageRequest::epoch_ends`]. Its runs then need no turn to prove that.
+    pub fn with_verified_replica(self, last_turn: TurnId) -> Self {
+        Self { replica_common_count: last_turn.index, ..self }
+    }
+
     /// `detached_runs` are those of earlier replicas on this node. They and `recent` must have been copied before this call,
     /// so that `store` has whatever left the memory earlier.
     pub fn read_node(&mut self, store: &RecordStore, detached_runs: &[HistoryRun], recent: Option<&RecentHistory>) {
         self.page.replica = recent.map(|recent| recent.progress);
         if let Some(RecentHistory { open_run, .. }) = recent
-            && self.advance_to(open_run.get_start(), open_run.get_start_clock()).is_continue()
+            && self.advance_to_history(open_run, self.replica_common_count).is_continue()
         {
             return self.read_history(open_run);
         }
@@ -85,7 +96,9 @@ impl<'a> PageReader<'a> {
         let runs: Vec<_> =
             recent.iter().flat_map(|recent| recent.sealed_runs.iter().chain([&recent.open_run])).collect();
         for (position, run) in runs.iter().enumerate() {
-            if runs.get(position + 1).is_none_or(|next| next.get_start().turn_count >= self.page.next_index) {
+            if runs.get(position + 1).is_none_or(|next| next.get_start().turn_count >= self.page.next_index)
+                && self.advance_to_history(run, self.replica_common_count).is_continue()
+            {
                 self.read_history(run);
             }
         }
@@ -97,9 +110,8 @@ impl<'a> PageReader<'a> {
     }
 
     pub fn read_history(&mut self, history: &HistoryRun) {
-        let start = history.get_start();
-        if self.advance_to(start, history.get_start_clock()).is_continue()
-            && start.turn_count + history.count_turns() >= self.page.next_index
+        if self.advance_to_history(history, 0).is_continue()
+            && history.get_start().turn_count + history.count_turns() >= self.page.next_index
         {
             let _ = TurnRun::split_history(self.request.timeline, history).try_for_each(|run| self.read_run(&run));
         }
@@ -134,11 +146,22 @@ impl<'a> PageReader<'a> {
         if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     }
 
+    /// Skips the turns up to `last_index` of a history that equals the requested one up to `common_count`.
+    fn skip_turns(&mut self, last_index: u64, common_count: u64) {
+        let last_index = if self.request.epoch_ends.is_some() { last_index.min(common_count) } else { last_index };
+        self.page.next_index = self.page.next_index.max(last_index + 1);
+    }
+
+    fn advance_to_history(&mut self, history: &HistoryRun, known_common_count: u64) -> ControlFlow<()> {
+        let common_count = self.request.count_common_turns(history.iter_entry_ends().next().unwrap_or_default());
+        self.advance_to(history.get_start(), history.get_start_clock(), common_count.max(known_common_count))
+    }
+
     /// Breaks unless the page can continue with a run that begins at `start`.
-    fn advance_to(&mut self, start: ChainPosition, start_clock: Timestamp) -> ControlFlow<()> {
+    fn advance_to(&mut self, start: ChainPosition, start_clock: Timestamp, common_count: u64) -> ControlFlow<()> {
         self.check_limits()?;
         if start_clock < self.get_since() {
-            self.page.next_index = self.page.next_index.max(start.turn_count + 1);
+            self.skip_turns(start.turn_count, common_count);
         }
         let RecordPage { next_index, resumes_after, .. } = &mut self.page;
         if start.turn_count < *next_index {
@@ -151,20 +174,20 @@ impl<'a> PageReader<'a> {
     }
 
     fn read_store(&mut self, store: &RecordStore) -> ControlFlow<()> {
-        let extents = store.list_extents(self.request.timeline, self.page.next_index, self.get_since());
-        if let Some((_, extent)) = extents.iter().rfind(|(_, extent)| extent.start_clock < self.get_since()) {
-            self.page.next_index = self.page.next_index.max(extent.first_index);
+        let (request, extents) = (self.request, store.list_extents(self.request));
+        for (_, extent) in extents.iter().filter(|(_, extent)| extent.start_clock < request.filter.get_since()) {
+            self.skip_turns(extent.first_index - 1, request.count_common_turns(extent.get_last_turn()));
         }
         for (segment, extent) in extents {
-            if extent.last_index < self.page.next_index {
-                continue;
-            }
             self.check_limits()?;
             if extent.first_index <= self.page.next_index
-                && !self.request.filter.overlaps_period(extent.earliest, extent.latest)
+                && !request.filter.overlaps_period(extent.earliest, extent.latest)
             {
-                self.page.next_index = extent.last_index + 1;
-            } else if let Some(run) = store.read_run(segment, &extent) {
+                self.skip_turns(extent.last_index, request.count_common_turns(extent.get_last_turn()));
+            }
+            if extent.last_index >= self.page.next_index
+                && let Some(run) = store.read_run(segment, &extent)
+            {
                 self.read_run(&run)?;
                 // The whole block was decompressed.
                 self.scanned_bytes += crate::run::RUN_BYTES;
@@ -174,9 +197,10 @@ impl<'a> PageReader<'a> {
     }
 
     fn read_run(&mut self, run: &TurnRun) -> ControlFlow<()> {
-        self.advance_to(run.get_start(), run.start_clock)?;
+        let first_turn = run.iter_turns().next().map(|turn| turn.get_id()).unwrap_or_default();
+        self.advance_to(run.get_start(), run.start_clock, self.request.count_common_turns(first_turn))?;
         let (first_index, request) = (self.page.next_index, self.request);
-        let is_committed = |turn: &IndexedTurn| request.allows_turn(TurnId { index: turn.index, epoch: turn.epoch });
+        let is_committed = |turn: &IndexedTurn| request.allows_turn(turn.get_id());
         for turn in run.iter_turns().filter(|turn| turn.index >= first_index).take_while(is_committed) {
             self.check_limits()?;
             if self.is_selected(&turn) {

@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 use vatline_model::{
     ClassId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId, TurnView,
-    admin::{record::TurnPosition, replication::ChainPosition},
+    admin::{
+        record::{TurnId, TurnPosition},
+        replication::ChainPosition,
+    },
     append_encoded,
 };
 use vatline_replication::HistoryRun;
@@ -42,6 +45,10 @@ pub(crate) struct IndexedTurn<'a> {
 }
 
 impl<'a> IndexedTurn<'a> {
+    pub fn get_id(&self) -> TurnId {
+        TurnId { index: self.index, epoch: self.epoch }
+    }
+
     /// Returns `None` unless this is the turn of the root.
     pub fn get_call(&self) -> Option<RecordedCall<'a>> {
         (self.view.root == self.timeline).then(|| self.view.decode_details().0.call)?

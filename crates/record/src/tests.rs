@@ -7,7 +7,7 @@ use vatline_model::{
     Caller, ClassId, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId,
     TurnEffect, TurnOrigin, TurnRecord,
     admin::{
-        record::{PageRequest, TurnFilter, TurnPosition},
+        record::{EpochEnds, PageRequest, TurnFilter, TurnId, TurnPosition},
         replication::ChainPosition,
     },
 };
@@ -34,6 +34,10 @@ fn append_turns(writer: &mut RecordWriter, indexes: RangeInclusive<u64>) {
 
 /// The hybrid clock is `clock_lead_ms` ahead of the time. Without that, the turns have the format of release 0.2.0.
 fn append_turns_with_clock(writer: &mut RecordWriter, indexes: RangeInclusive<u64>, clock_lead_ms: Option<u64>) {
+    writer.append_history([(TIMELINE, create_run(indexes, clock_lead_ms, None))].into_iter()).unwrap();
+}
+
+fn create_run(indexes: RangeInclusive<u64>, clock_lead_ms: Option<u64>, epoch: Option<u64>) -> HistoryRun {
     let get_clock = |index: u64| Timestamp((index + clock_lead_ms.unwrap_or(0)) * 1_000_000);
     let create_turn = |index: u64| {
         let key = format!("key-{index}");
@@ -58,8 +62,7 @@ fn append_turns_with_clock(writer: &mut RecordWriter, indexes: RangeInclusive<u6
     };
     let earlier_count = indexes.start() - 1;
     let start = ChainPosition { entry_index: earlier_count, turn_count: earlier_count, digest: 0 };
-    let run = HistoryRun::from_turns(start, get_clock(earlier_count), indexes.map(create_turn));
-    writer.append_history([(TIMELINE, run)].into_iter()).unwrap();
+    HistoryRun::from_turns(start, get_clock(earlier_count), epoch, indexes.map(create_turn))
 }
 
 /// Returns the indexes of one page, and the index that follows a gap at its end.
@@ -103,6 +106,36 @@ fn a_period_selects_by_time_when_the_hybrid_clock_is_ahead() {
     let [since, until] = [3_500_000, 5_000_000].map(|time| Some(Timestamp(time)));
     assert_eq!(read_page(&writer, 1, TurnFilter { since, until, ..TurnFilter::default() }).0, [3, 4, 5]);
     assert_eq!(writer.get_store().get_report().start_time_ms, Some(1));
+}
+
+#[test]
+fn a_period_skips_no_turn_because_of_a_discarded_one() {
+    // With the smaller bound, each run fills a segment, so its index is read from a file.
+    for max_bytes in [MAX_BYTES, 12 << 10] {
+        let directory = TempDir::new().unwrap();
+        let mut writer = RecordWriter::open(directory.path().into(), max_bytes).unwrap();
+        let runs = [create_run(1..=30, None, Some(1)), create_run(31..=60, None, Some(2))];
+        runs.iter().for_each(|run| writer.append_history([(TIMELINE, run.clone())].into_iter()).unwrap());
+        let periods = [(Some(Timestamp(u64::MAX)), None), (None, Some(Timestamp(0)))];
+        // The second epoch of the leader is that of the runs, or has replaced them from turn 21 on.
+        for (ends, expected_index) in [([(30, 1), (70, 2)], 61), ([(20, 1), (70, 3)], 21)] {
+            for ((since, until), detached_runs) in
+                periods.into_iter().flat_map(|period| [(period, &[][..]), (period, &runs)])
+            {
+                let request = PageRequest {
+                    timeline: TIMELINE,
+                    from_index: 1,
+                    filter: TurnFilter { since, until, ..TurnFilter::default() },
+                    epoch_ends: Some(EpochEnds(ends.map(|(index, epoch)| TurnId { index, epoch }).into())),
+                    ..PageRequest::default()
+                };
+                let class_names = ClassNames::default();
+                let mut reader = PageReader::new(&request, None, &class_names);
+                reader.read_node(&writer.get_store(), detached_runs, None);
+                assert_eq!(reader.into_page().unwrap().next_index, expected_index, "{request:?}");
+            }
+        }
+    }
 }
 
 #[test]
@@ -225,7 +258,8 @@ fn an_unchanged_count_is_no_change() {
         let (timestamp, method) = Default::default();
         let turn = TurnRecord { timestamp, root: TIMELINE, object, method, error: None, details: details[..].into() };
         let start = ChainPosition { entry_index: 0, turn_count: 0, digest: 0 };
-        let (run, class_names) = (HistoryRun::from_turns(start, timestamp, [turn].into_iter()), ClassNames::default());
+        let (run, class_names) =
+            (HistoryRun::from_turns(start, timestamp, None, [turn].into_iter()), ClassNames::default());
         let turn = describe_history(TIMELINE, &run, 1..=1, &class_names).next().unwrap();
         assert_eq!(turn.changes.len(), expected_change_count);
     }
@@ -246,7 +280,7 @@ fn a_committed_turn_without_details_is_in_the_history_of_every_object() {
     let (request, class_names) =
         (PageRequest { timeline: TIMELINE, limit: 20, filter, ..PageRequest::default() }, ClassNames::default());
     let mut reader = PageReader::new(&request, None, &class_names);
-    reader.read_history(&HistoryRun::from_turns(ChainPosition::default(), Timestamp(0), turns.into_iter()));
+    reader.read_history(&HistoryRun::from_turns(ChainPosition::default(), Timestamp(0), None, turns.into_iter()));
     let turns = reader.into_page().unwrap().turns;
     assert_eq!(Vec::from_iter(turns.iter().map(|turn| (turn.index, turn.is_truncated))), [(2, true)]);
 }
@@ -257,7 +291,7 @@ fn the_parts_of_a_turn_convert_its_arguments_once() {
     let mut writer = open_writer(&directory);
     append_turns(&mut writer, 1..=2);
     let (store, class_names, cache) = (writer.get_store(), ClassNames::default(), LineCache::default());
-    let (segment, extent) = store.list_extents(TIMELINE, 1, Timestamp(0)).remove(0);
+    let (segment, extent) = store.list_extents(&PageRequest { timeline: TIMELINE, ..PageRequest::default() }).remove(0);
     let run = store.read_run(segment, &extent).unwrap();
     let builders = Vec::from_iter(run.iter_turns().map(|turn| description::describe_turn(&turn, &class_names)));
     let next = builders[0].build_part(Default::default(), 4, &cache).next.unwrap();

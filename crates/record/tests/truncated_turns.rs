@@ -26,7 +26,7 @@ fn truncated_turn_is_marked_in_the_history_of_each_object_that_it_changed() {
         error: None,
         details: postcard::to_extend(&effects, encode_turn_time(1).to_vec()).unwrap()[..].into(),
     };
-    let run = HistoryRun::from_turns(ChainPosition::default(), Timestamp(0), [turn].into_iter());
+    let run = HistoryRun::from_turns(ChainPosition::default(), Timestamp(0), None, [turn].into_iter());
     let class_names = ClassNames::from_iter([(ClassId(9), "Period".into())]);
     for (object, expected) in objects.into_iter().zip([&[true][..], &[true], &[]]) {
         let filter = TurnFilter { object: Some(object), ..TurnFilter::default() };

@@ -4,8 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use vatline_model::{
-    Timestamp, TurnRecord,
-    admin::{record::ReplicaProgress, replication::ChainPosition},
+    Timestamp, TurnRecord, TurnView,
+    admin::{
+        record::{ReplicaProgress, TurnId},
+        replication::ChainPosition,
+    },
 };
 
 use crate::{
@@ -49,7 +52,12 @@ pub fn compute_turn_digest(entry_digest: u128, turn_index: u64) -> String {
 impl HistoryRun {
     /// Returns a run with one entry for each of `turns`, for the tests of its readers.
     #[doc(hidden)]
-    pub fn from_turns(start: ChainPosition, clock: Timestamp, turns: impl Iterator<Item = TurnRecord>) -> Self {
+    pub fn from_turns(
+        start: ChainPosition,
+        clock: Timestamp,
+        epoch: Option<u64>,
+        turns: impl Iterator<Item = TurnRecord>,
+    ) -> Self {
         let membership =
             Membership { version: 0, term: 0, members: Default::default(), target: Default::default(), generation: 0 };
         let ChainPosition { entry_index: index, turn_count, digest } = start;
@@ -58,7 +66,7 @@ impl HistoryRun {
         for turn in turns {
             let (mut batch, mut data) = (WriteBatch::default(), Vec::new());
             batch.clock = turn.timestamp;
-            batch.push_turn(&turn, None);
+            batch.push_turn(&turn, epoch);
             batch.encode_and_clear(&mut data);
             run.put_entry(run.last_index() + 1, 1, &data);
         }
@@ -72,6 +80,12 @@ impl HistoryRun {
     /// `encoded` must have passed a checksum.
     pub fn decode(encoded: &[u8]) -> Result<Self, StartError> {
         decode_metadata(encoded).map(Self)
+    }
+
+    /// Iterates over the id of the last turn of each entry that has turns.
+    pub fn iter_entry_ends(&self) -> impl Iterator<Item = TurnId> {
+        self.turn_batches()
+            .map(|batch| TurnId { index: batch.end.turn_count, epoch: TurnView::decode_epoch(batch.turns) })
     }
 
     /// Returns the position before the first entry.

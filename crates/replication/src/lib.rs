@@ -49,3 +49,4 @@ pub use message::Message;
 pub use replica::ReplicaStatus;
 pub use replicator::{BackupReply, Replicator, StartError};
 pub use restore::RestoredReplicas;
+pub use turn_epochs::decode_epoch_ends;

@@ -23,6 +23,22 @@ fn encode_key(index: u64) -> Key {
     Key::new(KeySpace::TurnEpoch).with_suffix(&index.to_be_bytes())
 }
 
+fn decode_epoch_start((key, row): &(Key, Row)) -> TurnId {
+    let fields = key[1..].try_into().ok().zip(row.get_value().and_then(|value| value.try_into().ok()));
+    let (index, epoch) = fields.expect("an index and an epoch have 8 bytes");
+    TurnId { index: u64::from_be_bytes(index), epoch: u64::from_le_bytes(epoch) }
+}
+
+/// Returns the epochs of a replica with `turn_count` turns. `rows` are in the order of their keys, and can be of any key space.
+pub fn decode_epoch_ends(rows: &[(Key, Row)], turn_count: u64) -> EpochEnds {
+    let (mut ends, mut epoch) = (Vec::new(), 0);
+    for start in rows.iter().filter(|(key, _)| key.is_in(KeySpace::TurnEpoch)).map(decode_epoch_start) {
+        ends.push(TurnId { index: start.index - 1, epoch: mem::replace(&mut epoch, start.epoch) });
+    }
+    ends.push(TurnId { index: turn_count, epoch });
+    EpochEnds(ends)
+}
+
 impl Leader {
     /// Is called for each turn. For the first one, it returns the row to write in the same entry.
     #[inline]
@@ -58,10 +74,6 @@ impl Leader {
     fn read_epoch_start(&mut self, context: &Context, index: u64) -> TurnId {
         let range = KeyRange { start: Key::new(KeySpace::TurnEpoch), end: encode_key(index).with_suffix(&[0]) };
         let page = self.rows.scan_page(&*context.store, &Scan { range, limit: 1, is_reverse: true }, usize::MAX);
-        let decode_row = |(key, row): &(Key, Row)| {
-            let (index, epoch) = (key[1..].try_into().ok()?, row.get_value()?.try_into().ok()?);
-            Some(TurnId { index: u64::from_be_bytes(index), epoch: u64::from_le_bytes(epoch) })
-        };
-        page.rows.first().map(|row| decode_row(row).expect("an index and an epoch have 8 bytes")).unwrap_or_default()
+        page.rows.first().map(decode_epoch_start).unwrap_or_default()
     }
 }

@@ -12,7 +12,10 @@ use serde::Serialize;
 use vatline_backup::archive::{ArchiveLookup, Archiver};
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, Now, TimelineId, Timestamp,
-    admin::record::{CallSearch, PageRequest, RecordPage, RecordReport, RecordRequest, TurnPosition},
+    admin::record::{
+        CallSearch, PageRequest, PositionCheck, RecordPage, RecordReport, RecordRequest, TurnId, TurnPosition,
+        Verification,
+    },
     client::{Response, ResponseBody},
 };
 use vatline_node::{HistoryRun, Node, Replicator};
@@ -130,9 +133,11 @@ impl RecordService {
                 let detached_runs =
                     replicator.iter_detached_runs().filter(|(timeline, _)| *timeline == request.timeline);
                 let detached_runs: Vec<_> = detached_runs.map(|(_, run)| run).collect();
+                let verified_turn = find_verified_turn(node, &request).unwrap_or_default();
                 let read_page = move || {
-                    let mut reader =
-                        PageReader::new(&request, calls.as_deref(), &class_names).with_line_cache(line_cache);
+                    let mut reader = PageReader::new(&request, calls.as_deref(), &class_names)
+                        .with_line_cache(line_cache)
+                        .with_verified_replica(verified_turn);
                     reader.read_node(&store, &detached_runs, recent.as_ref());
                     if let Some(archiver) =
                         archiver.as_ref().filter(|_| request.includes_archive && reader.lacks_first_turn())
@@ -190,6 +195,14 @@ impl RecordService {
             }
         }
     }
+}
+
+/// Returns the last turn of the epochs of `request`, if `node` leads the timeline and has that turn.
+fn find_verified_turn(node: &mut Node, request: &PageRequest) -> Option<TurnId> {
+    let last_turn = request.epoch_ends.as_ref()?.get_last_turn();
+    let check =
+        PositionCheck { timeline: request.timeline, verified_turn: last_turn, last_turn, index: last_turn.index };
+    (node.verify_position(check) == Verification::Valid(last_turn)).then_some(last_turn)
 }
 
 fn build_reply(result: anyhow::Result<impl Serialize>) -> ResponseBody {

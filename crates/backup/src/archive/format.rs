@@ -4,15 +4,16 @@
 //! block      = length:u32le blake3:32 payload       the hash covers the payload, which is LZ4 after its size as a u32le
 //! object     = "VLARCH01" block*                    each block is a `HistoryRun`, and none leaves a gap
 //! spool file = "VLSPOOL1" block block*              the first block is a `Vec<BlockRecord>` in postcard
-//! name       = <timeline>/<last entry>-<first entry>-<last turn>[-<earliest>-<latest>]
+//! name       = <timeline>/<last entry>-<first entry>-<last turn>[-<earliest>-<latest>[-<first turn>-<epoch>]]
 //! ```
 //!
-//! The numbers after the timeline have 20 decimal digits. Release 0.1.0 did not name the timestamps of the turns.
+//! The numbers after the timeline have 20 decimal digits. Release 0.1.0 did not name the timestamps of the turns, and
+//! releases up to 0.3.0 not the first turn and the epoch of the last one.
 
 use anyhow::{Context, Result, ensure};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use vatline_model::{TimelineId, Timestamp};
+use vatline_model::{TimelineId, Timestamp, admin::record::TurnId};
 use vatline_replication::HistoryRun;
 
 pub const OBJECT_MAGIC: &[u8; 8] = b"VLARCH01";
@@ -43,12 +44,18 @@ pub struct ObjectName {
     /// The bounds of the timestamps of the turns.
     pub earliest: Timestamp,
     pub latest: Timestamp,
+    /// The index of the first turn, and the epoch of the last one.
+    pub turn_bounds: Option<(u64, u64)>,
 }
 
 impl ObjectName {
     /// Returns the name of an object whose turns can have any timestamp.
     pub fn from_extent(extent: Extent) -> Self {
-        Self { extent, earliest: Timestamp(0), latest: Timestamp(u64::MAX) }
+        Self { extent, earliest: Timestamp(0), latest: Timestamp(u64::MAX), turn_bounds: None }
+    }
+
+    pub fn get_last_turn(self) -> TurnId {
+        TurnId { index: self.extent.last_turn_index, epoch: self.turn_bounds.map_or(0, |(_, epoch)| epoch) }
     }
 
     /// Names sort by their last entry, so that a listing can start at the objects that reach a given entry.
@@ -58,6 +65,9 @@ impl ObjectName {
         if self != Self::from_extent(self.extent) {
             path += &format!("-{:020}-{:020}", self.earliest.0, self.latest.0);
         }
+        if let Some((first_turn_index, epoch)) = self.turn_bounds {
+            path += &format!("-{first_turn_index:020}-{epoch:020}");
+        }
         path.into()
     }
 
@@ -65,11 +75,13 @@ impl ObjectName {
         let numbers: Vec<u64> = path.filename()?.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
         let (&[last_entry_index, first_entry_index, last_turn_index], period) = numbers.split_first_chunk()?;
         let extent = Extent { first_entry_index, last_entry_index, last_turn_index };
-        match *period {
-            [] => Some(Self::from_extent(extent)),
-            [earliest, latest] => Some(Self { extent, earliest: Timestamp(earliest), latest: Timestamp(latest) }),
-            _ => None,
-        }
+        let (earliest, latest, turn_bounds) = match *period {
+            [] => return Some(Self::from_extent(extent)),
+            [earliest, latest] => (earliest, latest, None),
+            [earliest, latest, first_turn_index, epoch] => (earliest, latest, Some((first_turn_index, epoch))),
+            _ => return None,
+        };
+        Some(Self { extent, earliest: Timestamp(earliest), latest: Timestamp(latest), turn_bounds })
     }
 }
 

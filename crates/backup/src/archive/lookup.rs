@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use object_store::ObjectStore;
 use tokio::runtime::Runtime;
 use vatline_model::{
-    TimelineId, TurnView,
+    TimelineId,
     admin::record::{PageRequest, TurnId},
 };
 use vatline_replication::HistoryRun;
@@ -53,8 +53,9 @@ impl Archiver {
 /// Returns true if `request` does not allow the first turn of `run` at or after `turn_index`.
 fn is_discarded(run: &HistoryRun, request: &PageRequest, turn_index: u64) -> bool {
     let index = turn_index.max(run.get_start().turn_count + 1);
-    let batch = run.turn_batches().find(|batch| batch.end.turn_count >= index);
-    batch.is_some_and(|batch| !request.allows_turn(TurnId { index, epoch: TurnView::decode_epoch(batch.turns) }))
+    run.iter_entry_ends()
+        .find(|end| end.index >= index)
+        .is_some_and(|end| !request.allows_turn(TurnId { index, ..end }))
 }
 
 pub struct ArchivedRuns {
@@ -112,10 +113,17 @@ impl ArchiveLookup {
     fn find_listed_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
         let (mut from_index, mut last_entry_index) = (request.from_index, 0);
         for position in 0..self.names.len() {
-            let name @ ObjectName { extent, earliest, latest } = self.names[position];
+            let name @ ObjectName { extent, earliest, latest, turn_bounds } = self.names[position];
             if extent.last_turn_index >= from_index {
-                // Only the object itself tells whether missing entries before it had turns.
-                if request.filter.overlaps_period(earliest, latest) || extent.first_entry_index > last_entry_index + 1 {
+                // Without `turn_bounds`, only the object itself tells whether missing entries before it had turns.
+                let may_follow_gap = turn_bounds
+                    .map_or(extent.first_entry_index > last_entry_index + 1, |(first_index, _)| {
+                        first_index > from_index
+                    });
+                if request.filter.overlaps_period(earliest, latest)
+                    || may_follow_gap
+                    || !request.allows_turn(name.get_last_turn())
+                {
                     let mut runs = self.read_runs(name)?;
                     let has_turn = |run: &HistoryRun| {
                         run.count_turns() > 0 && run.get_start().turn_count + run.count_turns() >= from_index

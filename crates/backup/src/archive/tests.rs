@@ -18,7 +18,7 @@ fn encode_run(start: ChainPosition, methods: &[&str]) -> Vec<u8> {
         let (object, method) = (ObjectId([0; 12]), Key::from(method.as_bytes()));
         TurnRecord { timestamp: Timestamp(1), root: TIMELINE, object, method, error: None, details: Default::default() }
     };
-    HistoryRun::from_turns(start, Timestamp(0), methods.iter().map(create_turn)).encode().into()
+    HistoryRun::from_turns(start, Timestamp(0), None, methods.iter().map(create_turn)).encode().into()
 }
 
 fn compute_position(methods: &[&str]) -> ChainPosition {

@@ -190,11 +190,15 @@ async fn upload_timeline(
         if let Some(finished) = pending.take_if(is_finished) {
             put_object(finished).await?;
         }
-        let name = ObjectName { extent: next, earliest: Timestamp(u64::MAX), latest: Timestamp(0) };
-        let (ObjectName { extent, earliest, latest }, object) =
+        let name = ObjectName { extent: next, earliest: Timestamp(u64::MAX), latest: Timestamp(0), turn_bounds: None };
+        let (ObjectName { extent, earliest, latest, turn_bounds }, object) =
             pending.get_or_insert_with(|| (name, OBJECT_MAGIC.to_vec()));
         for turn in run.turn_batches().flat_map(|batch| TurnView::decode_all(batch.turns)) {
             (*earliest, *latest) = (turn.get_time().min(*earliest), turn.get_time().max(*latest));
+        }
+        let (_, epoch) = turn_bounds.get_or_insert((run.get_start().turn_count + 1, 0));
+        if let Some(turn) = run.iter_entry_ends().last().filter(|turn| turn.index >= extent.last_turn_index) {
+            *epoch = turn.epoch;
         }
         extent.last_entry_index = extent.last_entry_index.max(next.last_entry_index);
         extent.last_turn_index = extent.last_turn_index.max(next.last_turn_index);

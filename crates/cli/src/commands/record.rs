@@ -63,7 +63,11 @@ pub async fn run(Arguments { target, id, since, until, cluster }: Arguments) -> 
         print_line(if printer.count == 0 { "[]" } else { "]" })?;
     }
     result?;
-    ensure!(printer.incomplete_count == 0, "{} of the transactions lack a timeline's turn", printer.incomplete_count);
+    ensure!(
+        printer.incomplete_count == 0,
+        "{} of the transactions lack a timeline's turn, or have one that no leader has verified",
+        printer.incomplete_count
+    );
     Ok(())
 }
 
@@ -128,7 +132,8 @@ impl Printer<'_> {
                 print_line(format_transaction(&transaction))?;
             }
             self.count += 1;
-            self.incomplete_count += usize::from(!transaction.missing_timelines.is_empty());
+            self.incomplete_count +=
+                usize::from(transaction.is_unverified || !transaction.missing_timelines.is_empty());
         }
         Ok(())
     }
@@ -142,7 +147,11 @@ fn format_transaction(transaction: &RecordedTurn) -> String {
         Some(TurnKind::ReplaceReference) => "(replacement of the reference)",
         _ => method,
     };
-    let outcome = transaction.error.map_or("committed".into(), |code| format!("aborted: {code}"));
+    let outcome = match transaction.error {
+        _ if transaction.is_unverified => "unverified".into(),
+        Some(code) => format!("aborted: {code}"),
+        None => "committed".into(),
+    };
     let mut lines = vec![format!("{time}  {root}/{object}  {operation}  {outcome}")];
     let facts = [
         ("id", transaction.id.clone()),

@@ -40,7 +40,7 @@ pub struct TurnsArguments {
     /// Read only this node [default: any node that has the turns].
     #[arg(long, value_name = "ID")]
     node: Option<u32>,
-    /// Read and verify only this archive, without a cluster: a node's archive.location, followed by /CLUSTER_ID.
+    /// Read only this archive, without a cluster: a node's archive.location, followed by /CLUSTER_ID. Its turns have `is_unverified`.
     #[arg(long, value_name = "LOCATION", conflicts_with_all = ["is_following", "node"])]
     archive: Option<vatline_backup::Location>,
     #[command(flatten)]
@@ -57,17 +57,25 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
     let TurnsArguments { timeline, from_index, is_following, node, archive, cluster } = arguments;
     if let Some(location) = archive {
+        eprintln!("note: these turns are unverified: only the cluster knows whether a rollback has discarded them");
         return print_archive(&location, TimelineId(timeline), from_index.map(|index| index.max(1))).await;
     }
     let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
     let timeline = TimelineId(timeline);
+    let request = PageRequest { timeline, limit: PAGE_TURN_COUNT, ..PageRequest::default() };
     let mut reader =
-        PageReader { client, timeline, fixed_node: node.map(NodeId), node: None, end_leader: None, is_following };
+        PageReader { client, request, fixed_node: node.map(NodeId), node: None, end_leader: None, is_following };
     let (mut last_index, mut is_failing, mut outage) = (is_following.then_some(u64::MAX), false, None);
     if !is_following && node.is_none() {
         match reader.client.find_timeline_end(timeline).await {
             Ok(end) => (reader.end_leader, last_index) = (Some(end.leader), Some(end.last_index)),
             Err(error) => outage = Some(error),
+        }
+    }
+    if !is_following && outage.is_none() {
+        match reader.client.update_epoch_ends(&mut reader.request, reader.end_leader).await {
+            Err(error) if node.is_some() => eprintln!("note: these turns are unverified: {error}"),
+            result => result.map_err(explain_error)?,
         }
     }
     let mut next_index = match from_index {
@@ -98,13 +106,21 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
             // The oldest turns have expired since the search for them.
             Some(end) if !has_start && !is_following => next_index = end.turn_count + 1,
             // The command reads the archive itself, in order to verify its digests.
-            Some(end) if print_dropped_turns(&reader.client, timeline, next_index, end).await? => {
+            Some(end) if print_dropped_turns(&reader.client, &reader.request, end).await? => {
                 next_index = end.turn_count + 1
             }
             Some(end) => bail!(
                 "turn index={next_index} of timeline={timeline} is no longer retained: continue with --from {}",
                 end.turn_count + 1
             ),
+            None if let Some(node) = node
+                && page.replica.is_some_and(|replica| replica.turn_count >= next_index)
+                && !reader.request.is_beyond_epochs(next_index) =>
+            {
+                bail!(
+                    "node={node} has another turn index={next_index} of timeline={timeline} than the leader, as after a rollback"
+                )
+            }
             None if is_following => tokio::time::sleep(POLL_INTERVAL).await,
             // The next read goes to the leader.
             None if may_read_follower => {}
@@ -117,7 +133,8 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
 
 struct PageReader {
     client: Client,
-    timeline: TimelineId,
+    /// The last request. Its epochs are `None` only if no leader has answered.
+    request: PageRequest,
     fixed_node: Option<NodeId>,
     /// The node that answered last.
     node: Option<NodeId>,
@@ -145,11 +162,14 @@ impl PageReader {
 
     /// Without `needs_turns`, the page only tells how far the record continues.
     async fn read_page(&mut self, from_index: u64, needs_turns: bool) -> Result<RecordPage, Error> {
-        let timeline = self.timeline;
-        let filter = TurnFilter { until: (!needs_turns).then_some(Timestamp(0)), ..TurnFilter::default() };
-        let request = PageRequest { timeline, from_index, limit: PAGE_TURN_COUNT, filter, ..PageRequest::default() };
+        self.request.from_index = from_index;
+        self.request.filter = TurnFilter { until: (!needs_turns).then_some(Timestamp(0)), ..TurnFilter::default() };
+        if self.request.epoch_ends.is_some() || (self.is_following && needs_turns) {
+            self.client.update_epoch_ends(&mut self.request, self.end_leader).await?;
+        }
+        let request @ &PageRequest { timeline, .. } = &self.request;
         if let Some(node) = self.fixed_node {
-            let page = self.client.read_node_page(node, RecordRequest::Read, &request).await?;
+            let page = self.client.read_node_page(node, RecordRequest::Read, request).await?;
             let message = format!("node={node} has no replica of timeline={timeline}");
             let is_known = page.replica.is_some() || page.resumes_after.is_some() || page.next_index > from_index;
             return if is_known {
@@ -166,13 +186,7 @@ impl PageReader {
                 Err(error) => (self.client.list_replica_nodes(timeline).await?[0], Some(error)),
             },
         };
-        let has_leader = self.end_leader.is_some() || (self.is_following && leader_error.is_none());
-        let epoch_ends = if has_leader {
-            Some(self.client.find_epoch_ends(timeline, from_index, self.end_leader).await?)
-        } else {
-            None
-        };
-        let found = self.client.read_record_page(node, &PageRequest { epoch_ends, ..request }).await?;
+        let found = self.client.read_record_page(node, request).await?;
         let is_at_end = found.page.next_index <= from_index && found.page.resumes_after.is_none();
         // A replica without new turns may be cut off, so the leader is looked up again.
         self.node = (!found.page.turns.is_empty()).then_some(found.node);

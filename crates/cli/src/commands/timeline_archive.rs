@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use vatline_backup::{Location, archive::TurnReader};
 use vatline_client::Client;
 use vatline_model::{
@@ -14,6 +14,7 @@ use vatline_model::{
         AdminRequest,
         backup::ArchiveReport,
         directory::{DeployDescription, DirectoryRequest},
+        record::{PageRequest, RecordedTurn},
         replication::ChainPosition,
         server::ServerRequest,
     },
@@ -30,20 +31,30 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
 const UPLOAD_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The printer fails at the first turn that `request` does not allow.
 fn create_printer(
-    timeline: TimelineId,
+    request: &PageRequest,
     class_names: &ClassNames,
 ) -> impl FnMut(&HistoryRun, RangeInclusive<u64>) -> anyhow::Result<()> {
     move |run, indexes| {
-        describe_history(timeline, run, indexes, class_names)
-            .try_for_each(|turn| print_line(serde_json::to_string(&turn)?))
+        let (timeline, is_unverified) = (request.timeline, request.epoch_ends.is_none());
+        let common_count = run.iter_entry_ends().map(|turn| request.count_common_turns(turn)).max();
+        describe_history(timeline, run, indexes, class_names).try_for_each(|turn| {
+            let index = turn.index;
+            ensure!(
+                Some(index) <= common_count,
+                "the archive has a turn index={index} of timeline={timeline} that a rollback has discarded"
+            );
+            print_line(serde_json::to_string(&RecordedTurn { is_unverified, ..turn })?)
+        })
     }
 }
 
 /// Prints what the archive has, without a cluster.
 pub async fn print_archive(location: &Location, timeline: TimelineId, from_index: Option<u64>) -> anyhow::Result<()> {
     let mut reader = TurnReader::new(location, timeline, from_index)?;
-    if let Some(index) = reader.read_turns(None, create_printer(timeline, &ClassNames::default())).await? {
+    let request = PageRequest { timeline, ..PageRequest::default() };
+    if let Some(index) = reader.read_turns(None, create_printer(&request, &ClassNames::default())).await? {
         bail!("{location} has a gap before turn index={index}; continue with --from {index}");
     }
     reader.position().map(drop).with_context(|| {
@@ -51,12 +62,11 @@ pub async fn print_archive(location: &Location, timeline: TimelineId, from_index
     })
 }
 
-/// Prints the turns from `from_index` up to `end`, where the nodes' record starts. Returns false if the
+/// Prints the turns of `request` up to `end`, where the nodes' record starts. Returns false if the
 /// cluster has no archive.
 pub async fn print_dropped_turns(
     client: &Client,
-    timeline: TimelineId,
-    from_index: u64,
+    request @ &PageRequest { timeline, from_index, .. }: &PageRequest,
     end: ChainPosition,
 ) -> anyhow::Result<bool> {
     let Some(location) = find_archive(client).await? else { return Ok(false) };
@@ -67,7 +77,7 @@ pub async fn print_dropped_turns(
     let (mut deadline, mut request_time) = (Instant::now() + UPLOAD_TIMEOUT, Instant::now());
     loop {
         let previous_position = reader.position();
-        let index_after_gap = reader.read_turns(Some(end), create_printer(timeline, &class_names)).await?;
+        let index_after_gap = reader.read_turns(Some(end), create_printer(request, &class_names)).await?;
         if reader.position() == Some(end) {
             return Ok(true);
         } else if reader.position() != previous_position {

@@ -81,7 +81,9 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
 
     cluster.run(&["cluster", "stop"]);
     let read_archive = ["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()];
-    // Only a cluster knows the names of the classes.
+    // Only a cluster knows the names of the classes, and the epochs.
+    let expected =
+        Vec::from_iter(expected.iter().map(|line| format!("{},\"is_unverified\":true}}", &line[..line.len() - 1])));
     assert!(cluster.run(&read_archive).starts_with(&expected.join("\n").replace("\"Account\"", "null")));
     for entry in fs::read_dir(archive_path.join(&timeline)).unwrap() {
         let path = entry.unwrap().path();

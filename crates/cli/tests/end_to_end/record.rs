@@ -402,7 +402,9 @@ fn a_replica_without_a_majority_does_not_end_a_search() {
     assert!(printed.contains("early"), "{printed}");
     cluster.assert_failure(&["record", "--id", "unknown"], "may be incomplete");
     cluster.assert_failure(&["record", &account, "--id", "unknown"], "may be incomplete");
-    assert_eq!(cluster.run_json(&["record", &account, "--id", "early"])[0]["result"], 1);
+    let output = cluster.try_run(&["record", &account, "--id", "early", "--json"]);
+    let call = serde_json::from_slice::<Json>(&output.stdout).unwrap()[0].take();
+    assert!(!output.status.success() && call["result"] == 1 && call["is_unverified"] == true, "{call}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Followers of the record, after nodes have returned to old data.
 
-use std::{fs, process::Command, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
 use serde_json::{Value as Json, json};
 use vatline_client::{Client, ClientConfig};
@@ -11,6 +11,8 @@ use crate::{
     harness::{TestCluster, wait_until},
     record::send_operator_request,
 };
+
+const UNVERIFIED_FIELD: &str = r#""is_unverified":true"#;
 
 /// Returns the first reply that is not `timeline_unavailable`.
 fn read_record(cluster: &TestCluster, request: Json) -> (u16, Json) {
@@ -179,6 +181,7 @@ fn an_archive_that_has_outlived_a_rollback_serves_no_discarded_turn() {
     assert!(cluster.run(&["timeline", "turns", &timeline, "--from", "1"]).contains("discarded"));
     roll_back_cluster(&cluster, 1);
     cluster.run(&["call", &account, "deposit", "2", "--id", "replacement"]);
+    let time = cluster.run_json(&["record", &account, "--id", "replacement"])[0]["time"].take();
     expire_turns();
     follow_to_deposit(&cluster, cursor.clone(), 2);
 
@@ -190,6 +193,48 @@ fn an_archive_that_has_outlived_a_rollback_serves_no_discarded_turn() {
     assert_eq!(status, 410, "{reply}");
     let history = String::from_utf8(cluster.try_run(&["record", &account]).stdout).unwrap();
     assert!(history.contains("balance = 70") && !history.contains("discarded"), "{history}");
+    // The discarded turn is outside this period, and its lost replacement is inside.
+    cluster.assert_failure(&["record", &account, "--since", time.as_str().unwrap()], "may be incomplete");
+    let output = cluster.try_run(&["timeline", "turns", &timeline, "--from", "1"]);
+    assert!(!output.status.success() && !String::from_utf8_lossy(&output.stdout).contains("discarded"), "{output:?}");
+    let archive_path = location.join(cursor["cluster_id"].as_str().unwrap());
+    let turns = cluster.run(&["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()]);
+    assert!(turns.contains("discarded") && turns.lines().all(|line| line.contains(UNVERIFIED_FIELD)), "{turns}");
+}
+
+#[test]
+fn no_turn_of_a_vat_without_a_leader_is_shown_as_committed() {
+    let cluster = TestCluster::start(3);
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    let timeline = cluster.run_json(&["locate", &account])["timeline"].to_string();
+    let read_node = ["timeline", "turns", &timeline, "--node", "1"];
+    copy_directories(&cluster, &[2, 3], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1", "--id", "discarded"]);
+    // After a restart, only a later entry tells a replica that an entry is committed.
+    cluster.run(&["call", &account, "deposit", "1", "--id", "later"]);
+    wait_until(|| {
+        cluster.run(&read_node).lines().any(|line| line.contains("later") && !line.contains(UNVERIFIED_FIELD))
+    });
+    stop_and_copy_directories(&cluster, &[2, 3], "copy", "data");
+    ["2", "3"].iter().for_each(|node| drop(cluster.run(&["cluster", "start", "--node", node])));
+    wait_until(|| cluster.try_run(&["node", "accept-rollback", "--without", "1"]).status.success());
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start", "--node", "1"]);
+    cluster.allow_node_salvage(1, &[]);
+
+    let commands = [&read_node[..], &read_node[..3], &["record", &account], &["record", &account, "--id", "discarded"]];
+    let outputs = thread::scope(|scope| {
+        commands.map(|arguments| scope.spawn(|| cluster.try_run(arguments))).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(outputs.each_ref().map(|output| output.status.success()), [true, false, false, false], "{outputs:?}");
+    let texts = outputs.map(|output| String::from_utf8(output.stdout).unwrap());
+    for text in &texts[..2] {
+        assert!(text.contains("discarded") && text.lines().all(|line| line.contains(UNVERIFIED_FIELD)), "{text}");
+    }
+    for text in &texts[2..] {
+        assert!(text.contains("deposit  unverified") && !text.contains("committed"), "{text}");
+    }
 }
 
 fn replace_disk(cluster: &TestCluster, node: u32) {

@@ -9,11 +9,11 @@ use std::{
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use vatline_model::{
-    NodeId, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState},
-        record::{EpochEnds, LeaderEnd, LeaderEnds, RecordRequest},
+        record::{EpochEnds, LeaderEnd, LeaderEnds, PageRequest, RecordRequest},
     },
 };
 
@@ -97,7 +97,7 @@ impl Client {
 
     /// Returns the epochs of the turns that `timeline` has committed from `from_index` on. It asks `likely_leader` first,
     /// and waits for an election.
-    pub async fn find_epoch_ends(
+    pub(super) async fn find_epoch_ends(
         &self,
         timeline: TimelineId,
         from_index: u64,
@@ -119,6 +119,24 @@ impl Client {
             }
         };
         timeout(NODE_TIMEOUT, ask_leaders).await.unwrap_or_else(|_| Err(describe_missing_leader(timeline)))
+    }
+
+    /// Replaces the epochs of `request` with the current ones. It fails, and leaves them, if a rollback has discarded a turn that
+    /// they cover, since earlier pages may have had it.
+    pub async fn update_epoch_ends(
+        &self,
+        request: &mut PageRequest,
+        likely_leader: Option<NodeId>,
+    ) -> Result<(), Error> {
+        let (timeline, known) = (request.timeline, request.epoch_ends.as_ref().and_then(|ends| ends.0.last().copied()));
+        let from_index = known.map_or(request.from_index, |known| known.index.min(request.from_index));
+        let ends = self.find_epoch_ends(timeline, from_index, likely_leader).await?;
+        if known.is_some_and(|known| ends.count_common_turns(known) < known.index) {
+            let message = format!("timeline={timeline} has returned to older data during the read; start again");
+            return Err(Error::Refused(Failure::new(ErrorCode::InvalidRequest, message)));
+        }
+        request.epoch_ends = Some(ends);
+        Ok(())
     }
 
     pub(super) async fn list_epoch_ends(

@@ -16,6 +16,17 @@ impl Client {
         source: fn(PageRequest) -> RecordRequest,
         request: &PageRequest,
     ) -> Result<RecordPage, Error> {
+        let mut page = self.read_page_parts(node, source, request).await?;
+        page.turns.iter_mut().for_each(|turn| turn.is_unverified = request.epoch_ends.is_none());
+        Ok(page)
+    }
+
+    async fn read_page_parts(
+        &self,
+        node: NodeId,
+        source: fn(PageRequest) -> RecordRequest,
+        request: &PageRequest,
+    ) -> Result<RecordPage, Error> {
         let mut page: RecordPage = self.ask_node(node, source(request.clone())).await?;
         let Some(TurnPart { mut text, mut next }) = page.turn_part.take() else { return Ok(page) };
         let (timeline, from_index) = (request.timeline, page.next_index - 1);

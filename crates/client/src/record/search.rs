@@ -39,7 +39,7 @@ pub struct TimelineScan {
     end: Option<TimelineEnd>,
     /// If false, the scan ends at `known_turn_count`.
     confirms_end: bool,
-    /// If false, the scan does not ask the leader for epochs, and can return turns that a rollback has discarded.
+    /// If false, the scan does not ask the leader for epochs, and returns [unverified](RecordedTurn::is_unverified) turns.
     verifies_turns: bool,
     /// Why `verifies_turns` has become false. The scan ends with this error.
     verification_error: Option<Error>,
@@ -56,7 +56,8 @@ pub struct CallMatches {
     /// A call is missing if all nodes that committed it are among these.
     pub unreachable_nodes: Vec<NodeId>,
     /// Set if further calls may have the id, because the search has not reached the end of a timeline, has not read
-    /// the archive, lacks turns that may be after `since`, or has found none while a node is unreachable.
+    /// the archive, lacks turns that may be after `since`, or has found none while a node is unreachable. It is also set if
+    /// one of `turns` is unverified.
     pub outage: Option<Error>,
 }
 
@@ -89,8 +90,9 @@ impl TimelineScan {
                 return self.verification_error.take().map_or(Ok(Vec::new()), Err);
             }
             if self.verifies_turns && (self.request.epoch_ends.is_none() || self.request.is_beyond_epochs(from_index)) {
-                match self.client.find_epoch_ends(timeline, from_index, self.end.map(|end| end.leader)).await {
-                    Ok(ends) => self.request.epoch_ends = Some(ends),
+                match self.client.update_epoch_ends(&mut self.request, self.end.map(|end| end.leader)).await {
+                    Ok(()) => {}
+                    Err(error) if !error.is_retryable() => return Err(error),
                     Err(error) => {
                         (self.request.epoch_ends, self.verifies_turns) = (None, false);
                         self.verification_error = Some(error);
@@ -227,8 +229,12 @@ impl Client {
         if let ([], [node, ..]) = (&matches.turns[..], &matches.unreachable_nodes[..]) {
             matches.outage.get_or_insert_with(|| build_outage_error(format!("node={node} may have the call")));
         }
-        matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock, turn.timeline, turn.index));
+        matches.turns.sort_by_key(|turn| (turn.timeline, turn.index, turn.is_unverified));
         matches.turns.dedup_by_key(|turn| (turn.timeline, turn.index));
+        matches.turns.sort_by_key(|turn| (turn.timestamp, turn.clock));
+        if let Some(turn) = matches.turns.iter().find(|turn| turn.is_unverified) {
+            matches.outage.get_or_insert_with(|| describe_missing_leader(turn.timeline));
+        }
         Ok(matches)
     }
 
@@ -353,6 +359,7 @@ impl Client {
                 Some(turn) => {
                     transaction.changes.extend(turn.changes);
                     transaction.is_truncated |= turn.is_truncated;
+                    transaction.is_unverified |= turn.is_unverified;
                 }
                 None => transaction.missing_timelines.push(timeline),
             }

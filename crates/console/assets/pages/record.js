@@ -10,10 +10,10 @@ import {
   linkNode,
   linkObject,
   linkTimeline,
-  renderBadge,
   renderBanner,
   renderCard,
   renderHeading,
+  renderOutcome,
   renderPageLink,
   renderTable,
 } from "../widgets.js";
@@ -122,7 +122,7 @@ function renderResults({ transactions, next, gaps, unreachable_nodes, error }, q
 
 /** @param {RecordedTransaction} transaction */
 function renderTransaction(transaction) {
-  const { root, object, method, kind, error, id, source, participants, missing_timelines } = transaction;
+  const { root, object, method, kind, id, source, participants, missing_timelines } = transaction;
   /** @param {import("../types.js").Json | undefined} value */
   const renderOptionalValue = (value) => value !== undefined && renderValue(value);
   /** @type {[string, Content][]} */
@@ -137,7 +137,7 @@ function renderTransaction(transaction) {
     ["Not readable", missing_timelines && linkIds(missing_timelines, linkTimeline)],
   ];
   return renderCard(
-    [h("code", {}, method || kind), " ", error ? renderBadge("warning", error) : renderBadge("good", "committed")],
+    [h("code", {}, method || kind), " ", renderOutcome(transaction)],
     `${formatDateTime(transaction.timestamp / 1e6)} UTC`,
     h(
       "dl.facts",

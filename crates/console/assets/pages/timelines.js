@@ -13,6 +13,7 @@ import {
   renderBanner,
   renderCard,
   renderHeading,
+  renderOutcome,
   renderPageLink,
   renderSearch,
   renderTable,
@@ -27,7 +28,7 @@ const TURN_COLUMNS = [
   { title: "Commit time, UTC", render: (turn) => formatDateTime(turn.timestamp / 1e6) },
   { title: "Target", render: (turn) => linkObject({ timeline: turn.root, object: turn.object }) },
   { title: "Method", render: (turn) => (turn.method ? h("code", {}, turn.method) : "–") },
-  { title: "Outcome", render: (turn) => (turn.error ? renderBadge("warning", turn.error) : "committed") },
+  { title: "Outcome", render: renderOutcome },
   { title: "Digest", render: (turn) => renderDigest(turn.digest) },
 ];
 

@@ -97,16 +97,19 @@ pub struct PageRequest {
     /// The [`TurnPart::next`] of the previous part of the turn `from_index`. It is required, because a client that
     /// knows nothing of parts would skip that turn.
     pub part_start: TextPosition,
-    /// The page has only these turns. Without them, it can have turns that a rollback has discarded.
+    /// The page has only these turns. Without them, its turns are [unverified](RecordedTurn::is_unverified).
     #[serde(default)]
     pub epoch_ends: Option<EpochEnds>,
 }
 
 impl PageRequest {
     pub fn allows_turn(&self, turn: TurnId) -> bool {
-        self.epoch_ends.as_ref().is_none_or(|EpochEnds(ends)| {
-            ends.get(ends.partition_point(|end| end.index < turn.index)).is_some_and(|end| end.epoch == turn.epoch)
-        })
+        self.count_common_turns(turn) == turn.index
+    }
+
+    /// A source that has `turn` may return or skip the turns up to the result, and no others.
+    pub fn count_common_turns(&self, turn: TurnId) -> u64 {
+        self.epoch_ends.as_ref().map_or(turn.index, |ends| ends.count_common_turns(turn))
     }
 
     /// Returns true if `epoch_ends` end before the turn `index`.
@@ -118,6 +121,19 @@ impl PageRequest {
 /// The committed turns of a timeline from some index on, as the last turn of each epoch in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EpochEnds(pub Vec<TurnId>);
+
+impl EpochEnds {
+    /// Returns the index up to which the history that ends with `turn` is known to equal this one.
+    pub fn count_common_turns(&self, turn: TurnId) -> u64 {
+        let (earlier, later) = self.0.split_at(self.0.partition_point(|end| end.index < turn.index));
+        let end = later.first().into_iter().chain(earlier.iter().rev()).find(|end| end.epoch == turn.epoch);
+        end.map_or(0, |end| end.index.min(turn.index))
+    }
+
+    pub fn get_last_turn(&self) -> TurnId {
+        self.0.last().copied().unwrap_or_default()
+    }
+}
 
 /// Selects the turns that meet every condition.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -323,6 +339,10 @@ pub struct RecordedTurn {
     /// Only in a whole transaction: the participants whose changes could not be read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_timelines: Vec<TimelineId>,
+    /// No leader has confirmed that the turn is in its timeline's history, so a rollback may have discarded it. In a whole
+    /// transaction it applies to any of the turns.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unverified: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,15 +1,17 @@
 //! The index of one segment. It is split into buckets, so that a lookup reads a small part of the file.
 //!
 //! ```text
-//! file = offset:u32le{64} block{64}       each block is a `Bucket` in postcard
+//! file = offset:u32le{64} block{64}       each block is a `Bucket` in postcard, and then the epoch of each extent
 //! ```
+//!
+//! Releases up to 0.3.0 wrote no epochs. Their turns have the epoch 0.
 
 use std::{fs::File, os::unix::fs::FileExt};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use vatline_backup::archive::append_block;
-use vatline_model::{Caller, TimelineId, Timestamp};
+use vatline_model::{Caller, TimelineId, Timestamp, admin::record::TurnId, append_encoded, decode_sequence};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::read_block;
@@ -29,6 +31,15 @@ pub(crate) struct Extent {
     pub earliest: Timestamp,
     pub latest: Timestamp,
     pub block_offset: u32,
+    /// Of the last turn.
+    #[serde(skip)]
+    epoch: u64,
+}
+
+impl Extent {
+    pub fn get_last_turn(&self) -> TurnId {
+        TurnId { index: self.last_index, epoch: self.epoch }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -73,9 +84,10 @@ impl SegmentIndex {
             earliest: Timestamp(u64::MAX),
             latest: Timestamp(0),
             block_offset,
+            epoch: 0,
         };
         for turn in run.iter_turns() {
-            extent.last_index = turn.index;
+            (extent.last_index, extent.epoch) = (turn.index, turn.epoch);
             extent.earliest = extent.earliest.min(turn.view.get_time());
             extent.latest = extent.latest.max(turn.view.get_time());
             if let Some(hash) = turn.get_call().and_then(|call| hash_caller(call.caller)) {
@@ -94,7 +106,9 @@ impl SegmentIndex {
         for (number, bucket) in self.0.iter().enumerate() {
             let offset = (encoded.len() as u32).to_le_bytes();
             encoded[number * OFFSET_BYTES..][..OFFSET_BYTES].copy_from_slice(&offset);
-            append_block(&mut encoded, &postcard::to_stdvec(bucket).expect("a bucket is serializable"));
+            let mut content = postcard::to_stdvec(bucket).expect("a bucket is serializable");
+            bucket.extents.iter().for_each(|extent| append_encoded(&mut content, &extent.epoch));
+            append_block(&mut encoded, &content);
         }
         encoded
     }
@@ -103,6 +117,9 @@ impl SegmentIndex {
     pub fn read_bucket(file: &File, selector: u32) -> Result<Bucket> {
         let mut offset = [0; OFFSET_BYTES];
         file.read_exact_at(&mut offset, (selector as usize % BUCKET_COUNT * OFFSET_BYTES) as u64)?;
-        Ok(postcard::from_bytes(&read_block(file, u32::from_le_bytes(offset))?)?)
+        let content = read_block(file, u32::from_le_bytes(offset))?;
+        let (mut bucket, epochs) = postcard::take_from_bytes::<Bucket>(&content)?;
+        bucket.extents.iter_mut().zip(decode_sequence(epochs)).for_each(|(extent, epoch)| extent.epoch = epoch);
+        Ok(bucket)
     }
 }

@@ -28,8 +28,8 @@ use index::{Bucket, SegmentIndex, hash_caller};
 use parking_lot::Mutex;
 use vatline_backup::archive::{BLOCK_HEADER_BYTES, decompress_payload, get_block_bytes, split_block};
 use vatline_model::{
-    NodeId, TimelineId, Timestamp,
-    admin::record::{RecordReport, SegmentName, TurnPosition},
+    NodeId,
+    admin::record::{PageRequest, RecordReport, SegmentName, TurnPosition},
     decode_sequence,
 };
 pub use writer::RecordWriter;
@@ -92,19 +92,18 @@ impl RecordStore {
         positions
     }
 
-    /// Returns the runs of `timeline` that reach `from_index`, in order of their first turn. It can omit those that
-    /// precede a run whose `start_clock` is before `since`.
-    pub(crate) fn list_extents(
-        &self,
-        timeline: TimelineId,
-        from_index: u64,
-        since: Timestamp,
-    ) -> Vec<(SegmentName, Extent)> {
+    /// Returns the runs that reach the first turn of `request`, in order of their first turn. It can omit those that
+    /// precede a run whose `start_clock` is before the requested period.
+    pub(crate) fn list_extents(&self, request: &PageRequest) -> Vec<(SegmentName, Extent)> {
+        let (timeline, from_index, since) = (request.timeline, request.from_index.max(1), request.filter.get_since());
         let mut extents = Vec::new();
         self.visit_buckets(timeline.0, |segment, mut bucket| {
             bucket.extents.retain(|extent| extent.timeline == timeline && extent.last_index >= from_index);
             extents.extend(bucket.extents.iter().map(|extent| (segment, *extent)));
-            let is_start = |extent: &Extent| extent.first_index <= from_index || extent.start_clock < since;
+            let is_start = |extent: &Extent| {
+                (extent.first_index <= from_index || extent.start_clock < since)
+                    && request.count_common_turns(extent.get_last_turn()) >= from_index.max(extent.first_index)
+            };
             if bucket.extents.iter().any(is_start) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         extents.sort_by_key(|(_, extent)| extent.first_index);
