@@ -1,4 +1,4 @@
-//! The queue from the other threads to the protocol thread.
+//! The queue from other threads to an event loop.
 
 use std::{
     mem,
@@ -6,12 +6,11 @@ use std::{
     time::Duration,
 };
 
-use mio::Waker;
-use tokio::sync::oneshot;
 use vatline_model::{ConnectionId, client::Response};
 use vatline_node::{JobId, JobResult, Needs};
 use vatline_storage::LogSequence;
 
+/// What the threads of a shard send to its event loop.
 pub enum Input {
     LogSynced {
         durable_sequence: LogSequence,
@@ -24,42 +23,40 @@ pub enum Input {
     JobFetch(std::thread::ThreadId, JobId, Needs),
     JobFinished(std::thread::ThreadId, Box<JobResult>),
     Respond(ConnectionId, Box<Response>),
-    GetReport(oneshot::Sender<serde_json::Value>),
-    /// Asks whether the node has every rotation that has succeeded so far. It fetches those that it has missed.
-    ConfirmSecrets(oneshot::Sender<bool>),
-    BeginShutdown,
-    /// The HTTP server has answered its last request.
-    HttpStopped,
-    Stop,
     /// Stops the node with this error.
     Fail(anyhow::Error),
 }
 
-#[derive(Default)]
-struct State {
-    inputs: Vec<Input>,
-    /// True while the protocol thread may be blocked. Otherwise a sender saves the system call that wakes it.
+struct State<T> {
+    inputs: Vec<T>,
+    /// True while the event loop may be blocked. Otherwise a sender saves the system call that wakes it.
     is_waiting: bool,
     is_closed: bool,
 }
 
-#[derive(Clone)]
-pub struct Inbox {
-    state: Arc<Mutex<State>>,
-    waker: Arc<Waker>,
+pub struct Inbox<T = Input> {
+    state: Arc<Mutex<State<T>>>,
+    wake_loop: Arc<dyn Fn() + Send + Sync>,
 }
 
-impl Inbox {
-    pub fn new(waker: Arc<Waker>) -> Self {
-        Self { state: Arc::default(), waker }
+impl<T> Clone for Inbox<T> {
+    fn clone(&self) -> Self {
+        Self { state: self.state.clone(), wake_loop: self.wake_loop.clone() }
+    }
+}
+
+impl<T> Inbox<T> {
+    pub fn new(wake_loop: impl Fn() + Send + Sync + 'static) -> Self {
+        let state = State { inputs: Vec::new(), is_waiting: false, is_closed: false };
+        Self { state: Arc::new(state.into()), wake_loop: Arc::new(wake_loop) }
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    fn lock_state(&self) -> MutexGuard<'_, State<T>> {
         self.state.lock().expect("no holder of the lock panics")
     }
 
-    /// Drops `input` if the protocol thread has ended.
-    pub fn send_input(&self, input: Input) {
+    /// Drops `input` if the event loop has ended.
+    pub fn send_input(&self, input: T) {
         let mut state = self.lock_state();
         if !state.is_closed {
             state.inputs.push(input);
@@ -67,7 +64,7 @@ impl Inbox {
         let is_waiting = mem::take(&mut state.is_waiting);
         drop(state);
         if is_waiting {
-            self.waker.wake().expect("the event loop can be woken");
+            (self.wake_loop)();
         }
     }
 
@@ -78,13 +75,13 @@ impl Inbox {
         state.is_waiting
     }
 
-    pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
+    pub fn take_inputs(&self, inputs: &mut Vec<T>) {
         let mut state = self.lock_state();
         state.is_waiting = false;
         inputs.append(&mut state.inputs);
     }
 
     pub fn close(&self) {
-        *self.lock_state() = State { is_closed: true, ..State::default() };
+        *self.lock_state() = State { inputs: Vec::new(), is_waiting: false, is_closed: true };
     }
 }

@@ -12,7 +12,6 @@ use std::{
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, admin::directory::Member};
-use vatline_node::Node;
 use vatline_storage::{DataDirectory, DataDirectoryOptions};
 
 use crate::{
@@ -32,6 +31,7 @@ struct StoredMember {
     member: Member,
 }
 
+#[derive(Clone)]
 pub struct KnownMembers {
     path: PathBuf,
     cluster_id: String,
@@ -40,12 +40,8 @@ pub struct KnownMembers {
     recorded: Vec<Member>,
     /// The members of the node's map.
     current: BTreeMap<NodeId, Member>,
-    is_updated: bool,
     /// `recorded` is ahead of the file.
     is_write_due: bool,
-    data_directory: PathBuf,
-    /// What this process has last passed to [`DataDirectory::set_unreplicated`].
-    has_sole_replica: Option<bool>,
 }
 
 impl KnownMembers {
@@ -83,10 +79,7 @@ impl KnownMembers {
             founders: config.members.iter().map(Into::into).collect(),
             recorded,
             current: BTreeMap::new(),
-            is_updated: false,
             is_write_due: is_foreign,
-            data_directory: config.data_directory.clone(),
-            has_sole_replica: None,
         })
     }
 
@@ -109,10 +102,10 @@ impl KnownMembers {
 
     /// Iterates over the addresses at which each member may be, the map's first. The others let nodes find each other
     /// when so many have moved that the directory cannot record it yet.
-    pub fn list_peer_addresses(&self) -> impl Iterator<Item = (NodeId, &str)> {
+    pub fn list_peer_addresses(&self) -> Vec<(NodeId, String)> {
         let configured =
             self.recorded.iter().chain(&self.founders).filter(|member| self.current.contains_key(&member.id));
-        self.current.values().chain(configured).map(|member| (member.id, member.peer_address.as_str()))
+        self.current.values().chain(configured).map(|member| (member.id, member.peer_address.clone())).collect()
     }
 
     /// Takes the members of the map, and returns the client addresses that are new. While
@@ -129,30 +122,17 @@ impl KnownMembers {
         if !has_only_founders && members != self.recorded {
             (self.recorded, self.is_write_due) = (members, true);
         }
-        self.is_updated = true;
         let changed = self.current.values().filter(|member| previous.get(&member.id) != Some(member));
         changed.map(|member| (member.id, member.client_address.clone())).collect()
     }
 
-    /// Stores what the next start must know before it reads the data. The members wait until the map is durable, because
-    /// a file that is ahead of the map is the sign of an old disk.
-    pub fn write_changes(&mut self, node: &Node) -> anyhow::Result<()> {
-        if node.is_map_durable()
-            && mem::take(&mut self.is_write_due)
+    /// Call it only when the map is durable, because a file that is ahead of the map is the sign of an old disk.
+    pub fn write_changes(&mut self) {
+        if mem::take(&mut self.is_write_due)
             && let Err(error) = write_known_members(&self.path, &self.cluster_id, &self.recorded)
         {
             tracing::error!("{error:#}; the next change of the cluster or restart tries again");
         }
-        let has_sole_replica = node.has_sole_replica();
-        if self.has_sole_replica.replace(has_sole_replica) != Some(has_sole_replica) {
-            DataDirectory::set_unreplicated(&self.data_directory, has_sole_replica)?;
-        }
-        Ok(())
-    }
-
-    /// Returns true if [`Self::update`] was called since the last call.
-    pub fn take_update_flag(&mut self) -> bool {
-        mem::take(&mut self.is_updated)
     }
 }
 

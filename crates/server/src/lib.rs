@@ -25,6 +25,7 @@
 //! ```
 
 mod address;
+mod admin_request;
 mod archive;
 mod background;
 mod certificates;
@@ -36,6 +37,7 @@ mod credential;
 mod disk_threads;
 mod files;
 mod founding_permit;
+mod host;
 mod http;
 mod inbox;
 mod known_members;
@@ -43,13 +45,13 @@ mod memory_limit;
 mod pacing;
 mod process;
 mod processor_meter;
-mod protocol;
 mod record;
 mod reply_thread;
 mod request_sampler;
 mod sealed_id;
 mod secrets;
 mod server;
+mod shard;
 mod step_meter;
 mod transport;
 

@@ -164,15 +164,12 @@ fn spawn_thread(
 
 #[cfg(test)]
 mod tests {
-    use mio::{Poll, Token, Waker};
-
     use super::*;
 
     /// Queues a sheddable job for each of `connections` behind a job that ends `delay` later. Returns the connection of each
     /// that has run, in order. All others have been refused.
     fn run_jobs(connections: &[u64], delay: Duration) -> Vec<u64> {
-        let poll = Poll::new().unwrap();
-        let inbox = Inbox::new(Arc::new(Waker::new(poll.registry(), Token(0)).unwrap()));
+        let inbox = Inbox::new(|| {});
         let (mut reply_thread, (sender, receiver)) = (ReplyThread::new("test"), mpsc::channel());
         reply_thread.start_job(&inbox, ConnectionId(0), 0, move || receiver.recv().unwrap());
         for connection in connections {

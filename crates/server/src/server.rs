@@ -11,33 +11,20 @@ use std::{
 use anyhow::anyhow;
 use socket2::{Domain, Socket, Type};
 use tokio::{runtime::Runtime, sync::watch};
-use vatline_directory::NodeProfile;
-use vatline_model::{Engine, Lane, MemoryBudget, admin::server::ServerReport};
-use vatline_node::{Node, Storage};
-use vatline_record::RecordWriter;
+use vatline_model::{Engine, Lane, MemoryBudget};
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
-use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
 
 use crate::{
-    background::{BackgroundPool, CreateEngine},
-    clock::Clock,
     config::{Config, NetworkConfig, StorageConfig},
     console_log::ConsoleLog,
-    credential::generate_random_bytes,
-    disk_threads::DiskThreads,
-    founding_permit::FoundingPermit,
+    host::{HostInput, HostPlan},
     http::{Gateway, build_router, serve_http},
-    inbox::{Inbox, Input},
-    known_members::KnownMembers,
+    inbox::Inbox,
     process,
-    protocol::{Dispatcher, ProtocolThread, Shutdown},
-    record::RecordService,
-    reply_thread::ReplyThread,
-    secrets::{InstalledSecrets, SalvagePermit},
-    transport::{CONNECTION_STATE_BYTES, Transport},
+    secrets::InstalledSecrets,
+    transport::CONNECTION_STATE_BYTES,
 };
 
-const RECORD_DIRECTORY: &str = "record";
 const LISTEN_BACKLOG: i32 = 4096;
 const MAX_HTTP_THREAD_COUNT: usize = 2;
 
@@ -76,7 +63,7 @@ impl Default for ServerOptions {
 /// Controls a running node from any thread.
 #[derive(Clone)]
 pub struct ServerHandle {
-    inbox: Inbox,
+    inbox: Inbox<HostInput>,
     is_stopping: watch::Sender<bool>,
     console: ConsoleLog,
 }
@@ -84,13 +71,13 @@ pub struct ServerHandle {
 impl ServerHandle {
     /// Hands over the node's leaderships, finishes its HTTP requests, and then stops it, within a few seconds.
     pub fn stop_gracefully(&self) {
-        self.inbox.send_input(Input::BeginShutdown);
+        self.inbox.send_input(HostInput::BeginShutdown);
         self.is_stopping.send_replace(true);
     }
 
     /// Stops the node at the end of its current iteration. Like a crash, this loses no acknowledged commit.
     pub fn stop_immediately(&self) {
-        self.inbox.send_input(Input::Stop);
+        self.inbox.send_input(HostInput::Stop);
     }
 
     pub fn console(&self) -> &ConsoleLog {
@@ -134,15 +121,11 @@ impl Server {
 
         // The engine, and so the node, cannot move between threads.
         let (inbox_sender, inbox_receiver) = mpsc::channel();
-        let startup = Startup { config: config.clone(), options, secrets, node_socket, console: console.clone() };
+        let plan = HostPlan { config: config.clone(), options, secrets, node_socket, console: console.clone() };
         let protocol_thread = thread::Builder::new()
             .name("protocol".into())
             .stack_size(REQUIRED_THREAD_STACK_BYTES)
-            .spawn(move || {
-                let protocol = startup.recover_node()?;
-                inbox_sender.send(protocol.inbox.clone()).expect("`start` waits for the inbox");
-                protocol.run()
-            })?;
+            .spawn(move || plan.run_host(|inbox| inbox_sender.send(inbox).expect("`start` waits for the inbox")))?;
         let Ok(inbox) = inbox_receiver.recv() else {
             return Err(join_protocol_thread(protocol_thread).expect_err("the thread ended before it started"));
         };
@@ -170,7 +153,7 @@ impl Server {
         let router = build_router(Gateway::new(http_secrets.clone(), inbox.clone(), memory.clone()), web_console);
         runtime.spawn(async move {
             serve_http(listener, || http_secrets.borrow().https.clone(), router, memory, stop_receiver).await;
-            inbox.send_input(Input::HttpStopped);
+            inbox.send_input(HostInput::HttpStopped);
         });
         let http_url = format!("{scheme}://{}", config.http.address);
         tracing::info!(node_id = %config.node_id, address = %config.address, %http_url, "listening");
@@ -203,99 +186,6 @@ fn join_protocol_thread(thread: JoinHandle<anyhow::Result<()>>) -> anyhow::Resul
     thread.join().map_err(|_| anyhow!("the protocol thread panicked"))?
 }
 
-/// What the protocol thread needs in order to start.
-struct Startup {
-    config: Config,
-    options: ServerOptions,
-    secrets: InstalledSecrets,
-    node_socket: Socket,
-    console: ConsoleLog,
-}
-
-impl Startup {
-    fn recover_node(self) -> anyhow::Result<ProtocolThread> {
-        let Self { config, options, mut secrets, node_socket, console } = self;
-        let mut clock = Clock::new();
-        let mut directory_options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
-        directory_options.cache_bytes = config.storage.block_cache_bytes;
-        let known_members = KnownMembers::load(&config)?;
-        directory_options.is_replicated = known_members.is_replicated();
-        directory_options.witness_directory = Some(config.known_members_file.with_file_name("log-witness"));
-        if DataDirectory::has_unlabeled_format(&config.data_directory, &directory_options) {
-            vatline_backup::archive::claim_unlabeled_files(&config.data_directory, &config.cluster_id)?;
-        }
-        let DataDirectory { condition, log, store } = match DataDirectory::open(
-            &config.data_directory,
-            &directory_options,
-        ) {
-            Err(error @ StorageError::Damaged { .. }) => {
-                anyhow::bail!(
-                    "{error}; no other node has this data, so repair the file, restore a backup with `vatline restore`, or \
-                     create an empty cluster in a new --cluster directory"
-                )
-            }
-            result => result?,
-        };
-        secrets.attach_data_directory(&config)?;
-        let founding_permit = FoundingPermit::load(&config, &known_members, condition)?;
-
-        let (engine_console, memory) = (console.clone(), options.memory.clone());
-        let create_engine: CreateEngine = Arc::new(move |lane| {
-            let console = engine_console.clone();
-            (options.create_engine)(lane, Box::new(move |line| console.append_line(line)), &memory)
-        });
-
-        let node_config = vatline_node::Config {
-            node_id: config.node_id,
-            initial_members: config.members.iter().map(Into::into).collect(),
-            last_known_members: known_members.members().to_vec(),
-            cluster_key: secrets.secrets().key_ring.current().clone(),
-            seed: generate_random_bytes(),
-            settings: config.apply_to_settings(options.settings).with_memory_budget(&options.memory),
-        };
-        let storage = Storage {
-            condition,
-            has_founding_permit: founding_permit.is_some(),
-            log: log.get_handle(),
-            store: store.clone(),
-        };
-        let mut node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
-        let archive = config.archive.as_ref().map(serde_json::to_string).transpose()?;
-        node.announce_profile(NodeProfile { address: config.address.to_string(), archive });
-        let record_directory = config.data_directory.join(RECORD_DIRECTORY).join(&config.cluster_id);
-        let record = RecordWriter::open(record_directory, config.record.max_bytes)?;
-        node.set_record_report(record.get_store().get_report());
-        let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
-        tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
-
-        let listener = start_listening(node_socket, config.get_listen_address())?;
-        let (tls, operator_digests) = (secrets.tls().clone(), secrets.secrets().operator_digests.clone());
-        let transport = Transport::new(config.node_id, listener, tls, operator_digests, config.network.clone())?;
-        let inbox = Inbox::new(transport.get_waker());
-        Ok(ProtocolThread {
-            dispatcher: Dispatcher::new(node, clock, secrets, SalvagePermit::new(&config)),
-            transport,
-            known_members,
-            founding_permit,
-            log: log.get_handle(),
-            record: RecordService::new(config.cluster_id.clone(), inbox.clone(), record.get_store()),
-            disk: DiskThreads::start(&config, log, store, record, &inbox)?,
-            export: ReplyThread::new("backup"),
-            background: BackgroundPool::new(
-                config.execution.background_thread_count,
-                options.stuck_timeout,
-                create_engine,
-                inbox.clone(),
-            ),
-            inbox,
-            console,
-            memory: options.memory,
-            report: ServerReport::default(),
-            shutdown: Shutdown::default(),
-        })
-    }
-}
-
 /// Fails with the error that a node would have if it listened on `address`.
 pub fn check_listen_address(address: SocketAddr) -> anyhow::Result<()> {
     bind_socket(address).map(drop)
@@ -309,7 +199,7 @@ fn bind_socket(address: SocketAddr) -> anyhow::Result<Socket> {
     Ok(socket)
 }
 
-fn start_listening(socket: Socket, address: SocketAddr) -> anyhow::Result<TcpListener> {
+pub(crate) fn start_listening(socket: Socket, address: SocketAddr) -> anyhow::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG).map_err(|error| describe_listen_error(address, error))?;
     socket.set_nonblocking(true)?;
     Ok(socket.into())

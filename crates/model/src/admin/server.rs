@@ -1,7 +1,10 @@
 //! Operator requests that the process around a node answers.
 
+mod combination;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::combination::combine_reports;
 use crate::TimelineId;
 
 /// The command that a node names, and only then, if it refuses an operator because it cannot confirm its secrets.

@@ -9,7 +9,7 @@ use axum::{
 use tokio::sync::oneshot;
 
 use super::{ApiError, Gateway};
-use crate::{inbox::Input, secrets::build_unconfirmed_failure};
+use crate::{host::HostInput, secrets::build_unconfirmed_failure};
 
 pub fn get_credential(headers: &HeaderMap) -> Option<&str> {
     headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
@@ -22,7 +22,7 @@ pub async fn confirm_unknown_credential(
 ) -> Result<Request, ApiError> {
     if get_credential(request.headers()).is_some_and(|text| gateway.get_secrets().authorize_operator(text).is_none()) {
         let (sender, receiver) = oneshot::channel();
-        gateway.inbox.send_input(Input::ConfirmSecrets(sender));
+        gateway.inbox.send_input(HostInput::ConfirmSecrets(sender));
         if receiver.await != Ok(true) {
             return Err(build_unconfirmed_failure().into());
         }

@@ -27,13 +27,13 @@ use tokio::sync::{Semaphore, watch};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
 use self::{monitoring::ResponseCounts, record::OperatorClients};
-use crate::{inbox::Inbox, secrets::HttpSecrets};
+use crate::{host::HostInput, inbox::Inbox, secrets::HttpSecrets};
 
 /// The state that all handlers share.
 pub struct Gateway {
     secrets: watch::Receiver<Arc<HttpSecrets>>,
     operators: OperatorClients,
-    inbox: Inbox,
+    inbox: Inbox<HostInput>,
     /// One permit per byte of the bodies of running requests.
     body_budget: Semaphore,
     memory: MemoryBudget,
@@ -41,7 +41,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub fn new(secrets: watch::Receiver<Arc<HttpSecrets>>, inbox: Inbox, memory: MemoryBudget) -> Self {
+    pub fn new(secrets: watch::Receiver<Arc<HttpSecrets>>, inbox: Inbox<HostInput>, memory: MemoryBudget) -> Self {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
         Self {
             secrets,

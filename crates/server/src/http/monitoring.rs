@@ -26,7 +26,7 @@ use vatline_model::{
 };
 
 use super::{Gateway, api::ApiError};
-use crate::inbox::Input;
+use crate::host::HostInput;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -42,7 +42,7 @@ pub async fn count_response(State(gateway): State<Arc<Gateway>>, response: Respo
 
 async fn fetch_report(gateway: &Gateway) -> Result<Value, ApiError> {
     let (sender, receiver) = oneshot::channel();
-    gateway.inbox.send_input(Input::GetReport(sender));
+    gateway.inbox.send_input(HostInput::GetReport(sender));
     timeout(REPORT_TIMEOUT, receiver).await.ok().and_then(Result::ok).ok_or_else(|| {
         let message = format!("the protocol thread did not answer within timeout={REPORT_TIMEOUT:?}");
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, Failure::new(ErrorCode::Timeout, message))

@@ -11,7 +11,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use vatline_model::NodeId;
 
-use super::{Confirmations, InstalledSecrets, SignedSecrets};
+use super::{InstalledSecrets, SignedSecrets};
 
 /// The first byte of these frames. That of the node's frames is its format version.
 const FRAME_TAG: u8 = u8::MAX;
@@ -24,7 +24,7 @@ enum Message {
     },
     Request,
     Document(SignedSecrets),
-    /// Asks for the receiver's version, on behalf of [`Confirmations`].
+    /// Asks for the receiver's version, on behalf of [`super::Confirmations`].
     Probe {
         round_id: u64,
     },
@@ -65,23 +65,24 @@ impl Gossip {
         self.outbox.extend(self.connected_peers.iter().map(|&peer| (peer, Message::Announcement { version })));
     }
 
+    /// `handle_probe_answer` takes a round id and a version.
     #[cold]
-    pub fn handle_frame<Waiter>(
+    pub fn handle_frame(
         &mut self,
         peer: NodeId,
         frame: &[u8],
         installed: &mut InstalledSecrets,
-        confirmations: &mut Confirmations<Waiter>,
+        handle_probe_answer: impl FnOnce(u64, u64),
     ) -> Result<(), String> {
         match postcard::from_bytes(&frame[1..]).map_err(|error| format!("malformed frame of secrets: {error}"))? {
             Message::Announcement { version } => self.handle_version(peer, version, installed),
-            Message::Probe { .. } if installed.secrets().version < installed.required_version() => {}
+            Message::Probe { .. } if installed.is_lost() => {}
             Message::Probe { round_id } => {
                 self.outbox.push((peer, Message::ProbeAnswer { round_id, version: installed.secrets().version }));
             }
             Message::ProbeAnswer { round_id, version } => {
                 self.handle_version(peer, version, installed);
-                confirmations.handle_answer(peer, round_id, version);
+                handle_probe_answer(round_id, version);
             }
             Message::Request => {
                 self.outbox

@@ -68,6 +68,8 @@ pub struct InstalledSecrets {
     version_file: Option<VersionFile>,
     /// The highest version that the node had stored before this start.
     required_version: u64,
+    /// The version at the last [`Self::take_change_flag`].
+    applied_version: u64,
     identity: Identity,
     tls: NodeTls,
     http: watch::Sender<Arc<HttpSecrets>>,
@@ -109,6 +111,7 @@ impl InstalledSecrets {
             stored,
             version_file: None,
             required_version: 0,
+            applied_version: 0,
             identity,
             tls,
             http: watch::Sender::new(Arc::new(http)),
@@ -135,9 +138,10 @@ impl InstalledSecrets {
         version_file.raise_version(self.secrets.version)
     }
 
+    /// Returns true while the node uses older secrets than it has once stored.
     #[inline]
-    pub fn required_version(&self) -> u64 {
-        self.required_version
+    pub fn is_lost(&self) -> bool {
+        self.applied_version < self.required_version
     }
 
     pub fn secrets(&self) -> &Secrets {
@@ -156,9 +160,10 @@ impl InstalledSecrets {
         self.http.subscribe()
     }
 
-    /// Returns true once after the start, and once after each change.
+    /// Returns true once after the start, and once after each change. The caller then applies the secrets.
     #[inline]
     pub fn take_change_flag(&mut self) -> bool {
+        self.applied_version = self.secrets.version;
         mem::take(&mut self.is_changed)
     }
 

@@ -35,8 +35,9 @@ pub struct SalvagePermit {
 
 impl SalvagePermit {
     pub fn new(Config { cluster_id, node_id, known_members_file, .. }: &Config) -> Self {
+        let node_id = node_id.host();
         let path = known_members_file.with_file_name(format!("salvage-{node_id}.permit"));
-        Self { path, cluster_id: cluster_id.clone(), node_id: *node_id }
+        Self { path, cluster_id: cluster_id.clone(), node_id }
     }
 
     /// Replaces any earlier permission.

@@ -63,6 +63,10 @@ impl Transport {
             let mut response = response.clone();
             if let ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) = &mut response.body {
                 failure.thrown = None;
+                if failure.code == ErrorCode::InvalidReference && failure.may_follow_rotation() {
+                    // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
+                    failure.code = ErrorCode::Timeout;
+                }
             }
             connection.stream.output.push_message(&response);
         } else {
@@ -81,12 +85,6 @@ impl Transport {
     pub fn set_gateway_keys(&mut self, key_ring: &KeyRing) {
         let compute_digest = |key| CredentialDigest::from_credential(&derive_gateway_credential(key));
         self.gateway_digests = key_ring.iter_accepted_keys().map(compute_digest).collect();
-    }
-
-    /// Returns `None` unless `id` is the open connection of a client.
-    pub fn get_protocol_version(&mut self, id: ConnectionId) -> Option<u32> {
-        let Role::Client { protocol_version, .. } = self.find_connection(id)?.role else { return None };
-        Some(protocol_version)
     }
 
     /// Tells every client of the `nodes` that have joined or moved.

@@ -156,7 +156,7 @@ impl Transport {
         self.forwarding.pending.shrink_to(2 * self.forwarding.pending.len());
     }
 
-    pub(super) fn is_credential_accepted(&self, operator: Option<CredentialDigest>) -> bool {
+    fn is_credential_accepted(&self, operator: Option<CredentialDigest>) -> bool {
         operator.is_none_or(|digest| self.operator_digests.contains(&digest))
     }
 

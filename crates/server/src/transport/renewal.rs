@@ -47,13 +47,6 @@ impl Transport {
         self.renewal.checks.len() + self.renewal.closures.len()
     }
 
-    pub fn is_connection_open(&mut self, id: ConnectionId) -> bool {
-        match self.forwarding.find_origin(id) {
-            Some((_, operator)) => self.is_credential_accepted(operator),
-            None => self.find_connection(id).is_some(),
-        }
-    }
-
     fn schedule_checks(&mut self) {
         let mut checks = Vec::new();
         for (_, connection) in &self.connections {

@@ -661,21 +661,17 @@ fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination
             client_thread.join().unwrap()
         })
     };
-    let (ping, virtual_id) = ([RequestBody::Ping], std::cell::Cell::new(None));
+    let ping = [RequestBody::Ping];
     let answer_ping = |endpoints: &mut [Endpoint]| {
         if let Some((id, is_operator, Request { request_id, body })) = endpoints[1].recorder.requests.pop() {
             assert_eq!((is_operator, body), (true, RequestBody::Ping));
-            virtual_id.set(Some(id));
             endpoints[1].transport.send_response(id, &Response { request_id, body: ResponseBody::Done });
         }
     };
     assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Ok(ResponseBody::Done)));
     assert_eq!(exchange(&mut endpoints, 9, &ping, &answer_ping), (1, Ok(ResponseBody::NotLeader { leader: None })));
 
-    let destination = &mut endpoints[1].transport;
-    assert!(destination.is_connection_open(virtual_id.get().unwrap()));
-    let retired_digests = mem::take(&mut destination.operator_digests);
-    assert!(!destination.is_connection_open(virtual_id.get().unwrap()));
+    let retired_digests = mem::take(&mut endpoints[1].transport.operator_digests);
     assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Err(ErrorCode::TimelineUnavailable)));
 
     endpoints[1].transport.operator_digests = retired_digests;

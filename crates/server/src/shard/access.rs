@@ -14,29 +14,28 @@ use vatline_model::{
     ConnectionId, ErrorCode, Failure, LeaderStatus, Timelines,
     admin::{
         AdminRequest, directory::DirectoryRequest, record::RecordRequest, replication::ReplicationRequest,
-        server::ServerRequest, transaction::TransactionRequest,
+        transaction::TransactionRequest,
     },
-    client::{CallKind, MIN_PROTOCOL_VERSION, Request, RequestBody, Response, ResponseBody},
+    client::{CallKind, Request, RequestBody, Response, ResponseBody},
 };
 use vatline_node::CredentialId;
 
-use super::{Dispatcher, ProtocolThread};
+use super::{ClientRequest, Outlet, Shard, ShardEvent};
 use crate::{
+    admin_request::parse_admin_request,
     credential::{CredentialDigest, generate_random_bytes},
     sealed_id::unseal_request,
     secrets::{Confirmations, SalvagePermit, build_unconfirmed_failure},
 };
 
-/// An operator request that the server parses is at most this long, so that it need not parse a deploy.
-const MAX_SERVER_REQUEST_BYTES: usize = 256;
-/// Each starts a request that can be longer, because it has timelines or secrets.
-const LONG_REQUEST_PREFIXES: [&str; 2] = [r#"{"record":"#, r#"{"server":"#];
+/// Starts the requests that the shard parses whatever their length, because they have timelines or files.
+const LONG_REQUEST_PREFIXES: &[&str] = &[r#"{"record":"#];
 /// Beyond this many waiters, an invalid token is answered with `overloaded`.
 const MAX_WAITER_COUNT: usize = 16_384;
 
 pub struct OperatorRequest {
     pub connection: ConnectionId,
-    credential: CredentialDigest,
+    pub credential: CredentialDigest,
     request: Request,
 }
 
@@ -71,58 +70,41 @@ impl Access {
     }
 }
 
-/// Returns `None` also for a long request that only the node answers.
-fn parse_admin_request(body: &RequestBody) -> Option<AdminRequest> {
-    let RequestBody::Admin(json) = body else { return None };
-    let is_parsed =
-        json.len() <= MAX_SERVER_REQUEST_BYTES || LONG_REQUEST_PREFIXES.iter().any(|prefix| json.starts_with(prefix));
-    is_parsed.then(|| serde_json::from_str(json).ok())?
-}
-
 fn needs_credential(body: &RequestBody) -> bool {
     let is_operator_call = |kind| matches!(kind, CallKind::CreateRoot | CallKind::ReplaceReference { .. });
     matches!(body, RequestBody::Admin(_)) || body.get_call().is_some_and(|call| is_operator_call(call.kind))
 }
 
 fn has_target_token(body: &RequestBody) -> bool {
-    body.get_call().is_some() || matches!(body, RequestBody::Query { .. } | RequestBody::Outcome { .. })
+    body.get_call().is_some()
+        || matches!(body, RequestBody::Query { .. } | RequestBody::Watch { .. } | RequestBody::Outcome { .. })
 }
 
-/// Returns true if `request` shows no application data, and changes nothing without the authority's signature.
+/// Returns true if `request` shows no application data, and changes nothing.
 fn is_diagnostic(request: &AdminRequest) -> bool {
     matches!(
         request,
-        AdminRequest::GetNodeReport
-            | AdminRequest::Server(ServerRequest::GetSecretsReport | ServerRequest::InstallSecrets { .. })
-            | AdminRequest::Directory(
-                DirectoryRequest::GetStatus
-                    | DirectoryRequest::Locate { .. }
-                    | DirectoryRequest::ListMembers
-                    | DirectoryRequest::ConfirmMembers
-                    | DirectoryRequest::DescribeMap
-                    | DirectoryRequest::FindVatWithoutMajority { .. }
-                    | DirectoryRequest::DescribeDeploy
-            )
-            | AdminRequest::Record(
-                RecordRequest::ListTimelines
-                    | RecordRequest::FindEnds { .. }
-                    | RecordRequest::VerifyPositions { .. }
-                    | RecordRequest::ListEpochs { .. }
-            )
-            | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
+        AdminRequest::Directory(
+            DirectoryRequest::GetStatus
+                | DirectoryRequest::Locate { .. }
+                | DirectoryRequest::ListMembers
+                | DirectoryRequest::ConfirmMembers
+                | DirectoryRequest::DescribeMap
+                | DirectoryRequest::FindVatWithoutMajority { .. }
+                | DirectoryRequest::DescribeDeploy
+        ) | AdminRequest::Record(
+            RecordRequest::ListTimelines
+                | RecordRequest::FindEnds { .. }
+                | RecordRequest::VerifyPositions { .. }
+                | RecordRequest::ListEpochs { .. }
+        ) | AdminRequest::Replication(ReplicationRequest::DescribeReplica { .. })
             | AdminRequest::Transaction(TransactionRequest::ListPrepared { .. } | TransactionRequest::CountDeadLetters)
     )
 }
 
-impl Dispatcher {
+impl Shard {
     #[inline]
-    pub(super) fn admit_request(
-        &mut self,
-        now: Instant,
-        connection: ConnectionId,
-        operator: Option<CredentialDigest>,
-        request: Request,
-    ) {
+    pub fn handle_request(&mut self, now: Instant, ClientRequest { connection, operator, request }: ClientRequest) {
         let is_token_restricted = || self.node.is_cluster_closed() && has_target_token(&request.body);
         match operator.filter(|_| needs_credential(&request.body) || is_token_restricted()) {
             Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),
@@ -144,13 +126,9 @@ impl Dispatcher {
 
     #[cold]
     pub(super) fn admit_operator_request(&mut self, now: Instant, request: OperatorRequest) {
-        let (connection, request_id) = (request.connection, request.request.request_id);
-        let diagnostic = parse_admin_request(&request.request.body).filter(is_diagnostic);
+        let diagnostic = parse_admin_request(&request.request.body, LONG_REQUEST_PREFIXES).filter(is_diagnostic);
         let Access { confirmations, salvage_permit, .. } = &self.access;
         match (diagnostic, &mut self.held_requests) {
-            (Some(diagnostic @ (AdminRequest::GetNodeReport | AdminRequest::Server(_))), _) => {
-                self.server_requests.push((connection, request_id, diagnostic));
-            }
             (_, Some(held)) => held.requests.push(request),
             (Some(_), None) => self.serve_operator_request(now, request),
             (None, None) if confirmations.is_isolated(now) && salvage_permit.check_permission().is_ok() => {
@@ -167,7 +145,7 @@ impl Dispatcher {
         now: Instant,
         OperatorRequest { connection, credential, request }: OperatorRequest,
     ) {
-        match parse_admin_request(&request.body) {
+        match parse_admin_request(&request.body, LONG_REQUEST_PREFIXES) {
             Some(admin_request @ (AdminRequest::Server(_) | AdminRequest::Record(_))) => {
                 self.server_requests.push((connection, request.request_id, admin_request));
             }
@@ -184,7 +162,7 @@ impl Dispatcher {
         mut request: Request,
     ) {
         let (request_id, is_call) = (request.request_id, request.body.get_call().is_some());
-        let is_blocked = self.has_lost_secrets() && has_target_token(&request.body);
+        let is_blocked = self.secrets.is_lost && has_target_token(&request.body);
         let refusal = if is_blocked {
             Some(build_unconfirmed_failure())
         } else {
@@ -199,89 +177,87 @@ impl Dispatcher {
         if self.access.confirmations.count_waiters() >= MAX_WAITER_COUNT {
             return self.access.excess_requests.push((connection, request_id));
         }
-        let version = self.applied_secrets_version;
+        let version = self.secrets.secrets.version;
         self.access
             .confirmations
             .add_waiter(now, Waiter::Refusal { connection, request_id, failure, version, is_call });
     }
-}
 
-impl ProtocolThread {
-    /// Queues the probes that are due, and ends the waits that are over.
-    pub(super) fn poll_confirmations(&mut self) {
-        while let Some(connection) = self.transport.take_unknown_operator() {
-            self.dispatcher.access.confirmations.add_waiter(Instant::now(), Waiter::Hello(connection));
-        }
-        while let Some((connection, request_id)) = self.dispatcher.access.excess_requests.pop() {
+    /// Sends the probes that are due, and ends the waits that are over.
+    pub(super) fn poll_confirmations(&mut self, outlet: &mut impl Outlet) {
+        while let Some((connection, request_id)) = self.access.excess_requests.pop() {
             let message = format!("the node is checking max_waiter_count={MAX_WAITER_COUNT} unknown secrets");
-            self.send_body(connection, request_id, ResponseBody::Refused(Failure::new(ErrorCode::Overloaded, message)));
+            let body = ResponseBody::Refused(Failure::new(ErrorCode::Overloaded, message));
+            self.send_body(outlet, connection, request_id, body);
         }
-        while self.dispatcher.access.confirmations.count_waiters() > 0 {
-            let has_lost_secrets = self.dispatcher.has_lost_secrets();
-            let (Dispatcher { node, gossip, access, applied_secrets_version, .. }, now) =
-                (&mut self.dispatcher, Instant::now());
+        while self.access.confirmations.count_waiters() > 0 {
+            let (Self { node, access, secrets, .. }, now) = (&mut *self, Instant::now());
             if let Some(round_id) = access.confirmations.poll_probe(now) {
-                gossip.send_probes(node.list_quorum_peers(), round_id);
+                outlet.send_event(ShardEvent::SendProbes { hosts: node.list_quorum_peers(), round_id });
             }
-            let has_majority = |nodes: &[_]| node.has_timeline_majority(nodes);
-            let is_disk_checked = node.replicator().is_ready() && !has_lost_secrets;
+            let has_majority = |hosts: &[_]| node.has_timeline_majority(hosts);
+            let is_disk_checked = node.replicator().is_ready() && !secrets.is_lost;
             let results =
-                access.confirmations.take_results(now, *applied_secrets_version, is_disk_checked, has_majority);
+                access.confirmations.take_results(now, secrets.secrets.version, is_disk_checked, has_majority);
             if results.is_empty() {
                 return;
             }
-            results.into_iter().for_each(|(waiter, is_confirmed)| self.finish_wait(now, waiter, is_confirmed));
+            results.into_iter().for_each(|(waiter, is_confirmed)| self.finish_wait(outlet, now, waiter, is_confirmed));
         }
     }
 
-    fn finish_wait(&mut self, now: Instant, waiter: Waiter, is_confirmed: bool) {
+    fn finish_wait(&mut self, outlet: &mut impl Outlet, now: Instant, waiter: Waiter, is_confirmed: bool) {
         match waiter {
-            // New secrets have closed the connections of a retired credential.
-            Waiter::OperatorRequest(request) if !self.transport.is_connection_open(request.connection) => {}
-            Waiter::OperatorRequest(request) if is_confirmed => self.dispatcher.serve_operator_request(now, *request),
-            Waiter::OperatorRequest(request) => match self.dispatcher.access.salvage_permit.check_permission() {
-                Ok(()) => self.dispatcher.serve_operator_request(now, *request),
+            Waiter::OperatorRequest(request) if !self.is_credential_accepted(&request) => {}
+            Waiter::OperatorRequest(request) if is_confirmed => self.serve_operator_request(now, *request),
+            Waiter::OperatorRequest(request) => match self.access.salvage_permit.check_permission() {
+                Ok(()) => self.serve_operator_request(now, *request),
                 Err(failure) => {
-                    self.send_body(request.connection, request.request.request_id, ResponseBody::Refused(failure));
+                    self.send_body(
+                        outlet,
+                        request.connection,
+                        request.request.request_id,
+                        ResponseBody::Refused(failure),
+                    );
                 }
             },
             Waiter::Refusal { connection, request_id, mut failure, version, is_call } => {
-                if is_call
-                    && failure.code == ErrorCode::InvalidReference
-                    && self.dispatcher.secrets.secrets().key_ring.may_refuse_issued_tokens()
+                let secrets = &self.secrets.secrets;
+                if is_call && failure.code == ErrorCode::InvalidReference && secrets.key_ring.may_refuse_issued_tokens()
                 {
-                    if self.transport.get_protocol_version(connection) == Some(MIN_PROTOCOL_VERSION) {
-                        // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
-                        failure.code = ErrorCode::Timeout;
-                    }
                     failure.mark_unresolved();
                 }
-                let body = if version < self.dispatcher.applied_secrets_version {
+                let body = if version < secrets.version {
                     // The client sends the request again.
                     ResponseBody::NotLeader { leader: None }
                 } else {
                     ResponseBody::Refused(if is_confirmed { failure } else { build_unconfirmed_failure() })
                 };
-                self.send_body(connection, request_id, body);
+                self.send_body(outlet, connection, request_id, body);
             }
             Waiter::Outcome(connection, request) if is_confirmed => {
-                self.dispatcher.pass_request_to_node(now, connection, None, *request);
+                self.pass_request_to_node(now, connection, None, *request);
             }
             Waiter::Outcome(connection, request) => {
-                self.send_body(connection, request.request_id, ResponseBody::Refused(build_unconfirmed_failure()));
+                self.send_body(
+                    outlet,
+                    connection,
+                    request.request_id,
+                    ResponseBody::Refused(build_unconfirmed_failure()),
+                );
             }
             Waiter::Hello(connection) => {
                 let denial = Failure::new(ErrorCode::PermissionDenied, "operator_credential is not this cluster's");
-                self.transport
-                    .reject_hello(connection, if is_confirmed { denial } else { build_unconfirmed_failure() });
+                let failure = if is_confirmed { denial } else { build_unconfirmed_failure() };
+                outlet.send_event(ShardEvent::RejectHello(connection, failure));
             }
             Waiter::Channel(sender) => drop(sender.send(is_confirmed)),
         }
     }
 
-    fn send_body(&mut self, connection: ConnectionId, request_id: u64, body: ResponseBody) {
+    fn send_body(&mut self, outlet: &mut impl Outlet, connection: ConnectionId, request_id: u64, body: ResponseBody) {
         let response = Response { request_id, body };
-        self.dispatcher.sampler.record_response(connection, &response);
-        self.transport.send_response(connection, &response);
+        self.sampler.record_response(connection, &response);
+        outlet.send_response(connection, response);
     }
 }

@@ -1,0 +1,94 @@
+//! What a shard and its host tell each other, apart from frames, requests and responses.
+
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::sync::oneshot;
+use vatline_model::{
+    ConnectionId, Failure, NodeId,
+    admin::{backup::ArchiveReport, record::RecordReport, server::ServerReport},
+    client::{Request, Response},
+};
+use vatline_node::NodeReport;
+
+use crate::{credential::CredentialDigest, secrets::Secrets};
+
+/// Takes the output of a shard.
+pub trait Outlet {
+    fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &[u8]);
+    fn send_response(&mut self, connection: ConnectionId, response: Response);
+    fn send_event(&mut self, event: ShardEvent);
+    /// Ends a batch. Responses can wait for `client_interval`.
+    fn flush(&mut self, now: Instant, client_interval: Duration);
+}
+
+pub struct ClientRequest {
+    pub connection: ConnectionId,
+    /// That of the credential which the connection has presented.
+    pub operator: Option<CredentialDigest>,
+    pub request: Request,
+}
+
+/// From the host to a shard.
+pub enum Notice {
+    HostConnected(NodeId),
+    /// See [`crate::transport::PeerEvent::Reset`].
+    HostReset(NodeId),
+    Secrets(SecretsState),
+    ProbeAnswer {
+        host: NodeId,
+        round_id: u64,
+        version: u64,
+    },
+    /// Asks whether the node has every rotation that has succeeded so far. It fetches those that it has missed.
+    ConfirmSecrets(oneshot::Sender<bool>),
+    /// A hello had an unknown credential. Answered with [`ShardEvent::RejectHello`].
+    UnknownOperator(ConnectionId),
+    /// Answered with [`ShardEvent::Report`].
+    GetReport {
+        ticket: u64,
+    },
+    /// Answered with [`ShardEvent::HandedOver`].
+    BeginShutdown,
+}
+
+#[derive(Clone)]
+pub struct SecretsState {
+    pub secrets: Arc<Secrets>,
+    /// The host has once stored later secrets. It is then cut off from peers and calls.
+    pub is_lost: bool,
+    /// A peer has announced later secrets.
+    pub is_behind: bool,
+}
+
+/// From a shard to the host.
+pub enum ShardEvent {
+    SendProbes {
+        hosts: BTreeSet<NodeId>,
+        round_id: u64,
+    },
+    RejectHello(ConnectionId, Failure),
+    /// Only the first shard sends it. It precedes the frames that need it.
+    UpdateAddresses {
+        peer_addresses: Vec<(NodeId, String)>,
+        new_client_addresses: Vec<(NodeId, String)>,
+    },
+    Report {
+        ticket: u64,
+        report: Box<ShardReport>,
+    },
+    /// The shard has no leadership left that another node can take.
+    HandedOver,
+}
+
+pub struct ShardReport {
+    pub node: NodeReport,
+    pub archive: Option<ArchiveReport>,
+    pub record: RecordReport,
+    /// Without the fields of the process and of the transport.
+    pub server: ServerReport,
+    pub earlier_token_request_count: u64,
+}
