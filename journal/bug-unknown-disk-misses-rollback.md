@@ -15,7 +15,7 @@ any disk of its node after the last rollback that it follows. A disk without hos
 | Every disk that lacks the latest rollback is stale | Unrelated nodes that were down would lose their votes, and so would a node that hears a peer before the command |
 | A set of random ids | After two rollbacks to the same copies, each side lacks an id of the other, and the abandoned disk would make the cluster stale |
 
-**Limits.** The clock of the command's host orders two rollbacks if the second returns to data from before the first. If it has stepped back past the first, only the remembered disks
+**Limits,** which [histories](cluster-histories.md) have since removed. The clock of the command's host orders two rollbacks if the second returns to data from before the first. If it has stepped back past the first, only the remembered disks
 are revoked. A node that joined after all the copies were taken has no witness to revoke, so empty its data directory if it is absent.
 
 **Test.** `abandoned_disk_is_stale_although_the_accepted_copies_have_never_met_it`.

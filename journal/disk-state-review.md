@@ -64,7 +64,7 @@ The price: if the other voters of such a timeline have lost their majority for g
 
 ## What remains
 
-By reading, without a test:
+By reading. [Histories](cluster-histories.md) have since fixed both:
 
 - An empty disk that reaches an omitted node before any node that follows the rollback can still fetch the abandoned map.
 - The omitted node judges by its own membership. If its abandoned log has moved most voters to omitted nodes, a second acceptance reinstates it.

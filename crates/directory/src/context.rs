@@ -6,7 +6,10 @@ use std::{
 };
 
 use rand::rngs::SmallRng;
-use vatline_model::{NodeId, TimelineId, Timestamp, admin::deploy::MigrationState};
+use vatline_model::{
+    NodeId, TimelineId, Timestamp,
+    admin::{deploy::MigrationState, rollback::HistoryId},
+};
 
 use crate::{Event, Message, Settings, map::ClusterMap, message::Body};
 
@@ -24,6 +27,8 @@ pub struct Context {
     pub clock: Timestamp,
     /// The node's cache. It holds only committed versions.
     pub map: ClusterMap,
+    /// The history of `map`. Messages from any other are ignored.
+    pub history: HistoryId,
     /// The timelines that this node serves as leader.
     pub led_timelines: BTreeSet<TimelineId>,
     /// When the lease of the last dry run ends.
@@ -37,7 +42,7 @@ pub struct Context {
 
 impl Context {
     pub fn send(&mut self, recipient: NodeId, body: Body) {
-        self.messages.push_back((recipient, Message(Box::new(body))));
+        self.messages.push_back((recipient, Message(Box::new(body), self.history)));
     }
 
     pub fn list_led_vats(&self) -> Vec<TimelineId> {

@@ -120,6 +120,7 @@ impl Directory {
             now: now.monotonic,
             clock: Timestamp::default(),
             map: ClusterMap::default(),
+            history: replicator.get_history_id(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
@@ -180,10 +181,10 @@ impl Directory {
     }
 
     pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
-        if replicator.is_peer_revoked(sender) {
+        self.follow_history(replicator);
+        if message.1 != self.context.history {
             return replicator.start_handshake(sender);
         }
-        self.discard_revoked_map(replicator);
         let context = &mut self.context;
         context.now = now.monotonic;
         self.silent_nodes.record_arrival(sender, &message.0);
@@ -384,7 +385,7 @@ impl Directory {
         migration_reports: &dyn MigrationReports,
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
-        self.discard_revoked_map(replicator);
+        self.follow_history(replicator);
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
             return;
@@ -530,7 +531,8 @@ impl Directory {
     }
 
     /// Fetches the map anew if the node has missed an accepted rollback, after which its versions may have been reused.
-    fn discard_revoked_map(&mut self, replicator: &mut Replicator) {
+    fn follow_history(&mut self, replicator: &mut Replicator) {
+        self.context.history = replicator.get_history_id();
         if !replicator.take_revocation() {
             return;
         }

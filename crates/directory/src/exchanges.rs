@@ -273,6 +273,7 @@ mod tests {
             settings: Default::default(),
             now: Duration::ZERO,
             map: Default::default(),
+            history: Default::default(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(1),

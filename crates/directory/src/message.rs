@@ -9,6 +9,7 @@ use vatline_model::{
     ClusterVersion, Degradation, DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, SupportedVersions, TimelineId,
     admin::{
         directory::{Application, Member, Progress},
+        rollback::HistoryId,
         transaction::TransactionReport,
     },
     migration::{BackfillReport, DryRunPlan, DryRunReport},
@@ -21,7 +22,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Message(pub(crate) Box<Body>);
+pub struct Message(pub(crate) Box<Body>, pub(crate) HistoryId);
 
 /// The digest of an operator's credential. The default is that of a cluster without a server.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -201,8 +201,11 @@ impl Node {
                 let reply = self.replicator.handle_request(&request);
                 reply.map_or_else(ResponseBody::Refused, |document| ResponseBody::Admin(document.to_string()))
             }
-            Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes }) => {
-                let result = self.replicator.accept_rollback(rollback_time_ms, &accepting_nodes, &absent_nodes);
+            Ok(AuthorizedRequest::DescribeDisk) => ResponseBody::Admin(
+                serde_json::to_string(&self.replicator.describe_disk()).expect("ids are serializable"),
+            ),
+            Ok(AuthorizedRequest::AcceptRollback(acceptance)) => {
+                let result = self.replicator.accept_rollback(&acceptance);
                 result.map_or_else(ResponseBody::Refused, |()| ResponseBody::Admin("null".into()))
             }
             Ok(AuthorizedRequest::Backup(request)) => match self.handle_backup_request(now, request) {

@@ -21,7 +21,8 @@ pub(crate) enum AuthorizedRequest {
     RelayBackup { node: NodeId, request: BackupRequest },
     Directory(DirectoryRequest),
     Replication(ReplicationRequest),
-    AcceptRollback { rollback_time_ms: u64, accepting_nodes: Vec<NodeId>, absent_nodes: Vec<NodeId> },
+    DescribeDisk,
+    AcceptRollback(vatline_model::admin::rollback::Acceptance),
     Topology { first_timeline: TimelineId, timeline_count: u32 },
     NodeReport,
     Ping,
@@ -86,9 +87,8 @@ pub(crate) fn authorize_request(
                     return Ok(AuthorizedRequest::RelayBackup { node, request });
                 }
                 AdminRequest::Directory(request) => return Ok(AuthorizedRequest::Directory(request)),
-                AdminRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes } => {
-                    return Ok(AuthorizedRequest::AcceptRollback { rollback_time_ms, accepting_nodes, absent_nodes });
-                }
+                AdminRequest::DescribeDisk => return Ok(AuthorizedRequest::DescribeDisk),
+                AdminRequest::AcceptRollback(acceptance) => return Ok(AuthorizedRequest::AcceptRollback(acceptance)),
                 AdminRequest::Replication(request) => return Ok(AuthorizedRequest::Replication(request)),
                 AdminRequest::GetNodeReport => return Ok(AuthorizedRequest::NodeReport),
                 AdminRequest::Server(_) | AdminRequest::Record(_) => {

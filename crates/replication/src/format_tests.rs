@@ -4,7 +4,10 @@ use std::{borrow::Cow, fmt::Write, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use smallvec::smallvec;
-use vatline_model::{ErrorCode, Key, NodeId, ObjectId, Row, TimelineId, Timestamp, TurnRecord};
+use vatline_model::{
+    ErrorCode, Key, NodeId, ObjectId, Row, TimelineId, Timestamp, TurnRecord,
+    admin::rollback::{HistoryId, Rollback},
+};
 
 use crate::{
     GroupMember, Incarnation, Membership, Message, ReplicaId,
@@ -95,8 +98,8 @@ fn build_messages() -> Vec<NodeMessage> {
     let heartbeat = Heartbeat {
         boot: BOOT,
         accepted_incarnations: vec![Incarnation(3)],
-        rollback_time_ms: 6,
-        omission_times_ms: [(NodeId(2), 5)].into(),
+        history: HistoryId(6),
+        rollbacks: Some(vec![Rollback { history: HistoryId(6), incarnations: vec![5] }]),
         number: 1,
         challenge: 2,
         echo: 3,

@@ -38,23 +38,6 @@ pub(crate) struct Witness {
     pub record_count: u64,
 }
 
-impl Witness {
-    /// Makes the witness refute every disk with its incarnation, because an accepted rollback has superseded them.
-    /// It then needs no boot id, and has `rollback_time_ms` in that field.
-    pub fn revoke(&mut self, rollback_time_ms: u64) {
-        (self.record_count, self.boot.id) = (u64::MAX, rollback_time_ms);
-    }
-
-    /// Returns true if a later rollback than that at `rollback_time_ms` has revoked the witness.
-    pub fn is_revoked_after(&self, rollback_time_ms: u64) -> bool {
-        self.is_revoked() && self.boot.id > rollback_time_ms
-    }
-
-    pub fn is_revoked(&self) -> bool {
-        self.record_count == u64::MAX
-    }
-}
-
 /// The latest boots of this incarnation, each with the record count that it started from. Never empty.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BootHistory(VecDeque<Witness>);
@@ -102,11 +85,8 @@ impl BootHistory {
     /// Returns true if `witness` saw this incarnation with records that are no longer on the disk.
     pub fn is_refuted_by(&self, witness: &Witness) -> bool {
         let oldest = self.0[0].boot;
-        if witness.boot.incarnation != oldest.incarnation {
+        if witness.boot.incarnation != oldest.incarnation || witness.boot.number < oldest.number {
             return false;
-        }
-        if witness.is_revoked() || witness.boot.number < oldest.number {
-            return witness.is_revoked();
         }
         let Some(position) = self.0.iter().rposition(|start| start.boot == witness.boot) else { return true };
         self.0.get(position + 1).is_some_and(|next_start| next_start.record_count < witness.record_count)

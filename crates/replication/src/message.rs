@@ -1,12 +1,16 @@
 //! The messages between replicators. The order of variants and fields is part of the wire format.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use vatline_model::{NodeId, TimelineId, Timestamp, append_encoded};
+use vatline_model::{
+    TimelineId, Timestamp,
+    admin::rollback::{HistoryId, Rollback},
+    append_encoded,
+};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -332,10 +336,9 @@ pub(crate) struct Heartbeat {
     pub boot: Boot,
     /// The earlier incarnations whose replicas the sender hosts too, because the operator has accepted a rollback.
     pub accepted_incarnations: Vec<Incarnation>,
-    /// The time of the latest accepted rollback that the sender's disk is known to follow, or 0.
-    pub rollback_time_ms: u64,
-    /// Each node that this rollback or an earlier one has omitted, with the time of the latest such rollback.
-    pub omission_times_ms: BTreeMap<NodeId, u64>,
+    pub history: HistoryId,
+    /// The rollbacks that lead to `history`, until the sender has completed the handshake.
+    pub rollbacks: Option<Vec<Rollback>>,
     /// Orders the heartbeats of one boot.
     pub number: u64,
     /// A random value that a new boot of the recipient must echo, which a late heartbeat of a past boot cannot.

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use vatline_model::{FailureDetector, NodeId};
+use vatline_model::{FailureDetector, NodeId, admin::rollback::HistoryId};
 
 use crate::{
     GroupMember, Incarnation, Membership,
@@ -31,6 +31,8 @@ pub(crate) struct Peer {
     pub boot: Option<Boot>,
     /// See [`Heartbeat::accepted_incarnations`].
     pub accepted_incarnations: Vec<Incarnation>,
+    /// The peer's history if it is not this node's, and whether its disk took part in the rollback that started it.
+    pub other_history: Option<(HistoryId, bool)>,
     pub challenge: u64,
     /// The peer's latest challenge.
     pub echo: u64,
@@ -64,15 +66,8 @@ impl Peer {
         } else if heartbeat.number <= self.heartbeat_number {
             return;
         }
-        if self.accepted_incarnations != heartbeat.accepted_incarnations {
-            self.accepted_incarnations.clone_from(&heartbeat.accepted_incarnations);
-            // The original of an accepted copy must not return as the same replicas.
-            let witnesses = self.stored.witnesses.iter_mut();
-            witnesses
-                .filter(|witness| heartbeat.accepted_incarnations.contains(&witness.boot.incarnation))
-                .for_each(|witness| witness.revoke(heartbeat.rollback_time_ms));
-            self.needs_record = true;
-        }
+        self.accepted_incarnations.clone_from(&heartbeat.accepted_incarnations);
+        self.other_history = None;
         self.heartbeat_number = heartbeat.number;
         self.echo = heartbeat.challenge;
         self.round_trip = heartbeat.clock.compute_round_trip(now);
@@ -85,21 +80,9 @@ impl Peer {
         self.witness_record_count(heartbeat.boot.id, heartbeat.record_count);
     }
 
-    /// Ignores the peer until it has answered a heartbeat that makes its disk stale.
-    pub fn revoke_disk(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
-        if self.stored.witnesses.is_empty() {
-            return self.add_revocation(rollback_time_ms, rng);
-        }
-        self.stored.witnesses.iter_mut().for_each(|witness| witness.revoke(rollback_time_ms));
-        (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
-    }
-
-    /// Like [`Self::revoke_disk`], but names no incarnation, so a disk that follows `rollback_time_ms` stays trusted.
-    pub fn add_revocation(&mut self, rollback_time_ms: u64, rng: &mut SmallRng) {
-        let mut witness = Witness { boot: Boot { incarnation: Incarnation(0), number: 0, id: 0 }, record_count: 0 };
-        witness.revoke(rollback_time_ms);
-        self.stored.witnesses.insert(0, witness);
-        (self.boot, self.challenge, self.needs_record) = (None, rng.random(), true);
+    /// Ignores the peer until it has answered a later heartbeat.
+    pub fn reset_handshake(&mut self, rng: &mut SmallRng) {
+        (self.boot, self.other_history, self.challenge) = (None, None, rng.random());
     }
 
     pub fn witness_record_count(&mut self, boot_id: u64, record_count: u64) {

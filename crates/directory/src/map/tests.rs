@@ -75,9 +75,11 @@ fn the_record_format_is_stable() {
 #[test]
 fn the_message_format_is_stable() {
     let command = Command::MoveTimeline { timeline: TimelineId(5), replicas: vec![NodeId(1), NodeId(2)] };
-    let message =
-        Message(Box::new(Body::Command { id: ExchangeId(6), version: Version(7), command, credential: None }));
-    assert_eq!(format_hex(&postcard::to_stdvec(&message).unwrap()), "030607030502010200");
+    let message = Message(
+        Box::new(Body::Command { id: ExchangeId(6), version: Version(7), command, credential: None }),
+        Default::default(),
+    );
+    assert_eq!(format_hex(&postcard::to_stdvec(&message).unwrap()), "03060703050201020000");
 }
 
 /// Founders of different releases must agree, and so must a founder that starts again with an empty disk.

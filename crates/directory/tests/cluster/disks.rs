@@ -2,7 +2,10 @@
 
 use vatline_directory::Settings;
 use vatline_model::{
-    admin::directory::{DirectoryRequest, Progress},
+    admin::{
+        directory::{DirectoryRequest, Progress},
+        rollback::{Acceptance, HistoryId},
+    },
     *,
 };
 
@@ -46,14 +49,14 @@ fn return_disks(cluster: &mut Cluster, nodes: &[NodeId], disks: Vec<DiskImage>) 
     cluster.wait_until_healthy(60 * SECOND);
 }
 
-fn accept_rollback(cluster: &mut Cluster, absent_nodes: &[NodeId]) {
+fn accept_rollback(cluster: &mut Cluster) {
     cluster.run_for(5 * SECOND);
-    let time_ms = cluster.now().wall.as_millis() as u64;
+    let history = HistoryId(cluster.now().wall.as_millis() as u64);
     let nodes = cluster.get_running_nodes();
+    let disks = Vec::from_iter(nodes.iter().map(|&node| cluster.get_process(node).replicator.describe_disk()));
+    let acceptance = Acceptance::new(history, &disks).unwrap();
     for &node in &nodes {
-        cluster.wait_until(SECOND, |cluster| {
-            cluster.get_process(node).replicator.accept_rollback(time_ms, &nodes, absent_nodes).is_ok()
-        });
+        cluster.wait_until(SECOND, |cluster| cluster.get_process(node).replicator.accept_rollback(&acceptance).is_ok());
     }
     cluster.run_for(5 * SECOND);
 }
@@ -350,7 +353,7 @@ fn empty_disk_does_not_confirm_a_copy_with_unreplicated_vats() {
         cluster.crash_node(other_node);
         cluster.restore_disk(other_node, disk);
         cluster.start_node(other_node);
-        accept_rollback(&mut cluster, &[]);
+        accept_rollback(&mut cluster);
         cluster.wait_until_healthy(60 * SECOND);
         cluster.check_vats(&vats);
     }
@@ -368,7 +371,7 @@ fn rolled_back_directory_continues_from_the_latest_map() {
     cluster.crash_node(node);
     cluster.restore_disk(node, old_disk);
     cluster.start_node_on_copy(node);
-    accept_rollback(&mut cluster, &[]);
+    accept_rollback(&mut cluster);
     cluster.wait_until_healthy(60 * SECOND);
     vats.extend(cluster.create_vats(node, 60, None));
     cluster.check_vats(&vats);
@@ -388,7 +391,7 @@ fn node_that_missed_a_rollback_discards_its_later_map() {
             cluster.restore_disk(node, disk);
             cluster.start_node_on_copy(node);
         }
-        accept_rollback(&mut cluster, &nodes[2..]);
+        accept_rollback(&mut cluster);
         cluster.start_node(nodes[2]);
         cluster.run_for(5 * SECOND);
         cluster.wait_until_healthy(60 * SECOND);
@@ -430,7 +433,7 @@ fn check_return_of_omitted_node(has_replaced_disk: bool) {
         cluster.restore_disk(node, disk);
         cluster.start_node_on_copy(node);
     }
-    accept_rollback(&mut cluster, &[omitted_node]);
+    accept_rollback(&mut cluster);
     let replaced_node = has_replaced_disk.then_some(peers[0]);
     if let Some(node) = replaced_node {
         cluster.crash_node(node);
@@ -460,4 +463,61 @@ fn check_return_of_omitted_node(has_replaced_disk: bool) {
     } else {
         cluster.wait_until_healthy(60 * SECOND);
     }
+}
+
+/// Returns a cluster that has returned to copies of nodes 1 and 2, and its timeline count. Node 4 is down, with a later map.
+fn roll_back_without_node_4(has_joined_later: bool) -> (Cluster, u64) {
+    let (mut cluster, nodes) = (Cluster::start(if has_joined_later { 3 } else { 4 }, 1), [1, 2, 3, 4].map(NodeId));
+    cluster.run_for(5 * SECOND);
+    move_timeline(&mut cluster, TimelineId::DIRECTORY, [1, 2, 3]);
+    let old_disks = Vec::from_iter(nodes[..2].iter().map(|&node| (node, cluster.save_disk(node))));
+    let timeline_count = u64::from(cluster.get_status().timeline_count);
+    cluster.crash_node(nodes[2]);
+    cluster.run_for(5 * SECOND);
+    if has_joined_later {
+        cluster.ask::<Progress>(DirectoryRequest::AddNode(build_member(4))).unwrap();
+        cluster.start_node(nodes[3]);
+        cluster.run_for(5 * SECOND);
+    }
+    (0..20).for_each(|_| drop(cluster.create_vats(nodes[3], 20, None)));
+    crash_nodes(&mut cluster, &[nodes[0], nodes[1], nodes[3]]);
+    cluster.run_for(SECOND);
+    cluster.start_node(nodes[2]);
+    for (node, disk) in old_disks {
+        cluster.restore_disk(node, disk);
+        cluster.start_node_on_copy(node);
+    }
+    accept_rollback(&mut cluster);
+    (cluster, timeline_count)
+}
+
+#[track_caller]
+fn assert_timeline_counts(cluster: &mut Cluster, expected: u64) {
+    cluster.run_for(30 * SECOND);
+    for node in cluster.get_running_nodes() {
+        assert_eq!(cluster.get_process(node).directory.get_report().timeline_count, expected, "node={node}");
+    }
+}
+
+#[test]
+fn node_that_joined_after_the_accepted_copies_abandons_its_map_and_replicas() {
+    let (mut cluster, timeline_count) = roll_back_without_node_4(true);
+    cluster.start_node(NodeId(4));
+    assert_timeline_counts(&mut cluster, timeline_count);
+    assert_eq!(cluster.get_process(NodeId(4)).replicator.replicas().count(), 0);
+}
+
+#[test]
+fn empty_disk_that_first_meets_an_omitted_node_spreads_no_abandoned_map() {
+    let (mut cluster, timeline_count) = roll_back_without_node_4(false);
+    let nodes = [3, 4].map(NodeId);
+    cluster.crash_node(nodes[0]);
+    cluster.erase_disk(nodes[0]);
+    cluster.run_for(SECOND);
+    nodes.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.partition(&nodes);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_process(nodes[0]).directory.get_report().timeline_count > timeline_count);
+    cluster.partition(&[]);
+    assert_timeline_counts(&mut cluster, timeline_count);
 }

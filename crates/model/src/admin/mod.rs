@@ -7,6 +7,7 @@ pub mod deploy;
 pub mod directory;
 pub mod record;
 pub mod replication;
+pub mod rollback;
 pub mod server;
 pub mod transaction;
 
@@ -23,16 +24,11 @@ pub enum AdminRequest {
     },
     Directory(directory::DirectoryRequest),
     Replication(replication::ReplicationRequest),
-    /// Trusts the node's disk as it is, so that its withheld replicas vote again. The disks of `absent_nodes` may have
-    /// commits that are thereby abandoned, so they become stale when they return. Send it to every other node, trusted or
-    /// not. Answered with `null`.
-    AcceptRollback {
-        /// The time of the command, which is the same for all nodes. It orders the rollbacks of a cluster.
-        rollback_time_ms: u64,
-        /// All recipients. No reinstated replica votes before it has compared its log with theirs.
-        accepting_nodes: Vec<crate::NodeId>,
-        absent_nodes: Vec<crate::NodeId>,
-    },
+    /// Answered with a [`rollback::DiskDescription`].
+    DescribeDisk,
+    /// Trusts the node's disk as it is, so that its withheld replicas vote again. Send it to every running node, trusted
+    /// or not: all other disks become stale when they return. Answered with `null`.
+    AcceptRollback(rollback::Acceptance),
     Transaction(transaction::TransactionRequest),
     /// Answered with the counters and gauges of every layer of the receiving node.
     GetNodeReport,

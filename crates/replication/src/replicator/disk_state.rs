@@ -15,15 +15,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::{
     ErrorCode, Failure, Key, NodeId, TimelineId,
-    admin::replication::{DiskState, StaleReason, UNTRUSTED_DISK_REMEDY, UnverifiedReason},
+    admin::{
+        replication::{DiskState, StaleReason, UNTRUSTED_DISK_REMEDY, UnverifiedReason},
+        rollback::Acceptance,
+    },
 };
 use vatline_storage::DiskCondition;
 
-use super::Replicator;
+use super::{Replicator, ancestry::Ancestry};
 use crate::{
     GroupMember, Incarnation,
     identity::{BootHistory, Witness},
-    message::Heartbeat,
     record::Record,
     replica::Replica,
 };
@@ -35,21 +37,16 @@ pub(super) struct StoredDiskState {
     /// The earlier incarnations that have replicas on this disk. They are accepted if `state` is trusted.
     former_incarnations: Vec<Incarnation>,
     /// The highest serial of each timeline that was removed from `former_incarnations`.
-    removed_serials: BTreeMap<TimelineId, u32>,
+    pub removed_serials: BTreeMap<TimelineId, u32>,
     /// The boots before a local check distrusted the disk, until a peer's witness refutes them.
     former_history: Option<BootHistory>,
-    /// No hosted replica has a history that the rollback at this time, or an earlier one, has abandoned.
-    pub rollback_time_ms: u64,
+    pub ancestry: Ancestry,
     /// See [`crate::peers::Peers::accepting_nodes`].
     pub accepting_nodes: Vec<NodeId>,
     /// The timelines whose replica was hosted again, and has not caught up with a leader since.
     pub reinstated_timelines: BTreeSet<TimelineId>,
-    /// Each node that a rollback up to `rollback_time_ms` has omitted, with the time of the latest such rollback.
-    pub omission_times_ms: BTreeMap<NodeId, u64>,
-    /// The former replicas whose timeline could continue without them after a rollback. No acceptance reinstates them.
-    abandoned_replicas: BTreeMap<TimelineId, GroupMember>,
     #[serde(skip)]
-    has_unreported_revocation: bool,
+    pub has_unreported_revocation: bool,
 }
 
 impl StoredDiskState {
@@ -94,24 +91,13 @@ impl Replicator {
         std::mem::take(&mut self.disk.has_unreported_revocation)
     }
 
-    /// Returns true if `node` has missed an accepted rollback, and does not know it yet.
-    pub fn is_peer_revoked(&self, node: NodeId) -> bool {
-        self.context.peers.get(node).and_then(|peer| peer.stored.witnesses.first()).is_some_and(Witness::is_revoked)
-    }
-
-    /// Sends `node` this node's witnesses of its disk, even if the two share no timeline.
+    /// Compares this node's history with that of `node`, even if the two share no timeline.
     pub fn start_handshake(&mut self, node: NodeId) {
         self.context.peers.start_handshake(node);
     }
 
     pub(super) fn is_withheld(&self, timeline: TimelineId) -> bool {
         !self.replicas.contains_key(&timeline) && self.has_former_replica(timeline)
-    }
-
-    /// Returns true if the kept replica of `timeline` can have committed entries that a rollback has abandoned.
-    pub(super) fn is_abandoned(&self, timeline: TimelineId) -> bool {
-        let member = self.disk.abandoned_replicas.get(&timeline);
-        self.refuted_replicas.get(&timeline).is_some_and(|kept| Some(kept.member()) == member)
     }
 
     fn has_former_replica(&self, timeline: TimelineId) -> bool {
@@ -147,19 +133,10 @@ impl Replicator {
 
     /// Takes what `peer` has witnessed of this node.
     pub(super) fn check_witnesses(&mut self, peer: NodeId, witnesses: &[Witness]) {
-        let find_refutation = |history: &BootHistory| witnesses.iter().find(|witness| history.is_refuted_by(witness));
-        // A peer that was rolled back itself may have forgotten this incarnation, and so revokes an earlier one.
-        let is_missed = |witness: &&Witness| witness.is_revoked_after(self.disk.rollback_time_ms);
-        let revocation = witnesses.iter().find(is_missed).filter(|_| !self.replicas.is_empty());
-        if let Some(witness) = revocation.or_else(|| witnesses.iter().find(|witness| self.is_refuted_by(witness))) {
-            let reason = if witness.is_revoked() { StaleReason::MissedRollback } else { StaleReason::Peer(peer) };
-            self.disk.has_unreported_revocation |= witness.is_revoked();
-            if witness.is_revoked() {
-                self.abandon_history();
-            }
-            self.distrust_disk(DiskState::Stale(reason));
-        } else if let Some(witness) = self.disk.former_history.as_ref().and_then(find_refutation) {
-            self.disk.has_unreported_revocation |= witness.is_revoked();
+        let is_refuted = |history: &BootHistory| witnesses.iter().any(|witness| history.is_refuted_by(witness));
+        if witnesses.iter().any(|witness| self.is_refuted_by(witness)) {
+            self.distrust_disk(DiskState::Stale(StaleReason::Peer(peer)));
+        } else if self.disk.former_history.as_ref().is_some_and(is_refuted) {
             self.disk.former_history = None;
             self.context.counters.old_disk_detections_total +=
                 u64::from(!matches!(self.disk.state, DiskState::Stale(_)));
@@ -173,40 +150,6 @@ impl Replicator {
             return self.detect_return(witnesses);
         }
         self.end_consultation();
-    }
-
-    /// A disk without hosted replicas gets all later ones from nodes that follow the latest rollback.
-    pub(super) fn adopt_rollback(&mut self, heartbeat: &Heartbeat) {
-        let own_time_ms = self.disk.rollback_time_ms;
-        if heartbeat.rollback_time_ms > own_time_ms && self.replicas.is_empty() {
-            let is_missed = heartbeat.witnesses.iter().any(|witness| witness.is_revoked_after(own_time_ms));
-            self.disk.has_unreported_revocation |= is_missed && !self.refuted_replicas.is_empty();
-            self.disk.rollback_time_ms = heartbeat.rollback_time_ms;
-            let omissions = heartbeat.omission_times_ms.iter().filter(|(_, time_ms)| **time_ms > own_time_ms);
-            self.adopt_omissions(omissions.map(|(&node, &time_ms)| (node, time_ms)).collect());
-            self.set_disk_state(self.disk.state);
-        }
-    }
-
-    /// Applies the `--without` of the rollbacks that this disk has not been sent.
-    fn adopt_omissions(&mut self, omission_times_ms: BTreeMap<NodeId, u64>) {
-        let context = &mut self.context;
-        let own_node = context.config.node;
-        for (&node, &time_ms) in omission_times_ms.iter().filter(|(node, _)| **node != own_node) {
-            context.peers.get_or_insert(node, &mut context.rng).add_revocation(time_ms, &mut context.rng);
-        }
-        self.log_peers();
-        if omission_times_ms.contains_key(&own_node) {
-            for timeline in self.list_withheld_timelines() {
-                let kept = &self.refuted_replicas[&timeline];
-                let (omitted_voters, other_voters): (Vec<_>, Vec<_>) =
-                    kept.get_committed_membership().voters().partition(|node| omission_times_ms.contains_key(node));
-                if other_voters.len() > omitted_voters.len() {
-                    self.disk.abandoned_replicas.insert(timeline, *kept.member());
-                }
-            }
-        }
-        self.disk.omission_times_ms.extend(omission_times_ms);
     }
 
     /// Starts a new incarnation, and withholds every replica.
@@ -252,7 +195,8 @@ impl Replicator {
     pub(super) fn review_disk_state(&mut self) {
         let has_caught_up =
             |timeline: &_| self.replicas.get(timeline).is_none_or(|replica| !replica.has_rollback_survey());
-        if self.disk.reinstated_timelines.extract_if(.., has_caught_up).count() > 0 {
+        let caught_up_count = self.disk.reinstated_timelines.extract_if(.., has_caught_up).count();
+        if self.prune_ancestry() || caught_up_count > 0 {
             self.set_disk_state(self.disk.state);
         }
         if self.disk.state != DiskState::Trusted
@@ -260,51 +204,47 @@ impl Replicator {
         {
             self.disk.former_incarnations.clear();
             self.disk.removed_serials.clear();
-            self.disk.abandoned_replicas.clear();
             self.set_disk_state(DiskState::Trusted);
         }
     }
 
     /// See [`vatline_model::admin::AdminRequest::AcceptRollback`].
-    pub fn accept_rollback(
-        &mut self,
-        rollback_time_ms: u64,
-        accepting_nodes: &[NodeId],
-        absent_nodes: &[NodeId],
-    ) -> Result<(), Failure> {
+    pub fn accept_rollback(&mut self, acceptance: &Acceptance) -> Result<(), Failure> {
+        let node = self.context.config.node;
+        if !self.enter_accepted_history(acceptance) {
+            let message = format!("the disk of node={node} has changed since the command has read its description");
+            return Err(Failure::new(ErrorCode::InvalidRequest, message));
+        }
+        self.liveness.consultation.required_nodes.retain(|node| acceptance.nodes.contains(node));
+        self.disk.accepting_nodes.clone_from(&acceptance.nodes);
+        self.context.peers.accepting_nodes.clone_from(&acceptance.nodes);
+        self.set_disk_state(self.disk.state);
         let (abandoned_timelines, timelines): (Vec<_>, Vec<_>) =
             self.list_withheld_timelines().into_iter().partition(|&timeline| self.is_abandoned(timeline));
-        self.liveness.consultation.required_nodes.retain(|node| !absent_nodes.contains(node));
         // The running checkpoint can have rows of the withheld replicas.
         if !self.context.is_ready || (self.checkpoints.is_busy() && !timelines.is_empty()) {
-            let message = format!("node={} is starting or writing a checkpoint", self.context.config.node);
-            return Err(Failure::new(ErrorCode::Overloaded, message));
+            return Err(Failure::new(
+                ErrorCode::Overloaded,
+                format!("node={node} is starting or writing a checkpoint"),
+            ));
         }
         // Peers accept a whole incarnation, and would then never replace its abandoned replicas.
         if let Some(timeline) = abandoned_timelines.first().filter(|_| !timelines.is_empty()) {
             let message = format!(
-                "node={} was omitted from an earlier rollback, and a leader must first replace its replica of \
-                 timeline={timeline}. If that timeline gets no leader, run `vatline backup --salvage` and restore it",
-                self.context.config.node
+                "node={node} has missed an earlier rollback, and a leader must first replace its replica of \
+                 timeline={timeline}. If that timeline gets no leader, run `vatline backup --salvage` and restore it"
             );
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
-        self.disk.rollback_time_ms = self.disk.rollback_time_ms.max(rollback_time_ms);
-        self.disk.accepting_nodes = accepting_nodes.to_vec();
-        self.context.peers.accepting_nodes = accepting_nodes.to_vec();
-        self.disk.reinstated_timelines.extend(&timelines);
-        for &node in absent_nodes {
-            self.disk.omission_times_ms.insert(node, self.disk.rollback_time_ms);
-            let peer = self.context.peers.get_or_insert(node, &mut self.context.rng);
-            peer.revoke_disk(self.disk.rollback_time_ms, &mut self.context.rng);
-        }
-        self.set_disk_state(self.disk.state);
-        self.log_peers();
-        if self.disk.state == DiskState::Trusted || !abandoned_timelines.is_empty() {
-            self.boot_sequence = self.node_value_sequence;
+        if self.disk.state == DiskState::Trusted {
             return Ok(());
         }
-        tracing::warn!(replica_count = timelines.len(), ?absent_nodes, "the operator has accepted a rollback");
+        if !abandoned_timelines.is_empty() {
+            // Only a salvage can read these replicas from now on.
+            self.disk.former_incarnations.clear();
+        }
+        self.disk.reinstated_timelines.extend(&timelines);
+        tracing::warn!(replica_count = timelines.len(), nodes = ?acceptance.nodes, "the operator has accepted a rollback");
         for timeline in timelines {
             let kept = self.refuted_replicas.remove(&timeline).expect("a withheld replica is kept");
             let mut replica = Replica::new(&mut self.context, timeline, kept.to_image());
@@ -323,7 +263,7 @@ impl Replicator {
         Ok(())
     }
 
-    fn set_disk_state(&mut self, state: DiskState) {
+    pub(super) fn set_disk_state(&mut self, state: DiskState) {
         let has_changed = std::mem::replace(&mut self.disk.state, state) != state;
         let encoded = postcard::to_stdvec(&self.disk).expect("the disk state is serializable");
         self.put_node_value(StoredDiskState::get_key(), Some(encoded.into()));

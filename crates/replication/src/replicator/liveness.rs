@@ -2,7 +2,7 @@
 //!
 //! A change of health is the only event that visits every replica.
 
-use std::{borrow::Cow, mem, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, mem, time::Duration};
 
 use rustc_hash::FxHashSet;
 use vatline_model::{NodeId, Now, TimelineId};
@@ -27,6 +27,7 @@ pub(super) struct Liveness {
     pub clock: ClusterClock,
     /// The other member of a cluster of two. They share no timeline, and exchange heartbeats to compare their clocks.
     pub clock_peer: Option<NodeId>,
+    pub member_hosts: BTreeSet<NodeId>,
     pub consultation: Consultation,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
@@ -51,7 +52,8 @@ impl Replicator {
         }
     }
 
-    fn send_heartbeat(&mut self, node: NodeId, echo: Option<u64>) {
+    pub(super) fn send_heartbeat(&mut self, node: NodeId, echo: Option<u64>) {
+        let history = self.get_history_id();
         let context = &mut self.context;
         context.peers.get_or_insert(node, &mut context.rng).is_heartbeat_deferred = false;
         let peer = context.peers.get(node).expect("the peer was just inserted");
@@ -59,8 +61,8 @@ impl Replicator {
         let heartbeat = Heartbeat {
             boot: self.boot_history.get_current_boot(),
             accepted_incarnations: self.disk.accepted_incarnations().to_vec(),
-            rollback_time_ms: self.disk.rollback_time_ms,
-            omission_times_ms: self.disk.omission_times_ms.clone(),
+            history,
+            rollbacks: peer.boot.is_none().then(|| self.disk.ancestry.rollbacks.clone()),
             number: self.liveness.heartbeat_count,
             challenge: peer.challenge,
             echo: echo.unwrap_or(peer.echo),
@@ -89,8 +91,10 @@ impl Replicator {
     }
 
     pub(super) fn handle_heartbeat(&mut self, sender: NodeId, heartbeat: &Heartbeat) {
+        if !self.reconcile_histories(sender, heartbeat) {
+            return;
+        }
         self.check_witnesses(sender, &heartbeat.witnesses);
-        self.adopt_rollback(heartbeat);
         let context = &mut self.context;
         let was_heard = context.peers.get(sender).is_none_or(|peer| context.peers.is_heard(peer));
         let peer = context.peers.get_or_insert(sender, &mut context.rng);

@@ -1,6 +1,7 @@
 //! The inputs and outputs of replication. Each submodule adds one concern to [`Replicator`].
 
 mod admin;
+mod ancestry;
 mod backup;
 mod checkpoint;
 mod creation;
@@ -240,7 +241,12 @@ impl Replicator {
             || self.disk.has_removed(timeline, serial);
         let last = match rollback_position {
             // The withheld replica answers once it is reinstated.
-            Some(_) if self.is_withheld(timeline) && !self.is_abandoned(timeline) => return,
+            Some(_)
+                if self.is_withheld(timeline)
+                    && (!self.is_abandoned(timeline) || self.disk.ancestry.is_acceptance_pending) =>
+            {
+                return;
+            }
             // The sender has not applied that removal, so the timeline has continued beyond its log.
             Some(position) if is_removed => LogPosition { index: position.index + 1, ..position },
             _ => LogPosition::default(),

@@ -22,6 +22,7 @@ impl Replicator {
     /// Names the members of this node's map, and those that it knows only from outside its data directory. Call it
     /// before the first input, and whenever they change.
     pub fn set_members(&mut self, mapped_nodes: &[NodeId], unmapped_nodes: &[NodeId]) {
+        self.liveness.member_hosts = mapped_nodes.iter().chain(unmapped_nodes).map(|node| node.host()).collect();
         let is_other_host = |node: &NodeId| node.shard_index() == 0 && *node != self.context.config.node.host();
         let mut other_hosts = mapped_nodes.iter().copied().filter(is_other_host);
         self.liveness.clock_peer = other_hosts.next().filter(|_| other_hosts.next().is_none());

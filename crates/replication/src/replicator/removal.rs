@@ -40,7 +40,14 @@ impl Replicator {
     pub(super) fn remove_withheld_replica(&mut self, timeline: TimelineId, generation: u64, successors: &[NodeId]) {
         let kept = self.refuted_replicas.get(&timeline).filter(|_| self.is_withheld(timeline));
         let Some(kept) = kept.filter(|kept| kept.member().generation < generation) else { return };
-        let tombstone = Tombstone { serial: kept.member().id.serial, membership: kept.get_committed_membership() };
+        let (mut member, mut membership) = (*kept.member(), kept.get_committed_membership());
+        if self.is_abandoned(timeline) {
+            // The serials of another history must remove no replica of this one.
+            member.id.serial = 0;
+            membership =
+                Arc::new(Membership { version: 0, members: [member].into_iter().collect(), ..(*membership).clone() });
+        }
+        let tombstone = Tombstone { serial: member.id.serial, membership };
         self.tombstones.insert(timeline, tombstone.clone());
         self.successors.insert(timeline, successors.to_vec());
         self.context.outbox.append_record(&Record::Superseded { timeline, tombstone });

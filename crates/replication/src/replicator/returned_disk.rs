@@ -28,8 +28,7 @@ impl ReturnedDisk {
 impl Replicator {
     pub(super) fn is_refuted_by(&self, witness: &Witness) -> bool {
         let first_number = self.returned_disk.first_relevant_boot_number;
-        self.boot_history.is_refuted_by(witness)
-            && (witness.is_revoked() || !self.boot_history.is_outside_lineage(witness.boot, first_number))
+        self.boot_history.is_refuted_by(witness) && !self.boot_history.is_outside_lineage(witness.boot, first_number)
     }
 
     /// Takes what a peer has witnessed of this node, the latest incarnation first.

@@ -107,7 +107,8 @@ fn most_recent_copy_wins_although_nodes_restart_during_the_acceptance() {
     for stopped_nodes in [&[NODE_1, NODE_2][..], &[NODE_3], &[NODE_1, NODE_2, NODE_3]] {
         let (mut cluster, step_count) = start_cluster_on_three_copies();
         cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
-        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+        let acceptance = cluster.plan_acceptance();
+        cluster.send_acceptance(&acceptance, &[NODE_1, NODE_2]);
         cluster.run_for(ms(100));
         stopped_nodes.iter().for_each(|&node| cluster.kill_node(node));
         for &node in stopped_nodes {
@@ -126,10 +127,11 @@ fn node_that_crashes_during_the_acceptance_is_awaited_until_the_operator_omits_i
     for is_omitted in [false, true] {
         let (mut cluster, step_count) = start_cluster_on_three_copies();
         cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
-        cluster.accept_rollback_on(NODE_3, &[]);
+        let acceptance = cluster.plan_acceptance();
+        cluster.send_acceptance(&acceptance, &[NODE_3]);
         cluster.run_for(ms(100));
         cluster.kill_node(NODE_3);
-        [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+        cluster.send_acceptance(&acceptance, &[NODE_1, NODE_2]);
         assert_leaderless(&mut cluster);
         assert_eq!(cluster.get_replicator(NODE_1).list_interrupted_timelines(), [TIMELINE]);
         if is_omitted {
@@ -157,7 +159,8 @@ fn any_majority_recovers_from_a_power_loss_after_a_completed_acceptance() {
 #[test]
 fn most_recent_of_three_copies_wins_even_if_it_is_accepted_last() {
     let (mut cluster, step_count) = start_cluster_on_three_copies();
-    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.accept_rollback_on(node, &[]));
+    let acceptance = cluster.plan_acceptance();
+    cluster.send_acceptance(&acceptance, &[NODE_1, NODE_2]);
     assert_leaderless(&mut cluster);
     accept_rollback_to(&mut cluster, step_count);
     verify_after_power_loss(cluster);
@@ -336,13 +339,7 @@ fn second_acceptance_reinstates_no_abandoned_log() {
     copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
     [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
     accept_rollback_to(&mut cluster, step_count);
-    commit_steps(&mut cluster);
-    install_copy(&mut cluster, NODE_2, None);
-    cluster.heal_faults();
-    assert_leaderless(&mut cluster);
-    let step_count = get_step_count(&cluster);
-    accept_rollback_to(&mut cluster, step_count);
-    verify_after_power_loss(cluster);
+    verify_second_acceptance(cluster);
 }
 
 #[test]
@@ -366,5 +363,82 @@ fn second_acceptance_reinstates_the_only_replica_of_a_timeline_on_the_omitted_no
     }
     cluster.heal_faults();
     accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn second_acceptance_reinstates_no_abandoned_move_to_omitted_nodes() {
+    let mut cluster = start_idle_cluster(5, 1, |_| {});
+    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    start_move(&mut cluster, 1, &[3, 4, 5]);
+    cluster.wait_until_settled(ms(10_000));
+    (0..3).for_each(|_| commit_steps(&mut cluster));
+    [3, 4, 5].into_iter().for_each(|id| cluster.kill_node(NodeId(id)));
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
+    accept_rollback_to(&mut cluster, step_count);
+    verify_second_acceptance(cluster);
+}
+
+#[test]
+fn second_acceptance_reinstates_no_original_of_an_accepted_copy() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2, NODE_3].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    (0..3).for_each(|_| commit_steps(&mut cluster));
+    let original = copy_disk(&mut cluster, NODE_3);
+    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+    cluster.heal_faults();
+    accept_rollback_to(&mut cluster, step_count);
+    cluster.run_for(ms(1_000));
+    cluster.kill_node(NODE_3);
+    cluster.get_machine(NODE_3).disk = original;
+    verify_second_acceptance(cluster);
+}
+
+/// Commits on nodes 1 and 2, and checks that this survives an acceptance in which all other nodes take part.
+fn verify_second_acceptance(mut cluster: Cluster) {
+    commit_steps(&mut cluster);
+    install_copy(&mut cluster, NODE_2, None);
+    cluster.heal_faults();
+    assert_leaderless(&mut cluster);
+    let step_count = get_step_count(&cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn second_acceptance_reinstates_the_omitted_majority_of_a_timeline() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copy = copy_disk(&mut cluster, NODE_1);
+    commit_steps(&mut cluster);
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.kill_node(node));
+    install_copy(&mut cluster, NODE_1, Some(copy));
+    cluster.start_node(NODE_1);
+    cluster.accept_rollback();
+    cluster.heal_faults();
+    assert_leaderless(&mut cluster);
+    let step_count = get_step_count(&cluster);
+    accept_rollback_to(&mut cluster, step_count);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn disk_of_another_rollback_to_the_same_copies_neither_votes_nor_makes_a_peer_stale() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let copies = [NODE_1, NODE_2, NODE_3].map(|node| (node, copy_disk(&mut cluster, node)));
+    let step_count = get_step_count(&cluster);
+    for copies in [&copies[..], &copies[..2]] {
+        cluster.kill_node(NODE_3);
+        copies.iter().for_each(|(node, disk)| install_copy(&mut cluster, *node, Some(disk.duplicate())));
+        copies.iter().for_each(|(node, _)| cluster.start_node(*node));
+        accept_rollback_to(&mut cluster, step_count);
+        copies.iter().for_each(|_| commit_steps(&mut cluster));
+    }
+    cluster.kill_node(NODE_2);
+    cluster.start_node(NODE_3);
+    assert_leaderless(&mut cluster);
+    assert_eq!(cluster.get_replicator(NODE_1).get_disk_state(), DiskState::Trusted);
     verify_after_power_loss(cluster);
 }

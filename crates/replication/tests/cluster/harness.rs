@@ -8,7 +8,11 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_model::{admin::replication::*, *};
+use vatline_model::{
+    admin::replication::*,
+    admin::rollback::{Acceptance, HistoryId},
+    *,
+};
 use vatline_replication::{CheckpointJob, Config, HistoryRun, ReplicaStatus, Replicator};
 use vatline_storage::{
     DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log,
@@ -250,20 +254,28 @@ impl Cluster {
 
     /// Does what `vatline node accept-rollback` does, without the nodes that are down.
     pub fn accept_rollback(&mut self) {
-        let (nodes, absent_nodes): (Vec<_>, Vec<_>) = self.machines.keys().partition(|&&node| self.is_running(node));
-        let time = self.now;
-        nodes.into_iter().for_each(|node| self.send_acceptance(node, time, &absent_nodes));
+        let acceptance = self.plan_acceptance();
+        self.send_acceptance(&acceptance, &acceptance.nodes);
     }
 
-    pub fn accept_rollback_on(&mut self, node: NodeId, absent_nodes: &[NodeId]) {
-        self.send_acceptance(node, self.now, absent_nodes);
-    }
-
-    fn send_acceptance(&mut self, node: NodeId, time: Duration, absent_nodes: &[NodeId]) {
-        let time_ms = time.as_millis() as u64;
-        let nodes = Vec::from_iter(self.machines.keys().copied().filter(|node| !absent_nodes.contains(node)));
+    pub fn plan_acceptance(&mut self) -> Acceptance {
+        // Later histories get lower ids, so that a test fails if it depends on their order.
+        let history = HistoryId(u64::MAX - self.now.as_micros() as u64);
+        let mut acceptance = None;
         self.run_until(ms(5_000), |cluster| {
-            cluster.get_replicator(node).accept_rollback(time_ms, &nodes, absent_nodes).is_ok()
+            let disks = Vec::from_iter(cluster.replicators().map(|(_, replicator)| replicator.describe_disk()));
+            let is_ready = cluster.replicators().all(|(_, replicator)| replicator.is_ready());
+            acceptance = Acceptance::new(history, &disks).filter(|_| is_ready);
+            acceptance.is_some()
+        });
+        acceptance.unwrap()
+    }
+
+    pub fn send_acceptance(&mut self, acceptance: &Acceptance, nodes: &[NodeId]) {
+        let mut nodes = nodes.to_vec();
+        self.run_until(ms(5_000), |cluster| {
+            nodes.retain(|&node| cluster.get_replicator(node).accept_rollback(acceptance).is_err());
+            nodes.is_empty()
         });
     }
 

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use vatline_model::{
     NodeId,
-    admin::{AdminRequest, directory::DirectoryRequest},
+    admin::{
+        AdminRequest,
+        directory::DirectoryRequest,
+        rollback::{Acceptance, HistoryId},
+    },
 };
 use vatline_simulator::{
     Simulation,
@@ -184,13 +188,13 @@ fn current_copies_of_all_disks_lose_nothing_at_any_step_once_they_are_accepted()
         }
         simulation.end_faults();
         simulation.run_for(Duration::from_secs(2))?;
+        let mut disks = Vec::new();
+        for node in simulation.cluster.list_nodes() {
+            disks.push(simulation.request_admin(Route::Node(node), &AdminRequest::DescribeDisk)?);
+        }
+        let request = AdminRequest::AcceptRollback(Acceptance::new(HistoryId(1), &disks).unwrap());
         for node in simulation.cluster.list_nodes() {
             assert_eq!(simulation.cluster.get_report(node).unwrap().replication.elections_total, 0);
-            let request = AdminRequest::AcceptRollback {
-                rollback_time_ms: 1,
-                accepting_nodes: simulation.cluster.list_nodes().collect(),
-                absent_nodes: Vec::new(),
-            };
             simulation.request_admin::<()>(Route::Node(node), &request)?;
         }
         simulation.wait_for_task(interruption.task, TIMEOUT).map(drop)

@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeSet,
-    time::{Duration, Instant, UNIX_EPOCH},
+    hash::{BuildHasher, RandomState},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest, MapDescription},
+        rollback::{Acceptance, DiskDescription, HistoryId},
     },
 };
 
@@ -43,13 +45,9 @@ pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::
     let client = cluster.create_operator_client()?;
     let status = wait_for_common_map(&client).await?;
     let timelines = list_blocked_timelines(&status);
-    // Any node can have a map that a rollback of the directory abandons.
-    let is_directory_blocked = timelines.contains(&TimelineId::DIRECTORY);
+    // Every disk that takes no part becomes stale.
     let absent_nodes: Vec<_> = (status.nodes.iter())
-        .filter(|node| !node.is_reachable)
-        .filter(|node| {
-            is_directory_blocked || node.affected_timelines.iter().any(|timeline| timelines.contains(timeline))
-        })
+        .filter(|node| !node.is_reachable && !timelines.is_empty())
         .map(|node| node.member.id)
         .collect();
     ensure!(
@@ -65,7 +63,7 @@ pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::
             format_withheld_votes(&status),
             format_list(&Vec::from_iter(&timelines), 12)
         );
-        send_acceptances(&client, list_reachable_nodes(&status), &absent_nodes).await?;
+        send_acceptance(&client, plan_acceptance(&client, list_reachable_nodes(&status)).await?).await?;
         wait_for_leaders(&client, &timelines).await?;
     }
     match timelines.len() {
@@ -104,14 +102,21 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
     }
 }
 
-async fn send_acceptances(client: &Client, mut nodes: Vec<NodeId>, absent_nodes: &[NodeId]) -> anyhow::Result<()> {
+async fn plan_acceptance(client: &Client, nodes: Vec<NodeId>) -> anyhow::Result<Acceptance> {
+    let requests = nodes.into_iter().map(|node| (node, AdminRequest::DescribeDisk));
+    let mut disks = Vec::new();
+    for (node, reply) in client.send_admin_requests::<DiskDescription>(requests).await {
+        let reply = reply.map_err(explain_error);
+        disks.push(reply.with_context(|| format!("node={node} has not described its disk; repeat the command"))?);
+    }
+    Acceptance::new(HistoryId(RandomState::new().hash_one(())), &disks)
+        .context("the nodes follow different rollbacks; check that they reach each other, and repeat the command")
+}
+
+async fn send_acceptance(client: &Client, acceptance: Acceptance) -> anyhow::Result<()> {
     let deadline = Instant::now() + STEP_TIMEOUT;
-    let rollback_time_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let request = AdminRequest::AcceptRollback {
-        rollback_time_ms,
-        accepting_nodes: nodes.clone(),
-        absent_nodes: absent_nodes.to_vec(),
-    };
+    let mut nodes = acceptance.nodes.clone();
+    let request = AdminRequest::AcceptRollback(acceptance);
     while !nodes.is_empty() {
         let requests = std::mem::take(&mut nodes).into_iter().map(|node| (node, request.clone()));
         for (node, reply) in client.send_admin_requests::<Value>(requests).await {
