@@ -41,6 +41,7 @@ pub const RUNTIME_EXPORTS: &[&str] = &[
     "Persistent",
     "PersistentList",
     "PersistentMap",
+    "cancelTimer",
     "create",
     "destroy",
     "facet",
@@ -50,6 +51,7 @@ pub const RUNTIME_EXPORTS: &[&str] = &[
     "replaceRef",
     "revoke",
     "send",
+    "sendLater",
     "tryCall",
 ];
 

@@ -127,7 +127,7 @@ impl<'a> HandlerChecker<'a, '_> {
         match receiver.get_inner_expression() {
             Expression::ThisExpression(_) | Expression::Super(_) | Expression::NewExpression(_) => false,
             Expression::CallExpression(call) => {
-                !matches!(resolve(&call.callee), Some(Definition::Runtime("send" | "tryCall")))
+                !matches!(resolve(&call.callee), Some(Definition::Runtime("send" | "sendLater" | "tryCall")))
             }
             Expression::StaticMemberExpression(member) if matches!(member.object, Expression::ThisExpression(_)) => {
                 !self.class.into_iter().flat_map(list_fields).any(|field| {

@@ -11,7 +11,7 @@ use vatline_bundle::QueryRefusal;
 use crate::{
     classes::{ClassTable, PersistentClass, get_class_name},
     diagnostics::Report,
-    graph::Graph,
+    graph::{Graph, TASKS_MODULE_NAME},
     this_writes::writes_to_this,
 };
 
@@ -23,7 +23,7 @@ pub(crate) struct QueryLists<'a>(BTreeMap<&'a str, Vec<&'a str>>);
 
 impl<'a> QueryLists<'a> {
     pub fn collect(graph: &Graph<'a>, table: &ClassTable<'a>, report: &mut Report) -> Self {
-        let mut lists = BTreeMap::new();
+        let (mut lists, mut has_own_list) = (BTreeMap::new(), false);
         for class in &table.classes {
             let file = &graph.modules[class.module_index].file;
             let is_list = |member: &&ClassElement| {
@@ -35,6 +35,7 @@ impl<'a> QueryLists<'a> {
                     report.add_error(file, member.span(), message, HELP);
                     continue;
                 };
+                has_own_list |= file.name != TASKS_MODULE_NAME;
                 let methods = class.find_callable_methods();
                 for name in names.iter().filter(|name| !methods.contains_key(name.value.as_str())) {
                     let message = format!(
@@ -47,7 +48,8 @@ impl<'a> QueryLists<'a> {
                 lists.insert(class.name, names.iter().map(|name| name.value.as_str()).collect());
             }
         }
-        Self(lists)
+        // Importing the task queue must not refuse the queries of an application without lists.
+        Self(if has_own_list { lists } else { BTreeMap::new() })
     }
 
     /// A class allows the names in its own list and in those of its ancestors.

@@ -383,6 +383,27 @@ fn packages_supply_code_and_types_from_separate_files() {
 }
 
 #[test]
+fn linked_workspace_package_is_a_library() {
+    let directory = tempfile::tempdir().unwrap();
+    let entry = format!(
+        "{HEADER}import {{ Status }} from 'shared';
+         export default class Root extends Persistent {{ run(status: Status) {{ return status === Status.Paid; }} }}"
+    );
+    ["shared", "node_modules"].iter().for_each(|name| fs::create_dir(directory.path().join(name)).unwrap());
+    std::os::unix::fs::symlink("../shared", directory.path().join("node_modules/shared")).unwrap();
+    for (name, text) in [
+        ("app.ts", entry.as_str()),
+        ("shared/index.d.ts", "export declare enum Status { Open = 0, Paid = 1 }"),
+        ("shared/index.js", "export * from './status.js';"),
+        ("shared/status.js", "export var Status; (function (Status) { Status.Paid = 1; })(Status || (Status = {}));"),
+    ] {
+        fs::write(directory.path().join(name), text).unwrap();
+    }
+    let bundle = compile_file(&directory.path().join("app.ts")).unwrap_or_else(|error| panic!("{error}"));
+    assert_eq!(describe_parameters(&bundle, "run"), "0 | 1");
+}
+
+#[test]
 fn a_migration_cannot_precede_that_of_its_base_class() {
     let classes = "class Base extends Persistent { static version = 2; migrate() {} } \
                    class Item extends Base { count = 0; migrate() { this.count++; super.migrate(); } }";

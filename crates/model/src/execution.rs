@@ -288,6 +288,10 @@ pub trait Turn {
     /// Queues `message` in the outbox of the sending object's timeline, or as a timer if `delay_ms` is not 0.
     fn send_message(&mut self, timeline: TimelineId, message: Message, delay_ms: u64);
 
+    /// Queues a timer, and creates the row `handle` in [`crate::KeySpace::TimerHandle`], which exists until the timer fires. Deleting
+    /// that row cancels the timer.
+    fn set_cancellable_timer(&mut self, handle: &RowAddress, message: Message, delay_ms: u64);
+
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
 

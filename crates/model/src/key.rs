@@ -51,6 +51,8 @@ pub enum KeySpace {
     Facet = 0x12,
     /// The number of objects of each class.
     ClassCount = 0x13,
+    /// One row for each pending timer that can be cancelled.
+    TimerHandle = 0x14,
 }
 
 /// A row key or a column name.

@@ -202,6 +202,10 @@ pub fn get_facet_row(target: &Reference, facet: FacetId) -> RowAddress {
     extend_address(get_owned_rows(target, KeySpace::Facet), &facet.number.get().to_le_bytes())
 }
 
+pub fn get_timer_handle(owner: &Reference, id: FacetId) -> RowAddress {
+    extend_address(get_owned_rows(owner, KeySpace::TimerHandle), &id.number.get().to_le_bytes())
+}
+
 /// Returns the common prefix of a collection's entries.
 pub fn get_collection_rows(owner: &Reference, id: CollectionId) -> RowAddress {
     extend_address(get_owned_rows(owner, KeySpace::Entry), &id)

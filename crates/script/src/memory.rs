@@ -274,6 +274,13 @@ impl Turn for MemoryTurn<'_> {
         self.messages.push((message, delay_ms));
     }
 
+    /// Its message stays in [`MemoryStore::messages`] after a cancellation.
+    fn set_cancellable_timer(&mut self, handle: &RowAddress, message: Message, delay_ms: u64) {
+        self.create_row(handle);
+        self.write_cell(handle, &[], Some(CellValue::new()));
+        self.send_message(handle.timeline, message, delay_ms);
+    }
+
     fn claim_vat(&mut self, _replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
         self.claimed_count += 1;
         Ok(TimelineId(self.store.last_timeline.0 + self.claimed_count))

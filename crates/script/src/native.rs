@@ -28,6 +28,8 @@ define_natives! {
     Facet = "facet",
     Revoke = "revoke",
     Send = "send",
+    SendLater = "sendLater",
+    CancelTimer = "cancelTimer",
     TryCall = "tryCall",
     GetRefStatus = "getRefStatus",
     IsHostObject = "isHostObject",
@@ -81,6 +83,6 @@ impl Native {
     pub fn is_async(self) -> bool {
         use Native::*;
         matches!(self, InvokeMethod | Create | Facet | Revoke | CounterGet | CounterSet | ListAppend | ListGetLength)
-            || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice | GetRefStatus)
+            || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice | GetRefStatus | CancelTimer)
     }
 }

@@ -1,5 +1,7 @@
 //! A node's TOML configuration. `docs/configuration.md` describes every key.
 
+mod origin;
+
 use std::{
     fmt::Debug,
     net::SocketAddr,
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use vatline_backup::{Location, archive};
 use vatline_model::{NodeId, admin::directory::Member};
 
+pub use self::origin::AllowedOrigin;
 pub use crate::address::Address;
 use crate::{credential::CredentialDigest, files::read_text_file};
 
@@ -103,6 +106,9 @@ pub struct HttpConfig {
     /// With `private_key_file`, replaces the node's certificate for HTTPS.
     pub certificate_file: Option<PathBuf>,
     pub private_key_file: Option<PathBuf>,
+    /// The web pages that may read the responses of the API.
+    #[serde(default)]
+    pub allowed_origins: Vec<AllowedOrigin>,
 }
 
 impl HttpConfig {
@@ -125,6 +131,9 @@ pub struct NetworkConfig {
     pub warm_connections_per_second: u32,
     pub max_client_connections: u64,
     pub max_client_buffer_bytes: usize,
+    /// Callers without the operator's credential get stack traces. Only `vatline dev` sets it.
+    #[serde(skip)]
+    pub are_stacks_public: bool,
 }
 
 impl Default for NetworkConfig {
@@ -135,6 +144,7 @@ impl Default for NetworkConfig {
             warm_connections_per_second: 10,
             max_client_connections: 10_000,
             max_client_buffer_bytes: 512 << 20,
+            are_stacks_public: false,
         }
     }
 }

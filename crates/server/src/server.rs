@@ -150,7 +150,8 @@ impl Server {
             node: config.node_id,
             authorize_operator: Box::new(move |credential| console_secrets.borrow().authorize_operator(credential)),
         });
-        let router = build_router(Gateway::new(http_secrets.clone(), inbox.clone(), memory.clone()), web_console);
+        let router =
+            build_router(Gateway::new(&config, http_secrets.clone(), inbox.clone(), memory.clone()), web_console);
         runtime.spawn(async move {
             serve_http(listener, || http_secrets.borrow().https.clone(), router, memory, stop_receiver).await;
             inbox.send_input(HostInput::HttpStopped);

@@ -14,6 +14,15 @@ export class CallError extends Error {
   name = "CallError";
 }
 
+export class TaskFailure extends Error {
+  name = "TaskFailure";
+
+  constructor(message, data) {
+    super(message);
+    this.data = data;
+  }
+}
+
 function sendCommand(command) {
   // Created here, so that the stack trace shows the line of the test.
   const error = new CallError();
@@ -172,6 +181,16 @@ function convertDeadLetter({ method, failure: { code, message, name, data } }) {
   return Object.defineProperties({ method, code, message }, { name: { value: name }, data: { value: data } });
 }
 
+async function runTask({ id, input, attempt }, handleTask) {
+  try {
+    return { status: "succeeded", value: await handleTask(input, { idempotencyKey: id, attempt }) };
+  } catch (error) {
+    if (error instanceof TaskFailure) return { status: "failed", message: error.message, data: error.data };
+    print(`task with id=${id} will run again after`, error);
+    return { status: "unknown" };
+  }
+}
+
 function createCluster(rootToken, timeMs) {
   const run = async (type, fields) => void (await sendCommand({ type, ...fields }));
   return {
@@ -188,6 +207,18 @@ function createCluster(rootToken, timeMs) {
       }
       await run("advanceTime", { durationMs });
       timeMs += durationMs;
+    },
+    async runTasks(queue, handleTask) {
+      await this.advanceTime(1);
+      let taskCount = 0;
+      for (let claim = { hasMore: true }; claim.hasMore; taskCount += claim.tasks.length) {
+        claim = await queue.claimTasks(64, 10_000);
+        for (const task of claim.tasks) {
+          await queue.reportTasks([{ id: task.id, attempt: task.attempt, outcome: await runTask(task, handleTask) }]);
+        }
+      }
+      await run("drainMessages");
+      return taskCount;
     },
     drainMessages: () => run("drainMessages"),
     listDeadLetters: async () => (await sendCommand({ type: "listDeadLetters" })).map(convertDeadLetter),

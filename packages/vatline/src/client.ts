@@ -22,6 +22,8 @@ import { createStub, requireToken } from "./reference.js";
 import { RetryBudget } from "./retry-budget.js";
 import { Router } from "./router.js";
 import { Session } from "./session.js";
+import { TaskWorker, type ConsumeOptions, type TaskHandler } from "./task-worker.js";
+import type { TaskQueue } from "./tasks.js";
 import { waitAtMost } from "./timing.js";
 import { parseToken, type Token } from "./token.js";
 import { parseTransactionId } from "./transaction-id.js";
@@ -105,6 +107,15 @@ export class Client {
     return createStub(token, (method, args) => {
       return new Call(this.#context, createInvocation(token, method, args), timeoutMs, options.id, options.isRetained);
     });
+  }
+
+  /** Runs `handleTask` at least once for each task of `queue`, until `options.signal` is aborted or the facet is revoked. */
+  async consumeTasks<Input, Output>(
+    queue: Ref<TaskQueue<Input, Output>>,
+    handleTask: NoInfer<TaskHandler<Input, Output>>,
+    options: ConsumeOptions = {},
+  ): Promise<void> {
+    await new TaskWorker(this, () => this.#context.router.isClosed, queue, handleTask, options).consumeTasks();
   }
 
   /** Returns the outcome of the call on `target` with `id`. A call that has not arrived is aborted durably. */

@@ -30,13 +30,13 @@ export abstract class VatlineError extends Error {
 
   constructor({ code, message }: Failure) {
     super(message);
-    this.name = new.target.name;
     this.code = code;
   }
 }
 
 /** The transaction or query failed and had no effect. This is final for a call's id. */
 export class AbortedError extends VatlineError {
+  override readonly name = "AbortedError";
   readonly isRetryable = false;
   /** The stack trace inside the application, if the error arose there. It needs the operator's credential or `vatline dev`. */
   readonly applicationStack: string | undefined;
@@ -55,6 +55,7 @@ export class AbortedError extends VatlineError {
 
 /** The request started nothing, nor did another call of this client with its id. If `isRetryable`, send it again later. */
 export class RefusedError extends VatlineError {
+  override readonly name = "RefusedError";
   readonly isRetryable = isTransient(this.code);
   /** How long an overloaded node asks the caller to wait before it sends the request again. */
   readonly retryDelayMs: number | undefined = parseRetryDelay(this);
@@ -65,6 +66,7 @@ export class RefusedError extends VatlineError {
  * `timeline_unavailable` or `overloaded` if the client gave up early on a key that another process may have sent.
  */
 export class TimeoutError extends VatlineError {
+  override readonly name = "TimeoutError";
   readonly isRetryable = true;
   readonly id: string | undefined;
   /** How long an overloaded node asks the caller to wait before it sends the request again. */
@@ -82,6 +84,7 @@ export class TimeoutError extends VatlineError {
  * Send it again or ask for its outcome, with the current ones.
  */
 export class UnresolvedError extends VatlineError {
+  override readonly name = "UnresolvedError";
   readonly isRetryable = false;
   readonly id: string;
 

@@ -5,3 +5,4 @@ export { AbortedError, RefusedError, ResultExpiredError, TimeoutError, Unresolve
 export type { FollowOptions, RecordBatch, RecordCursor, RecordedChange, RecordedTurn, RecordedValue } from "./record.js";
 export { getToken } from "./reference.js";
 export type { ErrorCode, Ref, WatchedRef } from "../types/index.js";
+export { TaskFailure, type ConsumeOptions, type TaskContext, type TaskHandler } from "./task-worker.js";

@@ -140,7 +140,8 @@ async function connectThroughProxy(context: TestContext) {
     for (const socket of sockets.splice(0)) socket.destroy();
     await sleep(100);
   };
-  return { connection, resetConnections };
+  const dropRequests = () => sockets.forEach((socket) => socket.unpipe().resume());
+  return { connection, resetConnections, dropRequests };
 }
 
 async function listenOnFreePort(context: TestContext, server: Server): Promise<string> {
@@ -148,6 +149,13 @@ async function listenOnFreePort(context: TestContext, server: Server): Promise<s
   context.after(() => void server.close());
   return `127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
+
+test("a silent connection is replaced as soon as a new one works", async (context) => {
+  const { connection, dropRequests } = await connectThroughProxy(context);
+  dropRequests();
+  assert.equal(await connection.exchange(PING), undefined);
+  assert.match(connection.error!, /answers only on a new connection/);
+});
 
 test("the address of a seed is used again if the advertised one is unreachable", async (context) => {
   const { connection, resetConnections } = await connectThroughProxy(context);
@@ -236,6 +244,30 @@ test("an argument with a property that would be lost is refused", async () => {
   assert.deepEqual(await bank.echo(Buffer.of(1)), Uint8Array.of(1));
 });
 
+test("a watch skips to the latest value, follows a paused leader, and ends with its facet or its signal", async () => {
+  const account = await openFundedAccount(1);
+  const controller = new AbortController();
+  const values = client.watch(await account.replaceViewer()).getBalance();
+  const aborted = client.watch(account, { signal: controller.signal }).getBalance();
+  assert.deepEqual([(await values.next()).value, (await aborted.next()).value], [1, 1]);
+  const end = aborted.next();
+  controller.abort();
+  assert.equal((await end).done, true);
+
+  await Promise.all([account.deposit(1), account.deposit(1)]);
+  assert.equal((await values.next()).value, 3);
+  const [nextValue, leaderId] = [values.next(), await account.getBalance().then(() => getProcessId(findLeader(account)))];
+  process.kill(leaderId, "SIGSTOP");
+  try {
+    const call = client.prepareCall(account).deposit(1);
+    while (await call.send().then(() => false, (error) => error.isRetryable));
+    assert.equal((await nextValue).value, 4);
+  } finally {
+    process.kill(leaderId, "SIGCONT");
+  }
+  await Promise.all([assert.rejects(values.next(), { code: "reference_revoked" }), account.replaceViewer()]);
+});
+
 test("errors name their cause", async () => {
   const account = await openFundedAccount(1);
   const applicationError = {
@@ -245,7 +277,11 @@ test("errors name their cause", async () => {
     data: { owner: "ada", amount: 1n },
     applicationStack: /application\.ts:\d+/,
   };
-  await assert.rejects(account.transfer(account, 1), applicationError);
+  const operatorCredential = readFileSync(join(clusterDirectory, "operator.credential"), "utf8");
+  const operator = new Client(await loadClientConfig(clusterDirectory), { operatorCredential });
+  await assert.rejects(operator.prepareCall(account).transfer(account, 1).send(), applicationError);
+  await operator.close();
+  await assert.rejects(account.transfer(account, 1), { ...applicationError, applicationStack: undefined });
   await assert.rejects(account.deposit(-2), { code: "counter_out_of_bounds", isRetryable: false });
   await assert.rejects(account.deposit("5" as never), { code: "invalid_argument" });
   await assert.rejects(client.query(account).deposit(1), { code: "read_only" });

@@ -33,6 +33,14 @@ test("a new project passes tsc, and runs the tutorial's client with the packed p
   run(TSC, "--noEmit", "false", "--rewriteRelativeImportExtensions", "--outDir", "build");
   assert.equal(run(TSX, "script.ts"), "function 36\n");
 
+  // Node.js before 20.19, and Jest, cannot `require` an ES module.
+  const program = `import { Client, type Ref } from "vatline/client"; import { BrowserClient } from "vatline/browser";
+    import { Persistent } from "vatline"; export type Root = Ref<Persistent>; console.log(Client.name, BrowserClient.name, typeof Persistent);`;
+  writeFileSync(join(directory, "program.cts"), program);
+  run(TSC, "--ignoreConfig", "--strict", "--module", "node16", "--types", "node", "program.cts");
+  const flags = ["--no-experimental-require-module"].filter((flag) => process.allowedNodeEnvironmentFlags.has(flag));
+  assert.equal(run(process.execPath, ...flags, "program.cjs"), "Client BrowserClient function\n");
+
   run(BINARY, "cluster", "start", "--nodes", "1", "--base-port", `${await findFreePorts(2)}`);
   try {
     run(BINARY, "deploy", "app.ts");

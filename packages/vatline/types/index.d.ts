@@ -92,6 +92,22 @@ export function revoke(facetRef: Ref): Promise<void>;
  */
 export function send<Target>(target: Ref<Target>, options?: { delayMs?: number }): Sender<Target>;
 
+/** The methods of an object as cancellable timers. Each returns the id of its timer. */
+export type TimerSender<Target> = {
+  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => void
+    ? (...args: Args) => string
+    : NotAMethod;
+};
+
+/** Like `send` with `delayMs`, and the timer can be cancelled. */
+export function sendLater<Target>(target: Ref<Target>, delayMs: number): TimerSender<Target>;
+
+/**
+ * Cancels a timer that this object has set, as part of the transaction. After true, its handler never runs. False means that the
+ * object has no such pending timer: if it has fired, its handler has run or will run.
+ */
+export function cancelTimer(id: string): Promise<boolean>;
+
 /** The reason why a tried call failed. */
 export interface CallFailure {
   code: ErrorCode;

@@ -22,6 +22,15 @@ export interface TestCluster {
   /** Returns when every sent message has been handled, including those that the handlers send. */
   drainMessages(): Promise<void>;
 
+  /**
+   * Advances the clock by 1 ms, after which a new task is ready. Then it runs each ready task once, as a worker does, and drains the
+   * messages. Returns the number of tasks.
+   */
+  runTasks<Input>(
+    queue: { claimTasks(maxCount: number, leaseMs: number): Promise<{ tasks: { input: Input }[] }> },
+    handleTask: (input: Input, context: { idempotencyKey: string; attempt: number }) => unknown,
+  ): Promise<number>;
+
   /** Returns the messages whose handlers failed. A test that leaves one and never calls this fails. */
   listDeadLetters(): Promise<DeadLetter[]>;
 
@@ -61,6 +70,11 @@ export class CallError extends Error {
   readonly applicationName: string | undefined;
   /** The `data` property of that error. */
   readonly data: unknown;
+}
+
+/** Throw it from a task handler to end the task as `failed`. After any other error, the task runs again. */
+export class TaskFailure extends Error {
+  constructor(message: string, data?: unknown);
 }
 
 export function assert(condition: unknown, message?: string): asserts condition;

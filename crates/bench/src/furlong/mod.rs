@@ -9,6 +9,7 @@ mod shared_run;
 #[cfg(test)]
 mod tests;
 mod verification;
+mod watchers;
 mod workload;
 
 use std::{sync::Arc, time::Instant};
@@ -23,6 +24,7 @@ use self::{
     layout::{HOT_FRACTION, Layout},
     shared_run::{Settings, SharedRun},
     verification::verify_run,
+    watchers::{WatchOptions, Watchers},
     workload::{Furlong, Ledger, Mix},
 };
 use crate::{
@@ -75,6 +77,8 @@ pub struct Options {
     /// Sum all balances in one query, repeatedly, beside the load.
     #[arg(long)]
     pub audit: bool,
+    #[command(flatten)]
+    pub watches: WatchOptions,
     /// The number of generator processes that share the run.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), requires = "run_id")]
     pub generator_count: u32,
@@ -122,7 +126,10 @@ fn coordinate_run(
     let (data_set, load_seconds) = runtime.block_on(prepare_data_set(cluster, layout, mix))?;
     runtime.block_on(shared_run.publish_settings(&Settings { layout, mix, generator_count, rate_per_generator }))?;
     let initial = runtime.block_on(data_set.read_state(cluster))?;
-    let workload = Arc::new(Furlong::new(data_set, mix));
+    let watchers = Watchers::start(config, &data_set, options.watches)?;
+    let mut workload = Furlong::new(data_set, mix);
+    workload.sale_times = watchers.as_ref().map(|watchers| watchers.sale_times.clone());
+    let workload = Arc::new(workload);
     let data_set = &workload.data_set;
     let hot_timeline = data_set.catalogs[layout.get_hot_vat()].reference.timeline;
     eprintln!("Hot timeline: {hot_timeline}");
@@ -185,6 +192,7 @@ fn coordinate_run(
         "verified_purchase_count": ledger.sales.len(),
         "verified_query_count": ledger.audits.len(),
         "audit_latency_ms": audit_latency_ms,
+        "update_latency_ms": watchers.map(|watchers| watchers.finish(&mut violations)),
     });
     Ok(Report::new(measurement, trials, details, violations))
 }

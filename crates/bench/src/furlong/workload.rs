@@ -1,6 +1,6 @@
 //! The Furlong mix, and the ledger of its answers.
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use anyhow::{Result, ensure};
 use rand::{Rng, rngs::SmallRng};
@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_client::{ErrorCode, Token, Value};
 
-use super::{data_set::DataSet, layout::Layout};
+use super::{
+    data_set::DataSet,
+    layout::Layout,
+    watchers::{SaleTimes, Subject},
+};
 use crate::{
     cluster::{parse_integer, parse_list, parse_token},
     driver::{Request, Span, Workload},
@@ -180,12 +184,14 @@ impl Generator {
 
 pub struct Furlong {
     pub data_set: DataSet,
+    /// Present if the run has watchers.
+    pub sale_times: Option<Arc<SaleTimes>>,
     generator: Generator,
 }
 
 impl Furlong {
     pub fn new(data_set: DataSet, mix: Mix) -> Self {
-        Self { generator: Generator::new(data_set.layout, mix), data_set }
+        Self { generator: Generator::new(data_set.layout, mix), data_set, sale_times: None }
     }
 }
 
@@ -243,20 +249,25 @@ impl Workload for Furlong {
                 *ledger.play_counts.entry(right as u32).or_default() += 1;
             }
             Operation::SetPrice { right, price } => ledger.record_price(right, price, span),
-            Operation::Purchase { order, .. } => {
+            Operation::Purchase { order, is_hot } => {
                 let price = parse_integer(&result["price"])?;
                 ensure!(
                     PRICES.contains(&price),
                     "right={} was sold at price={price}, which was never set",
                     order.right
                 );
-                ledger.sales.push(Sale {
+                let sale = ledger.sales.push_mut(Sale {
                     order,
                     price,
                     serial: parse_integer(&result["serial"])?,
                     sale_count: parse_integer(&result["saleCount"])?,
                     license: parse_token(&result["license"])?,
                 });
+                if let Some(times) = &self.sale_times {
+                    let sales = is_hot.then_some((Subject::HotCatalog, sale.serial)).into_iter();
+                    let sales = sales.chain([(Subject::Right(order.right), sale.sale_count)]);
+                    times.lock().extend(sales.map(|sale| (sale, span.answer_time)));
+                }
             }
             Operation::AuditSale(order) => ledger.audits.push(Audit {
                 order,

@@ -104,7 +104,9 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
     let mut call = client.prepare_call(token, &method, &parse_arguments(&arguments)?, options)?;
     let id = format_transaction_id(call.id());
     match call.send_encoded().await {
-        Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: Some(id), result }),
+        Ok(result) if target.cluster.is_json => {
+            print_json(&ResultDocument { id: Some(id), result, is_undefined_tagged: false })
+        }
         Ok(Some(result)) => print_result(&result, print_json),
         Ok(None) => {
             eprintln!("The call committed earlier, and its result has expired.");
@@ -117,7 +119,9 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
 pub async fn run_query(QueryArguments { target, method, arguments }: QueryArguments) -> anyhow::Result<()> {
     let (client, token) = target.resolve()?;
     match client.query_encoded(token, &method, &parse_arguments(&arguments)?).await {
-        Ok(result) if target.cluster.is_json => print_json(&ResultDocument { id: None, result: Some(result) }),
+        Ok(result) if target.cluster.is_json => {
+            print_json(&ResultDocument { id: None, result: Some(result), is_undefined_tagged: false })
+        }
         Ok(result) => print_result(&result, print_json),
         Err(error) => target.report_error(error, None),
     }
@@ -129,9 +133,11 @@ pub async fn run_watch(WatchArguments { invocation, result_count }: WatchArgumen
     let mut watch = client.watch(token, &method, &parse_arguments(&arguments)?)?;
     for _ in 0..result_count.unwrap_or(u64::MAX) {
         match watch.next_encoded_result().await {
-            Ok(result) if target.cluster.is_json => {
-                print_line(serde_json::to_string(&ResultDocument { id: None, result: Some(result) })?)?
-            }
+            Ok(result) if target.cluster.is_json => print_line(serde_json::to_string(&ResultDocument {
+                id: None,
+                result: Some(result),
+                is_undefined_tagged: false,
+            })?)?,
             Ok(result) => print_result(&result, |document| print_line(document))?,
             Err(error) => {
                 if target.cluster.is_json {

@@ -16,6 +16,7 @@ const FURLONG: [&str; 8] = ["bench", "furlong", "--scale", "0.001", "--rate", "4
 fn furlong_is_verified_through_the_loss_of_the_hot_leader() {
     let cluster = TestCluster::start(3);
     let mut command = cluster.build_command(&[&FURLONG[..], &["--duration", "3", "--audit", "--json"]].concat());
+    command.args(["--hot-watchers", "20", "--watchers", "100"]);
     let mut bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines().map(Result::unwrap);
     let hot_timeline = progress.find_map(|line| Some(line.strip_prefix("Hot timeline: ")?.to_owned())).unwrap();
@@ -27,6 +28,7 @@ fn furlong_is_verified_through_the_loss_of_the_hot_leader() {
     let report: Json = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violation_count"], 0);
     assert!(report["details"]["verified_purchase_count"].as_u64() > Some(0));
+    assert!(report["details"]["update_latency_ms"]["hot_catalog"]["p99"].is_number());
     assert!(report["committed_per_second"].as_f64() > Some(0.0));
     for kind in ["single", "purchase", "hot_purchase"] {
         assert!(

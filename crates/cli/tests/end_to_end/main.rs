@@ -17,6 +17,7 @@ mod http_api;
 mod idle_objects;
 mod killed_cluster;
 mod lifecycle;
+mod live_queries;
 mod membership;
 #[cfg(target_os = "linux")]
 mod memory;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use oxc::{allocator::Allocator, ast::ast::*, semantic::SemanticBuilder};
 use vatline_bundle::{RUNTIME_EXPORTS, RUNTIME_MODULE};
 
-use self::module::Binding;
-pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
+use self::module::{Binding, TASKS_SPECIFIER};
+pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule, TASKS_MODULE_NAME};
 use crate::{CompileError, TEST_MODULE, diagnostics::Report, sources::Sources, syntax::list_fields};
 
 /// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
@@ -71,6 +71,9 @@ impl<'a> Graph<'a> {
                     continue;
                 }
                 match sources.resolve_import(&file.name, specifier, meaning) {
+                    _ if specifier == TASKS_SPECIFIER => {
+                        dependencies.insert(specifier, find_module_index(TASKS_MODULE_NAME.into()));
+                    }
                     Ok(name) => {
                         if name.ends_with("js")
                             && let Ok(name) = sources.resolve_import(&file.name, specifier, Meaning::Type)

@@ -12,6 +12,10 @@ use oxc::{
 
 use crate::{CompileError, sources::Sources, syntax::get_annotation};
 
+/// The compiler has the source of this module, so that an application needs no installed package.
+pub(super) const TASKS_SPECIFIER: &str = "vatline/tasks";
+pub(crate) const TASKS_MODULE_NAME: &str = "vatline:tasks.ts";
+
 pub(crate) struct SourceFile<'a> {
     pub name: String,
     pub text: &'a str,
@@ -25,9 +29,9 @@ impl<'a> SourceFile<'a> {
     }
 
     pub(super) fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
-        let text = sources
-            .read_module(name)
-            .map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
+        let text =
+            if name == TASKS_MODULE_NAME { Ok(include_str!("../tasks.ts").into()) } else { sources.read_module(name) };
+        let text = text.map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
         let (prefix, source_type) = match SourceType::from_path(name) {
             Ok(source_type) if !source_type.is_typescript() || !source_type.is_jsx() => ("", source_type),

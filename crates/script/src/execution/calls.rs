@@ -55,8 +55,13 @@ impl<'a> Runner<'a> {
             Some(Handle::Reference(index)) => (self.tables.references.borrow()[index].reference, false),
             Some(Handle::Sender(index)) => {
                 let (target, delivery) = self.tables.senders.borrow()[index];
-                if let Delivery::Message { delay_ms } = delivery {
-                    self.send_message(target, delay_ms, method.as_atom(), arguments)?;
+                if let Delivery::Message { delay_ms, is_cancellable } = delivery {
+                    let (sender, message) = self.create_message(target, method.as_atom(), arguments)?;
+                    if is_cancellable {
+                        return self.set_timer(&sender, message, delay_ms).map(NativeResult::Value);
+                    } else if !self.is_query() {
+                        self.turn().send_message(sender.timeline, message, delay_ms);
+                    }
                     return Ok(NativeResult::Value(self.context.new_undefined()));
                 }
                 (target, true)
@@ -139,16 +144,21 @@ impl<'a> Runner<'a> {
     pub(super) fn create_sender(&self, target: &Value, options: &Value) -> JsResult<Value> {
         let target = self.require_target(target, "send")?;
         let [delay_ms] = self.parse_options(options, ["delayMs"], "send")?;
-        let delay_ms = match delay_ms.get_kind() {
-            Kind::Undefined => 0,
+        let delay_ms =
+            if matches!(delay_ms.get_kind(), Kind::Undefined) { 0 } else { self.parse_delay(&delay_ms, "send")? };
+        self.add_sender(target, Delivery::Message { delay_ms, is_cancellable: false })
+    }
+
+    pub(super) fn parse_delay(&self, delay_ms: &Value, function_name: &str) -> JsResult<u64> {
+        match delay_ms.get_kind() {
             // A deadline that has passed means at once, as it does for `setTimeout`.
-            Kind::Number(delay_ms) if delay_ms <= MAX_DELAY_MS => delay_ms.ceil() as u64,
+            Kind::Number(delay_ms) if delay_ms <= MAX_DELAY_MS => Ok(delay_ms.ceil() as u64),
             _ => {
-                let message = format!("send: delayMs must be a number of at most max_delay_ms={MAX_DELAY_MS}");
-                return Err(self.fail(ErrorCode::InvalidArgument, message));
+                let message =
+                    format!("{function_name}: delayMs must be a number of at most max_delay_ms={MAX_DELAY_MS}");
+                Err(self.fail(ErrorCode::InvalidArgument, message))
             }
-        };
-        self.add_sender(target, Delivery::Message { delay_ms })
+        }
     }
 
     pub(super) fn add_sender(&self, target: Reference, delivery: Delivery) -> JsResult<Value> {
@@ -157,7 +167,8 @@ impl<'a> Runner<'a> {
         self.new_host_object(&self.application.helpers.reference_prototype, handle)
     }
 
-    fn send_message(&self, target: Reference, delay_ms: u64, name: Atom, arguments: &[Value]) -> JsResult<()> {
+    /// Returns the sender and the message.
+    fn create_message(&self, target: Reference, name: Atom, arguments: &[Value]) -> JsResult<(Reference, Message)> {
         self.require_writable(|| "send a message".into())?;
         let frame = self.get_current_frame()?;
         let (sender, target) = (frame.instance.reference, frame.instance.get_message_target(target));
@@ -169,10 +180,6 @@ impl<'a> Runner<'a> {
             self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
         }
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
-        if !self.is_query() {
-            let message = Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy };
-            self.turn().send_message(sender.timeline, message, delay_ms);
-        }
-        Ok(())
+        Ok((sender, Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy }))
     }
 }

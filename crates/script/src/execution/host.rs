@@ -52,6 +52,7 @@ impl Host for Runner<'_> {
             Native::ReplaceRef => self.replace_own_reference(first, second),
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
+            Native::SendLater => self.create_timer_sender(first, second),
             Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),
             Native::IsHostObject => Ok(context.new_boolean(first.get_host_handle().is_some())),
             Native::NewCounter => self.create_counter(first, second),
@@ -194,6 +195,7 @@ impl Runner<'_> {
             Native::Create => self.prepare_creation(first, second, third),
             Native::Facet => self.prepare_facet(first, second),
             Native::Revoke => self.prepare_revocation(first),
+            Native::CancelTimer => self.prepare_cancellation(first),
             Native::GetRefStatus => {
                 self.require_target(first, "getRefStatus").map(|target| Operation::GetStatus { target })
             }

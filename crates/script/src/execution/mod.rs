@@ -30,6 +30,7 @@ mod scheduler;
 mod speculation;
 mod tables;
 mod thrown;
+mod timers;
 mod try_call;
 mod unawaited;
 mod upgrades;

@@ -69,6 +69,7 @@ impl Runner<'_> {
             Operation::Revoke { facet } if !facet.facet.is_some_and(layout::is_created_by_target) => probe_facet(facet),
             Operation::Collection { collection, operation } => self.probe_collection(collection, operation),
             Operation::Revoke { .. }
+            | Operation::CancelTimer { .. }
             | Operation::Create { .. }
             | Operation::Inspect { .. }
             | Operation::ReplaceReference { .. }

@@ -38,6 +38,7 @@ pub enum Operation {
     Facet { target: Reference, methods: Vec<String> },
     Revoke { facet: Reference },
     GetStatus { target: Reference },
+    CancelTimer { owner: Reference, id: vatline_model::FacetId },
     Collection { collection: Rc<Attachment>, operation: CollectionOperation },
     Inspect { target: Reference },
     Upgrade { target: Reference },
@@ -172,6 +173,7 @@ impl Runner<'_> {
                 self.create_object(*class_index, arguments, *placement)
             }
             Operation::Facet { target, methods } => self.create_facet(target, methods),
+            Operation::CancelTimer { owner, id } => self.cancel_timer(owner, *id),
             Operation::Revoke { facet } => self.revoke_facet(facet),
             Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),

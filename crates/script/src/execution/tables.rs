@@ -49,7 +49,7 @@ pub(super) struct InternedReference {
 /// What the methods of a sender do.
 #[derive(Clone, Copy)]
 pub(super) enum Delivery {
-    Message { delay_ms: u64 },
+    Message { delay_ms: u64, is_cancellable: bool },
     TriedCall,
 }
 

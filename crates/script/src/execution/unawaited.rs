@@ -27,6 +27,7 @@ impl Runner<'_> {
             Operation::Call { method, .. } => return Some(Origin::Call(self.context.share_atom(method.as_atom()))),
             Operation::Create { .. } => "create",
             Operation::Facet { .. } => "facet",
+            Operation::CancelTimer { .. } => "cancelTimer",
             Operation::GetStatus { .. } => "getRefStatus",
             Operation::Collection { collection, operation } => match (operation, collection.descriptor) {
                 (CollectionOperation::Get(_), _) => "PersistentMap.get",

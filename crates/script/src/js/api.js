@@ -3,6 +3,7 @@
 import { host } from "vatline:host";
 
 export const { create, destroy, facet, getRef, getRefStatus, isSameObject, replaceRef, revoke, send, tryCall } = host;
+export const { cancelTimer, sendLater } = host;
 
 export class Persistent {
   constructor() {

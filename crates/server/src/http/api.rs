@@ -14,8 +14,9 @@ use vatline_client::{CallKind, CallOptions, Error, Outcome};
 use vatline_model::{ErrorCode, Failure, TransactionId};
 
 use super::{
-    Gateway, ResultDocument,
+    Gateway,
     body::{BodyError, read_request, refuse_request},
+    caller::Caller,
 };
 
 type ApiResult = Result<Json<JsonValue>, ApiError>;
@@ -98,7 +99,11 @@ impl IntoResponse for ApiError {
     }
 }
 
-pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
+pub async fn handle_call(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    body: Body,
+) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await.map_err(|error| match error {
         BodyError { failure, may_be_repeat: true, id } => {
             ApiError::from_client_error(Error::Unresolved(failure), || id)
@@ -111,6 +116,9 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Res
     let secrets = gateway.get_secrets();
     let mut call = (secrets.client.prepare_encoded_call(request.target, &method, request.arguments, options))
         .map_err(|error| ApiError::from_client_error(error, || None))?;
+    if request.is_first_copy {
+        call.mark_first_copy();
+    }
 
     let result = call.send_encoded().await;
     let get_id = || {
@@ -124,20 +132,25 @@ pub async fn handle_call(State(gateway): State<Arc<Gateway>>, body: Body) -> Res
     match result {
         Ok(result) => {
             let id = Some(get_id());
-            let response = ResultDocument { id: id.clone(), result }.build_response().await;
+            let response = caller.create_document(id.clone(), result).build_response().await;
             response.map_err(|error| ApiError::from_client_error(error, || id))
         }
-        Err(error) => Err(ApiError::from_client_error(error, || Some(get_id()))),
+        Err(Error::Unresolved(failure)) if request.is_first_copy => Err(failure.into()),
+        Err(error) => Err(caller.convert_error(error, || Some(get_id()))),
     }
 }
 
-pub async fn handle_query(State(gateway): State<Arc<Gateway>>, body: Body) -> Result<Response, ApiError> {
+pub async fn handle_query(
+    State(gateway): State<Arc<Gateway>>,
+    caller: Caller,
+    body: Body,
+) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let client = gateway.get_secrets().client.with_timeout(request.timeout);
-    let convert_error = |error| ApiError::from_client_error(error, || None);
+    let convert_error = |error| caller.convert_error(error, || None);
     let result = client.send_encoded_query(request.target, &method, request.arguments).await.map_err(convert_error)?;
-    ResultDocument { id: None, result: Some(result) }.build_response().await.map_err(convert_error)
+    caller.create_document(None, Some(result)).build_response().await.map_err(convert_error)
 }
 
 pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{
     Deserialize, Deserializer,
-    de::{self, MapAccess, Visitor},
+    de::{self, IgnoredAny, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
 use tokio::{sync::SemaphorePermit, task::block_in_place, time::timeout};
@@ -31,7 +31,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long the rest of a refused body is discarded. Many clients read no response until they have sent everything.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
-const FIELD_NAMES: [&str; 5] = ["ref", "method", "args", "id", "timeout_ms"];
+const FIELD_NAMES: [&str; 6] = ["ref", "method", "args", "id", "timeout_ms", "is_first_copy"];
+const MAX_REQUEST_COUNT: usize = 10_000;
 
 #[derive(Debug)]
 pub struct ApiRequest {
@@ -42,6 +43,8 @@ pub struct ApiRequest {
     /// As the caller wrote it, and parsed.
     pub id: Option<(String, TransactionId)>,
     pub timeout: Duration,
+    /// The caller has never sent `id`, so a refusal needs no qualification.
+    pub is_first_copy: bool,
 }
 
 /// The refusal of a request before it has left this node.
@@ -65,12 +68,17 @@ pub fn refuse_request(message: impl Into<String>) -> Failure {
 /// Returns the request with its share of the body budget, which the caller holds until it has answered.
 pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), BodyError> {
     let (bytes, permit) = read_body(body, gateway).await?;
-    let request = if bytes.len() > MAX_INLINE_PARSE_BYTES {
-        block_in_place(|| parse_request(&bytes))
-    } else {
-        parse_request(&bytes)
-    };
-    Ok((request?, permit))
+    Ok((run_parser(parse_request, &bytes)?, permit))
+}
+
+/// Reads an array of requests, each of which can be refused alone.
+pub async fn read_requests(body: Body, gateway: &Gateway) -> Result<Vec<Result<ApiRequest, Failure>>, BodyError> {
+    let (bytes, _permit) = read_body(body, gateway).await?;
+    Ok(run_parser(parse_requests, &bytes)?)
+}
+
+fn run_parser<T>(parse: fn(&[u8]) -> T, bytes: &[u8]) -> T {
+    if bytes.len() > MAX_INLINE_PARSE_BYTES { block_in_place(|| parse(bytes)) } else { parse(bytes) }
 }
 
 /// Like [`read_request`], without parsing.
@@ -92,7 +100,7 @@ pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, Se
     // The answer to an overload depends on the `id`, which can be the last field of a slow upload.
     let is_overloaded = failure.code == ErrorCode::Overloaded;
     let _ = timeout(if is_overloaded { BODY_TIMEOUT } else { DISCARD_TIMEOUT }, discard_body).await;
-    let id = split_fields(&outline.bytes).ok().map(|[_, _, _, id, _]| id.and_then(parse_string));
+    let id = split_fields(&outline.bytes).ok().map(|[_, _, _, id, ..]| id.and_then(parse_string));
     Err(BodyError { may_be_repeat: is_overloaded && id != Some(None), id: id.flatten(), failure })
 }
 
@@ -185,9 +193,22 @@ fn split_fields(bytes: &[u8]) -> Result<[Option<&str>; FIELD_NAMES.len()], Failu
     })
 }
 
+fn parse_requests(bytes: &[u8]) -> Result<Vec<Result<ApiRequest, Failure>>, Failure> {
+    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+    let refuse_body = |_| refuse_request("the body must be a JSON array of requests");
+    // Counting takes no memory.
+    let request_count = serde_json::from_slice::<Vec<IgnoredAny>>(bytes).map_err(refuse_body)?.len();
+    if request_count > MAX_REQUEST_COUNT {
+        let message = format!("request_count={request_count} exceeds max_request_count={MAX_REQUEST_COUNT}");
+        return Err(Failure::new(ErrorCode::LimitExceeded, message));
+    }
+    let texts: Vec<&RawValue> = serde_json::from_slice(bytes).map_err(refuse_body)?;
+    Ok(texts.iter().map(|text| parse_request(text.get().as_bytes())).collect())
+}
+
 /// Builds no tree of the JSON, which would take many times the size of the body.
 fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
-    let [target, method, arguments, id, timeout_ms] = split_fields(bytes)?;
+    let [target, method, arguments, id, timeout_ms, is_first_copy] = split_fields(bytes)?;
     check_number_literals(bytes)?;
 
     let target =
@@ -214,5 +235,7 @@ fn parse_request(bytes: &[u8]) -> Result<ApiRequest, Failure> {
         }
         Some(_) => return Err(refuse_request(format!("timeout_ms must be a number from 1 to {MAX_TIMEOUT_MS}"))),
     };
-    Ok(ApiRequest { target, method, arguments, id, timeout })
+    let is_first_copy =
+        is_first_copy.map_or(Ok(false), str::parse).map_err(|_| refuse_request("is_first_copy must be a boolean"))?;
+    Ok(ApiRequest { target, method, arguments, id, timeout, is_first_copy })
 }

@@ -21,7 +21,7 @@ use vatline_model::{MemoryBudget, MemoryPressure};
 use super::write_timeout::WriteTimeout;
 use crate::process::get_connection_quota;
 
-const MAX_CONNECTION_COUNT: usize = 10_000;
+const MAX_CONNECTION_COUNT: usize = 20_000;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a connection may wait for the head of its next request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -34,6 +34,20 @@ const MAX_CONNECTION_BYTES: usize = 96 << 10;
 const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
+/// An extension of each request. A response that has no end of its own must end with it.
+#[derive(Clone)]
+pub struct CloseSignal(watch::Receiver<bool>);
+
+impl CloseSignal {
+    pub async fn wait_for_close(self) {
+        wait_for_stop(self.0).await;
+    }
+}
+
+pub fn get_max_connection_count() -> usize {
+    MAX_CONNECTION_COUNT.min(get_connection_quota())
+}
+
 /// Serves until `is_stopping` becomes true, and returns when the running requests have been answered.
 pub async fn serve_http(
     listener: TcpListener,
@@ -42,7 +56,7 @@ pub async fn serve_http(
     memory: MemoryBudget,
     is_stopping: watch::Receiver<bool>,
 ) {
-    let max_connection_count = MAX_CONNECTION_COUNT.min(get_connection_quota());
+    let max_connection_count = get_max_connection_count();
     let mut connections = JoinSet::new();
     let mut memory_checks = interval(MEMORY_CHECK_INTERVAL);
     memory_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -105,7 +119,9 @@ async fn serve_socket(
 
 async fn serve_stream(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, is_stopping: watch::Receiver<bool>) {
     let (first_request, service) = (Notify::new(), TowerToHyperService::new(router));
-    let service = service_fn(|request| {
+    let close_signal = CloseSignal(is_stopping.clone());
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        request.extensions_mut().insert(close_signal.clone());
         first_request.notify_one();
         service.call(request)
     });

@@ -5,12 +5,14 @@
 
 mod api;
 mod body;
+mod caller;
 mod credential;
 mod listener;
 mod monitoring;
 mod outline;
 mod record;
 mod results;
+mod watches;
 mod write_timeout;
 
 use std::sync::Arc;
@@ -26,8 +28,13 @@ pub use results::ResultDocument;
 use tokio::sync::{Semaphore, watch};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
-use self::{monitoring::ResponseCounts, record::OperatorClients};
-use crate::{host::HostInput, inbox::Inbox, secrets::HttpSecrets};
+use self::{monitoring::ResponseCounts, record::OperatorClients, watches::WatchLimits};
+use crate::{
+    config::{AllowedOrigin, Config},
+    host::HostInput,
+    inbox::Inbox,
+    secrets::HttpSecrets,
+};
 
 /// The state that all handlers share.
 pub struct Gateway {
@@ -38,15 +45,26 @@ pub struct Gateway {
     body_budget: Semaphore,
     memory: MemoryBudget,
     response_counts: ResponseCounts,
+    watch_limits: WatchLimits,
+    allowed_origins: Vec<AllowedOrigin>,
+    are_stacks_public: bool,
 }
 
 impl Gateway {
-    pub fn new(secrets: watch::Receiver<Arc<HttpSecrets>>, inbox: Inbox<HostInput>, memory: MemoryBudget) -> Self {
+    pub fn new(
+        config: &Config,
+        secrets: watch::Receiver<Arc<HttpSecrets>>,
+        inbox: Inbox<HostInput>,
+        memory: MemoryBudget,
+    ) -> Self {
         let body_budget = Semaphore::new(body::MAX_TOTAL_BODY_BYTES);
         Self {
             secrets,
             operators: OperatorClients::default(),
             inbox,
+            watch_limits: WatchLimits::new(&memory),
+            allowed_origins: config.http.allowed_origins.clone(),
+            are_stacks_public: config.network.are_stacks_public,
             body_budget,
             memory,
             response_counts: ResponseCounts::default(),
@@ -64,10 +82,16 @@ pub fn build_router(gateway: Gateway, web_console: Router) -> Router {
         axum::middleware::map_request_with_state(gateway.clone(), credential::confirm_unknown_credential);
     let openapi_document = ([(header::CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
     let refuse = |status, message: &str| ApiError::new(status, Failure::new(ErrorCode::InvalidRequest, message));
+    let refuse_method =
+        async move || refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong HTTP method: the Allow header names the right one");
     Router::new()
         .route("/v1/call", post(api::handle_call))
         .route("/v1/query", post(api::handle_query))
         .route("/v1/outcome", post(api::handle_outcome))
+        .route("/v1/watch", post(watches::handle_watch))
+        .route("/v1/watches", post(watches::handle_watches))
+        .method_not_allowed_fallback(refuse_method)
+        .route_layer(caller::build_cors_layer(gateway.allowed_origins.clone()))
         .route("/v1/record", post(record::handle_read).route_layer(confirm_credential.clone()))
         .layer(axum::middleware::map_response_with_state(gateway.clone(), monitoring::count_response))
         .route("/openapi.json", get(openapi_document))
@@ -75,9 +99,7 @@ pub fn build_router(gateway: Gateway, web_console: Router) -> Router {
         .route("/ready", get(monitoring::handle_readiness))
         .route("/metrics", get(monitoring::handle_metrics))
         .fallback(async move || refuse(StatusCode::NOT_FOUND, "no such path: /openapi.json lists the endpoints"))
-        .method_not_allowed_fallback(async move || {
-            refuse(StatusCode::METHOD_NOT_ALLOWED, "wrong HTTP method: the Allow header names the right one")
-        })
+        .method_not_allowed_fallback(refuse_method)
         .with_state(gateway)
         .merge(web_console.route_layer(confirm_credential))
 }

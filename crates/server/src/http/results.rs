@@ -22,7 +22,7 @@ use vatline_model::ENCODED_UNDEFINED;
 use vatline_value::JsonStream;
 
 /// A result above this size is serialized without holding up the other connections of its thread.
-const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
+pub const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The document of a committed call or of a query.
@@ -31,6 +31,8 @@ pub struct ResultDocument {
     pub id: Option<String>,
     /// `None` if it has expired.
     pub result: Option<Bytes>,
+    /// Otherwise a method that returns nothing gives `null`.
+    pub is_undefined_tagged: bool,
 }
 
 impl Serialize for ResultDocument {
@@ -41,8 +43,7 @@ impl Serialize for ResultDocument {
             document.serialize_entry("id", id)?;
         }
         match self.result.as_deref() {
-            // A method that returns nothing gives `null`.
-            Some(ENCODED_UNDEFINED) => document.serialize_entry("result", &())?,
+            Some(ENCODED_UNDEFINED) if !self.is_undefined_tagged => document.serialize_entry("result", &())?,
             Some(result) => document.serialize_entry("result", &JsonStream::new(result))?,
             None => document.serialize_entry("result_expired", &true)?,
         }

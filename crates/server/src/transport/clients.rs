@@ -54,15 +54,22 @@ impl Transport {
             return self.send_forwarded_response(relay, response.request_id, response.body.clone());
         }
         let max_bytes = self.config.max_client_buffer_bytes.min(MAX_OUTPUT_BYTES);
+        let are_stacks_public = self.config.are_stacks_public;
         let Some(connection) = self.find_connection(id) else { return };
         if is_result_excessive(connection, &response.body, max_bytes) {
             // Closing the connection would also discard the queued responses, so none might ever cross a slow link.
             let body = ResponseBody::Interrupted { leader: None };
             connection.stream.output.push_message(&Response { request_id: response.request_id, body });
-        } else if let Role::Client { protocol_version: MIN_PROTOCOL_VERSION, .. } = connection.role {
+        } else if let (
+            ResponseBody::Aborted { .. } | ResponseBody::Refused(_),
+            Role::Client { protocol_version, is_gateway },
+        ) = (&response.body, connection.role)
+        {
             let mut response = response.clone();
             if let ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) = &mut response.body {
-                failure.thrown = None;
+                failure.thrown.take_if(|_| protocol_version == MIN_PROTOCOL_VERSION);
+                // A gateway decides for each of its own callers.
+                failure.stack.take_if(|_| !(are_stacks_public || is_gateway || connection.operator_digest.is_some()));
                 if failure.code == ErrorCode::InvalidReference && failure.may_follow_rotation() {
                     // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
                     failure.code = ErrorCode::Timeout;

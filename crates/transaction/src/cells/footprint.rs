@@ -333,11 +333,18 @@ pub(crate) struct ScanRead {
     pub version: Digest,
 }
 
+/// `due_ms` is a wall time. The first two variants have the layout of the `Option<u64>` that earlier releases stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Schedule {
+    Immediate,
+    Timer { due_ms: u64 },
+    CancellableTimer { due_ms: u64, handle: Box<Key> },
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sending {
     pub message: Message,
-    /// The wall time at which a timer is due, in milliseconds.
-    pub due_ms: Option<u64>,
+    pub schedule: Schedule,
     /// A full outbox refuses only calls. Two handlers that were refused would each block the other's channel forever.
     pub is_from_call: bool,
 }
@@ -361,7 +368,10 @@ impl Footprint {
 
     /// Iterates over the destination of each message that is not a timer.
     pub fn iter_destinations(&self) -> impl Iterator<Item = TimelineId> {
-        self.sends.iter().filter(|sending| sending.due_ms.is_none()).map(|sending| sending.message.target.timeline)
+        self.sends
+            .iter()
+            .filter(|sending| sending.schedule == Schedule::Immediate)
+            .map(|sending| sending.message.target.timeline)
     }
 
     pub fn to_lock_set(&self, is_exact: impl Fn(&Key) -> bool) -> Self {

@@ -11,8 +11,8 @@ use vatline_model::{
 };
 
 use super::{
-    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead, Sending, StepCost,
-    Write, can_grow,
+    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead, Schedule, Sending,
+    StepCost, Write, can_grow,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
     scan::{MAX_SCAN_BYTES, OverlaidScan},
@@ -456,13 +456,22 @@ impl Turn for WorkspaceTurn<'_> {
     }
 
     fn send_message(&mut self, timeline: TimelineId, message: Message, delay_ms: u64) {
-        let due_ms = (delay_ms > 0).then(|| self.wall_time_ms.saturating_add(delay_ms));
-        if due_ms.is_none() {
+        let mut schedule = Schedule::Timer { due_ms: self.wall_time_ms.saturating_add(delay_ms) };
+        if delay_ms == 0 {
+            schedule = Schedule::Immediate;
             // The lock lasts from the vote to the turn, so the order of a channel is both the serial order and that of the turns.
             let column = Key::from(&[0xff, 0xff][..]).with_suffix(&message.target.timeline.0.to_be_bytes());
             self.workspace.write_cell(&RowAddress { timeline, key: get_channel_lock_key() }, &column, Write::Lock);
         }
-        self.workspace.get_footprint(timeline).sends.push(Sending { message, due_ms, is_from_call: false });
+        self.workspace.get_footprint(timeline).sends.push(Sending { message, schedule, is_from_call: false });
+    }
+
+    fn set_cancellable_timer(&mut self, handle: &RowAddress, message: Message, delay_ms: u64) {
+        let due_ms = self.wall_time_ms.saturating_add(delay_ms);
+        self.create_row(handle);
+        self.write_cell(handle, &[], Some(crate::codec::encode_cell(&due_ms)[..].into()));
+        let schedule = Schedule::CancellableTimer { due_ms, handle: handle.key.clone().into() };
+        self.workspace.get_footprint(handle.timeline).sends.push(Sending { message, schedule, is_from_call: false });
     }
 
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {

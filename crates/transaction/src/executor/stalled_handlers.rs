@@ -6,7 +6,7 @@ use vatline_model::{Message, RowAddress, TimelineId, client::ResponseBody};
 
 use super::{Executor, Transaction, answers::Durability};
 use crate::{
-    cells::{Sending, Workspace, Write},
+    cells::{Schedule, Sending, Workspace, Write},
     channel::ChannelId,
     claim::Claim,
     codec::encode_cell,
@@ -59,7 +59,8 @@ impl Executor {
             let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(ChannelId::for_timers(root));
             leader.last_timer_retry_at = spaced_at.max(now + TIMER_RETRY_DELAY + backlog_time);
             let due_time = context.host.timelines.get_wall_time(context.host.now) + (leader.last_timer_retry_at - now);
-            let timer = Sending { message, due_ms: Some(due_time.as_millis() as u64), is_from_call: false };
+            let schedule = Schedule::Timer { due_ms: due_time.as_millis() as u64 };
+            let timer = Sending { message, schedule, is_from_call: false };
             let (mut workspace, inbox) = (Workspace::default(), RowAddress { timeline: root, key: claim.get_key() });
             workspace.write_cell(&inbox, &[], Write::Put(Some(encode_cell(&position)[..].into())));
             workspace.get_footprint(root).sends.push(timer);

@@ -142,6 +142,9 @@ impl Leader {
             let after = row.apply(&before);
             recorder.add_row(host.timelines, key, row, [&before, &after]);
             if key[0] >= KeySpace::Object as u8 {
+                if key.is_in(KeySpace::TimerHandle) {
+                    self.delete_cancelled_timer(host, key, &before);
+                }
                 let added_columns = row.iter_additions().map(|(column, _)| column.clone()).collect();
                 let difference = Difference::new(before, &after, added_columns);
                 let change = Change { key: key.clone(), difference, logged_at, committed_at, sequencer };

@@ -29,6 +29,7 @@ mod reversals;
 mod salvaged_attempts;
 mod salvaged_branches;
 mod snapshot_reads;
+mod timer_rows;
 mod validate;
 
 use std::{

@@ -12,11 +12,11 @@ use std::{collections::BTreeSet, time::Duration};
 use serde::{Deserialize, Serialize};
 use vatline_model::{Key, KeyRange, KeySpace, Message, Row, Scan, ScanPage, TimelineId, Timestamp, Urgency};
 
-use super::{Gated, Leader, locks::LockGrant};
+use super::{Gated, Leader, locks::LockGrant, timer_rows::get_timer_prefix};
 use crate::{
     Host,
     admission::{ByteShare, MAX_SMALL_SHIPMENT_BYTES, MessageOrigin},
-    cells::{Footprint, Sending},
+    cells::{Footprint, Schedule, Sending},
     channel::ChannelId,
     codec::{decode_row, encode_row},
     router::Health,
@@ -137,12 +137,11 @@ impl Leader {
     }
 
     pub(super) fn store_sends(&mut self, services: &mut Services, host: &mut Host, sends: &[Sending], first: Position) {
-        for (index, Sending { message, due_ms, is_from_call }) in sends.iter().enumerate() {
+        for (index, Sending { message, schedule, is_from_call }) in sends.iter().enumerate() {
             let position = Position { index: first.index + index as u32, ..first };
-            if let Some(due_ms) = *due_ms {
-                let key = append_position(Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes()), position);
-                host.timelines.insert_row(self.timeline, key, encode_row(&(due_ms, message)));
-                self.schedule_timer(services, host, due_ms);
+            if *schedule != Schedule::Immediate {
+                self.store_timer(host, schedule, position, message)
+                    .inspect(|&due_ms| self.schedule_timer(services, host, due_ms));
             } else {
                 let id = ChannelId::from_position(message.target.timeline, position);
                 host.timelines.insert_row(
@@ -171,7 +170,8 @@ impl Leader {
         messages: impl Iterator<Item = Message>,
         first_index: u32,
     ) {
-        let sends = messages.map(|message| Sending { message, due_ms: None, is_from_call: false }).collect();
+        let sends =
+            messages.map(|message| Sending { message, schedule: Schedule::Immediate, is_from_call: false }).collect();
         self.commit_from_index(services, host, &Footprint { sends, ..Footprint::default() }, first_index);
     }
 
@@ -391,15 +391,23 @@ impl Leader {
         if !services.channel_memory.can_fire_timers(&services.settings, host.now.monotonic) {
             return self.schedule(services, host, Duration::ZERO, LeaderTimer::FireTimers(scheduled_ms));
         }
-        self.next_timer_ms = None;
-        let end = Key::new(KeySpace::Timer)
-            .with_suffix(&(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1).to_be_bytes());
+        let end = get_timer_prefix(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1);
         let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
         // The messages become one log entry, which must fit in a frame.
-        let ScanPage { rows, byte_count, .. } = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES);
+        let ScanPage { mut rows, byte_count, .. } = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES);
+        let due_count = rows.len();
+        rows.retain(|(key, _)| self.take_due_timer(host, key));
+        if rows.is_empty() && due_count > 0 {
+            return self.schedule(
+                services,
+                host,
+                services.timeouts().poll_interval,
+                LeaderTimer::FireTimers(scheduled_ms),
+            );
+        }
+        self.next_timer_ms = None;
         services.channel_memory.record_fired_timers(host.now.monotonic, byte_count);
         if !rows.is_empty() {
-            rows.iter().for_each(|(key, _)| host.timelines.write_row(self.timeline, key.clone(), Row::default()));
             let messages = rows.iter().filter_map(|(_, row)| decode_row::<(u64, Message)>(row));
             self.enqueue_messages(services, host, messages.map(|(_, message)| message), Position::FIRST_TIMER_INDEX);
         }

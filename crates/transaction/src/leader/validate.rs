@@ -55,9 +55,7 @@ impl Leader {
         if footprint.sends.iter().any(|sending| host.placement.is_message_retired(&sending.message)) {
             return Err(Refusal::ClassRetired);
         }
-        // The class counts have the highest key.
-        if let Some((_, counts)) =
-            footprint.rows.last().filter(|(key, _)| key.is_in(vatline_model::KeySpace::ClassCount))
+        if let Some(counts) = footprint.get_row(&Key::new(vatline_model::KeySpace::ClassCount))
             && counts
                 .iter_additions()
                 .any(|(class, addition)| addition.delta > 0 && host.placement.is_class_retired(class))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
 
 use super::PreparedBranch;
-use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Sending, Write};
+use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Schedule, Sending, Write};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
 
@@ -60,8 +60,8 @@ impl PreparedBranch {
 
 /// A prepare holds up the channel of each message, and checks that no deploy has retired a message or a timer.
 fn covers_sending(prepared: &[Sending], executed: &Sending) -> bool {
-    let get_key = |Sending { message, due_ms, .. }: &Sending| {
-        (message.target.class, message.deploy, due_ms.is_none().then_some(message.target.timeline))
+    let get_key = |Sending { message, schedule, .. }: &Sending| {
+        (message.target.class, message.deploy, (*schedule == Schedule::Immediate).then_some(message.target.timeline))
     };
     prepared.iter().any(|other| get_key(other) == get_key(executed) && other.message.method == executed.message.method)
 }
@@ -202,17 +202,17 @@ mod tests {
 
     #[test]
     fn only_a_branch_that_sends_to_a_method_covers_a_message_to_it() {
-        let build_footprint = |method: &str, due_ms| {
+        let build_footprint = |method: &str, schedule| {
             let target =
                 Reference { timeline: TimelineId(2), object: ObjectId([0; 12]), class: ClassId(1), facet: None };
             let message =
                 Message { target, method: method.into(), arguments: Default::default(), deploy: DeployNumber(1) };
-            Footprint { sends: vec![Sending { message, due_ms, is_from_call: true }], ..Footprint::default() }
+            Footprint { sends: vec![Sending { message, schedule, is_from_call: true }], ..Footprint::default() }
         };
         let prepare_branch =
             |footprint| PreparedBranch { timeline: TimelineId(1), footprint, snapshot: Default::default() };
-        for due_ms in [None, Some(1)] {
-            let [payment, refund] = ["pay", "refund"].map(|method| build_footprint(method, due_ms));
+        for schedule in [Schedule::Immediate, Schedule::Timer { due_ms: 1 }] {
+            let [payment, refund] = ["pay", "refund"].map(|method| build_footprint(method, schedule.clone()));
             let branch = prepare_branch(payment.clone().into());
             assert!(branch.covers(&payment) && !branch.covers(&refund));
             let mut footprints = Footprints::from([(TimelineId(1), refund.clone().into())]);

@@ -5,6 +5,8 @@ import { DEFAULT_TIMEOUT_MS, createProxy, validateTimeout } from "../api.js";
 import type { CallOptions, CallPreparer, ClientOptions, Outcome, PreparedCall, WatchOptions } from "../api.js";
 import { iterateUntilAborted } from "../cancellation.js";
 import { AbortedError, RefusedError, ResultExpiredError, TimeoutError, UnresolvedError, isTransient } from "../errors.js";
+import { TaskWorker, type ConsumeOptions, type TaskHandler } from "../task-worker.js";
+import type { TaskQueue } from "../tasks.js";
 import { decodeJson, encodeJson, getToken, tokens } from "./json.js";
 import { MAX_HTTP_TIMEOUT_MS, Transport, type Answer, type CallState } from "./transport.js";
 import { Watches } from "./watches.js";
@@ -70,6 +72,15 @@ export class BrowserClient {
   prepareCall<Target>(target: Ref<Target>, options: CallOptions = {}): CallPreparer<Target> {
     const token = getToken(target as Ref);
     return createProxy((method, args) => this.#createCall(createInvocation(token, method, args), options)) as CallPreparer<Target>;
+  }
+
+  /** Runs `handleTask` at least once for each task of `queue`, until `options.signal` is aborted or the facet is revoked. */
+  async consumeTasks<Input, Output>(
+    queue: Ref<TaskQueue<Input, Output>>,
+    handleTask: NoInfer<TaskHandler<Input, Output>>,
+    options: ConsumeOptions = {},
+  ): Promise<void> {
+    await new TaskWorker(this, () => this.#transport.signal.aborted, queue, handleTask, options).consumeTasks();
   }
 
   /** Returns the outcome of the call on `target` with `id`. A call that has not arrived is aborted durably. */

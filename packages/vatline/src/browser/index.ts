@@ -3,3 +3,4 @@ export { AbortedError, RefusedError, ResultExpiredError, TimeoutError, Unresolve
 export { BrowserClient, type BrowserClientOptions } from "./client.js";
 export { getToken } from "./json.js";
 export type { ErrorCode, Ref, WatchedRef } from "../../types/index.js";
+export { TaskFailure, type ConsumeOptions, type TaskContext, type TaskHandler } from "../task-worker.js";

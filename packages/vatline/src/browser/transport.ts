@@ -70,6 +70,7 @@ export class Transport {
 
   /** Resolves to the final answer, or to the reason why none has arrived. */
   async sendRequest(path: string, fields: object, timeoutMs: number, call?: CallState): Promise<Answer | string> {
+    if (this.signal.aborted) throw new Error("the client is closed");
     const [controller, deadline] = [new AbortController(), performance.now() + timeoutMs];
     const [outstanding, arrivals] = [new Set<string>(), [] as [string, Answer | Error][]];
     let [sendTime, failureCount, refusalCount, cause, wake] = [0, 0, 0, "", () => {}];

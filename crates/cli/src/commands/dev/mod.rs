@@ -18,7 +18,7 @@ use tokio::{
 use vatline_model::NodeId;
 use vatline_server::{
     ClusterDirectory, ConsoleLog, Server, ServerOptions,
-    config::{Config, LogLevel, LoggingConfig},
+    config::{AllowedOrigin, Config, LogLevel, LoggingConfig},
 };
 
 use self::{deploy::deploy_saved_code, engine::DevelopmentEngine};
@@ -66,7 +66,11 @@ pub async fn run(
         "{} holds a cluster of {node_count} nodes, expected 1; use `vatline deploy`, or name another --cluster",
         cluster.directory.display()
     );
-    let config = Config::load(&directory.get_config_path(NodeId(1)))?;
+    let mut config = Config::load(&directory.get_config_path(NodeId(1)))?;
+    config.network.are_stacks_public = true;
+    if config.http.allowed_origins.is_empty() {
+        config.http.allowed_origins.push(AllowedOrigin::Any);
+    }
     install_log_subscriber(LoggingConfig { level: LogLevel::Warn, ..config.logging });
     let http_address = config.http.address.clone();
     let options = ServerOptions {
