@@ -51,3 +51,10 @@ pressure is exempt.
 to 90 on 32 cores. CPU per transaction was 162 and 166 µs in the first pair, then 126 for 0.1.0 against 156, and 167 against
 171. That is too noisy to decide, and the newer binary had other changes. In its profile, the functions that the budget,
 the history and the gaps add take about 0.2% of the samples, not counting what is inlined.
+
+## A reserve below a control group's limit
+
+The budget was the whole limit of the group, above which the kernel kills the process. With a limit of 256 MiB and 32 writers of 200 KB, anonymous memory peaked at
+246 MiB in one run here, and at 249 to 277 MiB in the four that found it. The last third of a small budget is too little for stacks and for the free pages of each thread, which do not
+shrink with the budget. The same load passes with 512 MiB, so the reserve is a constant and no fraction: 64 MiB. Two runs then peaked at 191 and 192 MiB. The limit's file was a mock,
+so no kill was observed.
