@@ -64,4 +64,4 @@ The branch with the earlier vote is decided by its own inquiry, and `Confirm` is
 
 ## What remains
 
-`node accept-rollback` removes no branches, so by reading it can leave both gaps. A batch that an earlier release has appended names its predecessors by the old rule.
+`node accept-rollback` removes no branches, so [the participant detects both gaps itself](cluster-histories.md#streams). A batch that an earlier release has appended names its predecessors by the old rule.

@@ -47,7 +47,17 @@ This replaces the times, the revoked witnesses and the lists of omitted nodes.
 
 ## Streams
 
-The command removes no [stream branches after gaps](bug-salvage-applies-branch-after-gap.md). By reading, that gives the wrong result that a salvage had: an accepted replica can have a branch and
-lack its predecessor, and then applies values that were computed from lost writes. It takes copies from different times. It has not been reproduced.
-`remove_branches_after_gaps` needs the batches of all timelines before any participant runs, whereas accepted timelines start one by one.
-A participant cannot apply that rule alone either, because it does not know whether its copy has lost anything, and after a plain move it must drop no commit.
+The command removes no [stream branches after gaps](bug-salvage-applies-branch-after-gap.md). With copies from different times, an accepted replica can have a branch and
+lack its predecessor. It then applied values that were computed from lost writes.
+
+| Option | Verdict |
+|---|---|
+| Run `remove_branches_after_gaps` in the command | It needs the batches of all timelines before any participant runs, whereas accepted timelines start one by one |
+| Refuse the command if that function would remove a branch | It cannot date a forgotten predecessor, so it would also refuse some plain moves, which lose nothing |
+| **The participant remembers its last commit** | Chosen |
+
+The first guess was that a participant cannot know whether its copy has lost anything. But a branch names a predecessor only if that was not applied at its vote. So the predecessor
+is applied while the branch is prepared, and directly before it. The participant stores the id of a commit if further branches stay prepared, and discards a branch that names another.
+The models of streams run with that rule, and would report a discarded commit. Branches that 0.3.0 prepared cannot be checked.
+
+The two tests of salvages cover it, by starting a cluster from replicas of different times without the removal. No test runs the command itself during a stream.

@@ -47,6 +47,6 @@ pub use ballot::{Ballot, Proposal, Quorum};
 pub use learner::{Learner, Resolution};
 pub use messages::*;
 pub use mirror::{Mirror, MirrorEffect, MirrorRecord};
-pub use participant::{BranchVote, Participant, ParticipantEffect, Promise};
+pub use participant::{BranchVote, LastCommit, Participant, ParticipantEffect, Promise};
 pub use sequencer::{Executed, ExecutedBranch, Sequencer, SequencerEffect, StoredBatch};
 pub use witness::{AbortRecord, ClosureRecord, Witness, WitnessEffect};

@@ -1,7 +1,10 @@
 //! The branches of streamed attempts that one timeline has prepared.
 //!
 //! Branches of one stream may share cells, so their commits apply in stream order. Each names its predecessor here. That
-//! one was prepared before it was sequenced, so it has been applied exactly when it is no longer prepared.
+//! one was prepared before it was sequenced, so once it is no longer prepared, it is the [`LastCommit`].
+//!
+//! Only an accepted rollback can break that, by losing the predecessor. The successor's writes were computed from the lost
+//! ones, so they are discarded too, and the timeline keeps a prefix of its commits.
 //!
 //! A participant is also an acceptor of the stream's recoveries. It remembers an abort that it has decided with the witness
 //! until the sequencer knows it, so a branch of a pending batch that has left no record has committed.
@@ -38,6 +41,15 @@ pub struct Promise {
     proposals: Vec<Proposal>,
 }
 
+/// The last commit of a stream that was applied while another of its branches stayed prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum LastCommit {
+    None,
+    Attempt(AttemptId),
+    /// Releases up to 0.3.0 did not store it.
+    Unknown,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ParticipantEffect {
     Send(Envelope, Gate),
@@ -53,6 +65,8 @@ pub enum ParticipantEffect {
     },
     /// `None` deletes.
     WritePromise(StreamId, Option<Promise>),
+    /// Store a [`LastCommit::Attempt`] in the entry of that commit. `None` deletes.
+    WriteLastCommit(StreamId, Option<AttemptId>),
     /// Store the vote of a branch that was aborted with the witness. `None` deletes.
     WriteExclusion(AttemptId, Option<BranchVote>),
     /// A commit waits for that of `predecessor`, which is chosen and has not arrived.
@@ -74,6 +88,7 @@ struct StreamState {
     vote_timestamps: BTreeSet<Timestamp>,
     /// The last commit that was applied since this state exists. `None` if an earlier leader may have applied one.
     applied: Option<Slot>,
+    last_commit: LastCommit,
     promise: Promise,
 }
 
@@ -95,6 +110,7 @@ impl Participant {
         votes: impl IntoIterator<Item = BranchVote>,
         promises: impl IntoIterator<Item = (StreamId, Promise)>,
         excluded: impl IntoIterator<Item = BranchVote>,
+        mut read_last_commit: impl FnMut(StreamId) -> LastCommit,
     ) -> Self {
         let mut participant = Self {
             timeline,
@@ -107,6 +123,7 @@ impl Participant {
         for (stream, promise) in promises {
             participant.streams.get_mut(&stream).expect("a promise is deleted with the last branch").promise = promise;
         }
+        participant.streams.iter_mut().for_each(|(&stream, state)| state.last_commit = read_last_commit(stream));
         participant
     }
 
@@ -175,6 +192,9 @@ impl Participant {
                     predecessor.successor = next;
                     return effects.push(ParticipantEffect::AwaitPredecessor { predecessor: predecessor.vote.attempt });
                 }
+                if branch.predecessor.is_some_and(|predecessor| self.has_lost_predecessor(attempt, predecessor)) {
+                    return self.abort_branch(attempt, effects);
+                }
                 while let Some((attempt, slot, amendment)) = next
                     && let Some(branch) = self.prepared.remove(&attempt)
                 {
@@ -207,6 +227,14 @@ impl Participant {
                 }
             }
         }
+    }
+
+    /// `predecessor` is not prepared.
+    fn has_lost_predecessor(&self, attempt: AttemptId, predecessor: AttemptId) -> bool {
+        self.get_vote(attempt).is_some_and(|vote| {
+            ![LastCommit::Attempt(predecessor), LastCommit::Unknown]
+                .contains(&self.streams[&vote.stream.id].last_commit)
+        })
     }
 
     fn handle_proposal(&mut self, stream: &Stream, proposal: Proposal, effects: &mut Vec<ParticipantEffect>) {
@@ -246,7 +274,12 @@ impl Participant {
     }
 
     fn insert_branch(&mut self, vote: BranchVote, applied: Option<Slot>) {
-        let empty = StreamState { vote_timestamps: BTreeSet::new(), applied, promise: Promise::default() };
+        let empty = StreamState {
+            vote_timestamps: BTreeSet::new(),
+            applied,
+            last_commit: LastCommit::None,
+            promise: Promise::default(),
+        };
         let state = self.streams.entry(vote.stream.id).or_insert(empty);
         state.vote_timestamps.insert(vote.timestamp);
         self.prepared.insert(vote.attempt, PreparedBranch { vote, successor: None });
@@ -263,8 +296,14 @@ impl Participant {
             if state.promise != Promise::default() {
                 effects.push(ParticipantEffect::WritePromise(vote.stream.id, None));
             }
+            if matches!(state.last_commit, LastCommit::Attempt(_)) {
+                effects.push(ParticipantEffect::WriteLastCommit(vote.stream.id, None));
+            }
             self.streams.remove(&vote.stream.id);
             effects.extend(applied.map(|slot| self.report_applied(&vote.stream, slot)));
+        } else if slot.is_some() {
+            state.last_commit = LastCommit::Attempt(vote.attempt);
+            effects.push(ParticipantEffect::WriteLastCommit(vote.stream.id, Some(vote.attempt)));
         }
     }
 
@@ -286,7 +325,7 @@ mod tests {
         let stream = Stream { id: create_id(1), sequencer: TimelineId(1), mirror: None, first_opened_at: Timestamp(1) };
         let stream = Arc::new(stream);
         let vote = BranchVote { attempt: create_id(2), stream: stream.clone(), timestamp: Timestamp(5) };
-        let mut participant = Participant::new(TimelineId(2), Timestamp(5), [vote], [], []);
+        let mut participant = Participant::new(TimelineId(2), Timestamp(5), [vote], [], [], |_| LastCommit::None);
         for (timestamp, expected_count) in [(Timestamp(4), 1), (Timestamp(6), 0)] {
             let (slot, mut effects) = (Slot { timestamp, index: 0 }, Vec::new());
             let message = ParticipantMessage::Confirm { stream: stream.clone(), attempt: create_id(3), slot };

@@ -121,7 +121,9 @@ impl Nodes {
     fn is_forgotten(&self) -> bool {
         let (sequencer, witness, mirror) = (self.get_sequencer(), self.get_witness(), self.get_mirror());
         !self.has_prepared_branch(&[])
-            && self.iter_participants().all(|node| node.promises.is_empty() && node.exclusions.is_empty())
+            && self
+                .iter_participants()
+                .all(|node| node.promises.is_empty() && node.exclusions.is_empty() && node.last_commits.is_empty())
             && sequencer.batches.is_empty()
             && sequencer.sequencer.is_empty()
             && witness.witness.is_idle()

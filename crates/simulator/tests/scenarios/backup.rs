@@ -674,6 +674,16 @@ fn count_restored_appends(seed: u64, salvage: &Backup, rows: &[Rows], vat: Timel
     (lengths.next().unwrap(), lengths.sum())
 }
 
+/// Returns `rows` without what lets a participant detect a lost predecessor: a column of each branch, and the last commits.
+fn convert_branches_to_0_3_0(rows: &[Rows]) -> Vec<Rows> {
+    let convert_row = |(key, row): &(Key, Row)| match key.get(17) {
+        Some(1) if key.is_in(KeySpace::Prepared) => Some((key.clone(), Row::from_value(row.get_value().unwrap()))),
+        Some(3) if key.is_in(KeySpace::StreamRecovery) => None,
+        _ => Some((key.clone(), row.clone())),
+    };
+    rows.iter().map(|rows| rows.iter().filter_map(convert_row).collect()).collect()
+}
+
 /// Calls 1 and 3 wait for a stalled vat, and then share a batch. Call 2 commits between their votes, and the salvaged
 /// replica ends before it. So the sequencer knows from the vote of call 3 that the predecessor of call 1 is applied.
 #[test]
@@ -704,7 +714,10 @@ fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_repo
     simulation.run_for(Duration::from_secs(3))?;
     let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
     let (salvage, mut rows) = take_salvage(&mut simulation, &nodes, catalog)?;
-    assert_eq!(count_restored_appends(0, &salvage, &rows, vat, 3), (2, 1), "call 1 does not follow a gap");
+    let old_rows = convert_branches_to_0_3_0(&rows);
+    assert_eq!(count_restored_appends(0, &salvage, &old_rows, vat, 3), (2, 1), "call 1 does not follow a gap");
+    // An accepted rollback removes no branch.
+    assert_eq!(count_restored_appends(0, &salvage, &rows, vat, 3), (0, 0));
     remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
     assert_eq!(count_restored_appends(0, &salvage, &rows, vat, 3), (0, 0));
     Ok(())
@@ -731,7 +744,10 @@ fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> Te
         let nodes: Vec<_> = simulation.cluster.list_nodes().filter(|node| !lost_nodes.contains(node)).collect();
         let (salvage, mut rows) = take_salvage(&mut simulation, &nodes, catalog)?;
         let count_appends = |rows: &[Rows]| count_restored_appends(delay_us / 750, &salvage, rows, vat, CALL_COUNT);
+        // An accepted rollback removes no branch.
         let (shared_count, own_count) = count_appends(&rows);
+        assert_eq!(shared_count, own_count, "delay_us={delay_us}");
+        let (shared_count, own_count) = count_appends(&convert_branches_to_0_3_0(&rows));
         inconsistent_count += u32::from(shared_count != own_count);
         remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
         let was_consistent = shared_count == own_count;

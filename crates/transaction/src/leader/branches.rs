@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use vatline_commit::{
     AttemptId,
     stream::{
-        BranchVote, Envelope, Participant, ParticipantEffect, ParticipantMessage, SequencerMessage, Stream, StreamId,
+        BranchVote, Envelope, LastCommit, Participant, ParticipantEffect, ParticipantMessage, SequencerMessage, Stream,
+        StreamId,
     },
 };
 use vatline_model::{Key, KeyRange, KeySpace, Now, Row, Scan, TimelineId, Timestamp, Urgency};
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     Host,
     cells::{Footprint, RowFootprint},
-    codec::{decode_row, encode_optional_row, encode_row, get_attempt_key, get_attempt_tag},
+    codec::{decode_row, encode_cell, encode_optional_row, get_attempt_key, get_attempt_tag},
     router::Health,
     services::Services,
     stream::{Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES},
@@ -31,6 +32,10 @@ pub(super) const BRANCH_TAG: u8 = 1;
 /// Follow the id of a stream and of an attempt, in [`KeySpace::StreamRecovery`].
 pub(super) const PROMISE_TAG: u8 = 1;
 const EXCLUSION_TAG: u8 = 2;
+/// Follows the id of a stream, in [`KeySpace::StreamRecovery`].
+pub(super) const LAST_COMMIT_TAG: u8 = 3;
+/// The row of a [`BranchRecord`] has this empty column if the [`LastCommit`] of its stream has been stored since its vote.
+const TRACKED_COLUMN: &[u8] = b"t";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BranchRecord {
@@ -41,6 +46,10 @@ pub(super) struct BranchRecord {
 
 pub(super) fn get_branch_key(attempt: AttemptId) -> Key {
     get_attempt_key(KeySpace::Prepared, attempt).with_suffix(&[BRANCH_TAG])
+}
+
+pub(super) fn get_recovery_key(id: AttemptId, tag: u8) -> Key {
+    get_attempt_key(KeySpace::StreamRecovery, id).with_suffix(&[tag])
 }
 
 pub(super) fn restore_participant(
@@ -55,7 +64,15 @@ pub(super) fn restore_participant(
     let votes = records.iter().map(|record| record.vote.clone());
     let (promises, excluded) =
         (select(PROMISE_TAG).filter_map(decode_row), select(EXCLUSION_TAG).filter_map(decode_row));
-    Participant::new(timeline, clock, votes, promises, excluded)
+    Participant::new(timeline, clock, votes, promises, excluded, |stream| {
+        let mut read_row = |key| host.timelines.read_row(timeline, &key);
+        if let Some(attempt) = decode_row(&read_row(get_recovery_key(stream, LAST_COMMIT_TAG))) {
+            return LastCommit::Attempt(attempt);
+        }
+        let is_tracked = (records.iter().filter(|record| record.vote.stream.id == stream))
+            .all(|record| read_row(get_branch_key(record.vote.attempt)).get_column(TRACKED_COLUMN).is_some());
+        if is_tracked { LastCommit::None } else { LastCommit::Unknown }
+    })
 }
 
 impl Leader {
@@ -135,7 +152,9 @@ impl Leader {
         let watermark = self.branches.vote_prepared(vote.clone());
         let record = BranchRecord { vote, footprint: footprint.clone(), ranges: ranges.clone() };
         host.timelines.close_full_entry(self.timeline);
-        host.timelines.insert_row(self.timeline, get_branch_key(attempt), encode_row(&record));
+        let row =
+            Row::default().with_changes([(&[][..], Some(&encode_cell(&record)[..])), (TRACKED_COLUMN, Some(&[]))]);
+        host.timelines.insert_row(self.timeline, get_branch_key(attempt), row);
         self.lock_branch(host, record, priority);
         // Other branches of the stream could share its locks, but not its reservation.
         self.release_reservation(services, host, priority);
@@ -186,7 +205,7 @@ impl Leader {
         let mut has_recovery_write = false;
         let mut write_recovery_row = |host: &mut Host, timeline, id, tag, row| {
             has_recovery_write = true;
-            host.timelines.write_row(timeline, get_attempt_key(KeySpace::StreamRecovery, id).with_suffix(&[tag]), row);
+            host.timelines.write_row(timeline, get_recovery_key(id, tag), row);
         };
         for effect in effects {
             let (attempt, timestamp, amendment) = match effect {
@@ -199,6 +218,10 @@ impl Leader {
                 ParticipantEffect::WritePromise(stream, promise) => {
                     let row = encode_optional_row(promise.map(|promise| (stream, promise)));
                     write_recovery_row(host, self.timeline, stream, PROMISE_TAG, row);
+                    continue;
+                }
+                ParticipantEffect::WriteLastCommit(stream, attempt) => {
+                    write_recovery_row(host, self.timeline, stream, LAST_COMMIT_TAG, encode_optional_row(attempt));
                     continue;
                 }
                 ParticipantEffect::WriteExclusion(attempt, vote) => {

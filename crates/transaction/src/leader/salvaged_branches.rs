@@ -1,8 +1,10 @@
 //! Keeps a salvaged vat from applying a stream's commit without the earlier ones, whose writes it has read.
 //!
-//! A participant takes a predecessor that is not prepared for applied. But branches are not sequenced in the order of their
-//! votes, so a salvaged replica can have a branch and lack the vote of its predecessor. The stream can also have forgotten a
-//! prepared predecessor, because the lost replicas have applied it.
+//! Branches are not sequenced in the order of their votes, so a salvaged replica can have a branch and lack the vote of its
+//! predecessor. The stream can also have forgotten a prepared predecessor, because the lost replicas have applied it.
+//!
+//! The participant would discard such a branch itself. But a salvage reports each partial transaction beforehand, and can
+//! have branches of releases up to 0.3.0, which a participant cannot check.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,11 +14,8 @@ use vatline_commit::{
 };
 use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp};
 
-use super::branches::{BRANCH_TAG, BranchRecord, PROMISE_TAG, get_branch_key};
-use crate::{
-    codec::{decode_tagged_rows, get_attempt_key},
-    stream::list_known_batches,
-};
+use super::branches::{BRANCH_TAG, BranchRecord, LAST_COMMIT_TAG, PROMISE_TAG, get_branch_key, get_recovery_key};
+use crate::{codec::decode_tagged_rows, stream::list_known_batches};
 
 /// Removes each prepared branch whose predecessor its vat is not certain to apply first.
 ///
@@ -36,8 +35,9 @@ pub fn remove_branches_after_gaps(
         let attempts = find_attempts_after_gaps(timeline, clock, &votes, &commits);
         let (removed, kept): (Vec<_>, Vec<_>) = votes.iter().partition(|vote| attempts.contains(&vote.attempt));
         let list_keys = |vote: &BranchVote| {
-            let promise_key = get_attempt_key(KeySpace::StreamRecovery, vote.stream.id).with_suffix(&[PROMISE_TAG]);
-            [get_branch_key(vote.attempt), promise_key]
+            let [promise_key, last_commit_key] =
+                [PROMISE_TAG, LAST_COMMIT_TAG].map(|tag| get_recovery_key(vote.stream.id, tag));
+            [get_branch_key(vote.attempt), promise_key, last_commit_key]
         };
         let [removed_keys, kept_keys] =
             [removed, kept].map(|votes| BTreeSet::from_iter(votes.into_iter().flat_map(list_keys)));

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use vatline_commit::{
     AttemptId, Gate,
     stream::{
-        BranchVote, Envelope, Participant, ParticipantEffect, ParticipantMessage, Promise, SequencerMessage, Slot,
-        StreamId,
+        BranchVote, Envelope, LastCommit, Participant, ParticipantEffect, ParticipantMessage, Promise,
+        SequencerMessage, Slot, StreamId,
     },
 };
 use vatline_model::{TimelineId, Timestamp};
@@ -33,14 +33,15 @@ pub struct ParticipantNode {
     pub votes: Vec<LoggedVote>,
     pub applied: Vec<(AttemptId, Slot, Option<Bytes>)>,
     pub promises: BTreeMap<StreamId, Promise>,
+    pub last_commits: BTreeMap<StreamId, AttemptId>,
     pub exclusions: BTreeMap<AttemptId, BranchVote>,
 }
 
 impl ParticipantNode {
     pub fn new(timeline: TimelineId) -> Self {
-        let participant = Participant::new(timeline, Timestamp(0), None, None, None);
-        let (votes, applied, promises, exclusions) = Default::default();
-        Self { participant, clock: INITIAL_CLOCK, timeline, votes, applied, promises, exclusions }
+        let participant = Participant::new(timeline, Timestamp(0), None, None, None, |_| LastCommit::None);
+        let (votes, applied, promises, exclusions, last_commits) = Default::default();
+        Self { participant, clock: INITIAL_CLOCK, timeline, votes, applied, promises, exclusions, last_commits }
     }
 
     pub fn find_vote(&self, attempt: AttemptId) -> Option<&LoggedVote> {
@@ -65,7 +66,9 @@ impl ParticipantNode {
                 let prepared = self.votes.iter().filter(|logged| logged.is_prepared).map(|logged| logged.vote.clone());
                 self.promises.retain(|_, _| !outbox.topology.has_bug(Bug::DropsPromises));
                 let (promises, excluded) = (self.promises.clone(), self.exclusions.values().cloned());
-                self.participant = Participant::new(self.timeline, clock, prepared, promises, excluded);
+                self.participant = Participant::new(self.timeline, clock, prepared, promises, excluded, |stream| {
+                    self.last_commits.get(&stream).copied().map_or(LastCommit::None, LastCommit::Attempt)
+                });
             }
             Input::Fault(Fault::Horizon) => self.participant.raise_horizon(INITIAL_CLOCK),
             _ => {}
@@ -124,6 +127,9 @@ impl ParticipantNode {
                 }
                 ParticipantEffect::Abort { attempt } => self.finish_branch(attempt, true),
                 ParticipantEffect::WritePromise(stream, promise) => write_row(&mut self.promises, stream, promise),
+                ParticipantEffect::WriteLastCommit(stream, attempt) => {
+                    write_row(&mut self.last_commits, stream, attempt)
+                }
                 ParticipantEffect::WriteExclusion(attempt, vote) => write_row(&mut self.exclusions, attempt, vote),
                 // Every prepared branch inquires after every input.
                 ParticipantEffect::AwaitPredecessor { .. } => {}
