@@ -15,12 +15,13 @@ const LOAD: LoadOptions = LoadOptions {
     scenario_worker_count: 0,
     comparison_worker_count: 0,
     watcher_count: 0,
+    effect_worker_count: 0,
     seed: 0,
 };
 const HOT_LOAD: LoadOptions = LoadOptions { rate: 100, hot_rate: 400, accounts_per_vat: 16, ..LOAD };
 
 async fn assert_promises_hold(faults: &[FaultKind]) {
-    assert_promises_hold_with(7, LoadOptions { watcher_count: 6, ..LOAD }, faults).await;
+    assert_promises_hold_with(7, LoadOptions { watcher_count: 6, effect_worker_count: 2, ..LOAD }, faults).await;
 }
 
 /// A failed run leaves its history and the nodes' logs.

@@ -1,6 +1,7 @@
 // Accounts that log every transaction that changes them, so that the final state shows the order of all commits.
 
 import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type Ref } from "vatline";
+import { createDispatchers } from "./effects.js";
 import { REVISION } from "./revision.js";
 import { Cursor, Ledger, Table, Tally } from "./scenarios.js";
 
@@ -194,6 +195,10 @@ export default class Bank extends Persistent {
       accounts.push(await create(Account, [firstIndex + offset, balance, credit], { near: first }));
     }
     return accounts;
+  }
+
+  createDispatchers(neighbors: Ref<Account>[]) {
+    return createDispatchers(neighbors);
   }
 
   createAccount(near: Ref<Account>) {

@@ -126,13 +126,15 @@ async fn record_history(
         inject_faults(&mut Nemesis::new(&load, seed), &mut history).await;
         stop.send_replace(true);
     };
-    let (turn_samples, metric_samples, scenario_runs, ()) = tokio::join!(
+    let (turn_samples, metric_samples, effects, scenario_runs, ()) = tokio::join!(
         load.observe_turns(is_stopped.clone()),
         load.observe_metrics(is_stopped.clone()),
+        load.run_effects(is_stopped.clone()),
         load.run_scenarios(is_stopped),
         run_nemesis
     );
     (history.turn_samples, history.metric_samples) = (turn_samples, metric_samples);
+    history.effect_failure = effects.err().map(|error| format!("{error:#}"));
     history.operations = operations.await??;
     let followed_turns = async {
         set_idle.send_replace(true);

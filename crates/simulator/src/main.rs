@@ -15,8 +15,8 @@ use std::{
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use vatline_simulator::scenario::{
-    PeakOptions, Statistics, run_live_query_scenario, run_migration_scenario, run_peak_scenario, run_scale_scenario,
-    run_seed,
+    PeakOptions, Statistics, run_effect_scenario, run_live_query_scenario, run_migration_scenario, run_peak_scenario,
+    run_scale_scenario, run_seed,
 };
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
@@ -49,6 +49,9 @@ struct Arguments {
     /// Add live queries to the workload.
     #[arg(long = "live-queries", conflicts_with_all = ["scale", "has_migrations"])]
     has_live_queries: bool,
+    /// Run tasks and cancellable timers instead, on the script engine.
+    #[arg(long = "effects", conflicts_with_all = ["scale", "has_migrations", "has_live_queries"])]
+    has_effects: bool,
     #[command(flatten)]
     peak: Option<PeakOptions>,
 }
@@ -92,6 +95,7 @@ fn main() -> ExitCode {
                 }),
                 (None, None) if arguments.has_migrations => run_migration_scenario(seed),
                 (None, None) if arguments.has_live_queries => run_live_query_scenario(seed),
+                (None, None) if arguments.has_effects => run_effect_scenario(seed),
                 (None, None) => run_seed(seed),
             });
             match result {

@@ -21,7 +21,7 @@ use crate::history::{AccountIndex, Action, History, Observation, Operation, Time
 
 type Check = fn(&Evidence) -> Vec<String>;
 
-const CHECKS: [(&str, Check); 26] = [
+const CHECKS: [(&str, Check); 27] = [
     ("durability", outcomes::check_durability),
     ("atomicity", atomicity::check_atomicity),
     ("serial numbers", atomicity::check_serial_numbers),
@@ -32,6 +32,7 @@ const CHECKS: [(&str, Check); 26] = [
     ("turn order", order::check_turn_order),
     ("messages", messages::check_messages),
     ("timers", messages::check_timers),
+    ("tasks and cancellations", |evidence| evidence.history.effect_failure.iter().cloned().collect()),
     ("outcomes", outcomes::check_outcomes),
     ("availability", availability::check_availability),
     ("planned operations", availability::check_planned_operations),

@@ -50,6 +50,8 @@ pub struct History {
     /// The live queries, with an exchange for each value.
     #[serde(default)]
     pub watches: Vec<Operation>,
+    /// What the application's own check of its tasks and timers has found.
+    pub effect_failure: Option<String>,
     pub backups: Vec<Backup>,
     /// Absent only after an incident.
     pub record: Option<Record>,

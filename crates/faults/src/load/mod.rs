@@ -1,6 +1,7 @@
 //! The open-loop load. It knows nothing of the faults, so they can come from anywhere.
 
 mod backup;
+mod effects;
 mod final_state;
 mod generator;
 mod metrics;
@@ -72,6 +73,9 @@ pub struct LoadOptions {
     /// Live queries of a few accounts each. The fault `rotate` would retire their tokens.
     #[arg(long = "watchers", default_value_t = 0)]
     pub watcher_count: u16,
+    /// Workers that enqueue and run tasks, and set and cancel timers.
+    #[arg(long = "effect-workers", default_value_t = 0)]
+    pub effect_worker_count: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,

@@ -1,5 +1,6 @@
 //! Complete runs: settings, workload and faults from one seed, followed by [`Simulation::verify`].
 
+mod effects;
 mod migrations;
 mod outage;
 mod peak;
@@ -10,6 +11,7 @@ mod statistics;
 
 use std::time::Duration;
 
+pub use effects::run_effect_scenario;
 pub use migrations::run_migration_scenario;
 pub use outage::run_outage_scenario;
 pub use peak::{PeakOptions, PeakRun, RequestKind, Sample, run_peak_scenario};

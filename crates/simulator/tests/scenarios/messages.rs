@@ -300,3 +300,11 @@ fn node_neither_lists_nor_counts_a_dead_letter_before_it_is_committed() -> TestR
     assert_eq!(simulation.request_admin::<DeadLetterCount>(Route::Node(leader), &requests[1])?.count, 1);
     simulation.verify()
 }
+
+#[test]
+fn tasks_and_cancellable_timers_end_exactly_once_under_random_faults() {
+    for seed in 0..4 {
+        vatline_simulator::scenario::run_effect_scenario(seed)
+            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+    }
+}

@@ -1,0 +1,55 @@
+//! Tasks and cancellable timers. `application/effects.ts` logs and checks their events.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use futures_util::future::try_join_all;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tokio::{sync::watch, time::sleep};
+use vatline_client::{ErrorCode, Value};
+
+use super::Load;
+use crate::operator::{LIVENESS_TIMEOUT, retry_until_timeout};
+
+const STEP_INTERVAL: Duration = Duration::from_millis(40);
+
+impl Load {
+    /// Fails unless every task and timer has exactly the promised events, some time after `is_stopped`.
+    pub async fn run_effects(&self, is_stopped: watch::Receiver<bool>) -> anyhow::Result<()> {
+        let worker_count = usize::from(self.options.effect_worker_count);
+        if worker_count == 0 {
+            return Ok(());
+        }
+        let client = &self.clients[0].with_timeout(LIVENESS_TIMEOUT);
+        let neighbors = [self.accounts.iter().copied().step_by(self.options.accounts_per_vat.into()).take(3).collect()];
+        let created =
+            retry_until_timeout(async || Ok(client.call(self.root, "createDispatchers", &neighbors).await?)).await?;
+        let dispatchers = Vec::from_iter(created.as_array().into_iter().flatten().filter_map(Value::as_token));
+        let run_worker = async |index: usize| {
+            let mut rng = SmallRng::seed_from_u64(self.options.seed ^ index as u64);
+            for number in (index << 32..).take_while(|_| !*is_stopped.borrow()) {
+                let [target, peer] = [(); 2].map(|()| dispatchers[rng.random_range(0..dispatchers.len())]);
+                if let Err(error) =
+                    client.call(target, "runStep", &[number.into(), peer.into(), dispatchers[0].into()]).await
+                    && !matches!(error.code(), ErrorCode::TimelineUnavailable | ErrorCode::Overloaded)
+                    && !error.to_string().contains("no effect")
+                {
+                    bail!("step={number} failed: {error}");
+                }
+                sleep(STEP_INTERVAL).await;
+            }
+            Ok(())
+        };
+        try_join_all((0..worker_count).map(run_worker)).await?;
+        for &dispatcher in &dispatchers {
+            retry_until_timeout(async || {
+                while client.call(dispatcher, "workOnTasks", &[1.into()]).await?.as_i64() > Some(0) {}
+                let violations = client.query(dispatcher, "listViolations", &[]).await?;
+                ensure!(violations.as_array() == Some(&[]), "events={}", violations.to_json());
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,138 @@
+//! Tasks and cancellable timers under random faults, on the script engine. The application checks its own events.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use vatline_model::{
+    ErrorCode, Token, TransactionId,
+    admin::{
+        AdminRequest,
+        directory::{DeployReply, DirectoryRequest},
+    },
+    client::{Call, CallKind, RequestBody, ResponseBody},
+};
+use vatline_value::Value;
+
+use super::{Statistics, settings::draw_options};
+use crate::{
+    Simulation,
+    application::{build_application, create_script_engine},
+    checker::{Promise, Violation, ensure},
+    clients::{Route, TaskId},
+    draw_duration,
+    faults::{FaultInjector, FaultKind, draw_fault_kinds},
+    simulation::PROGRESS_TIMEOUT,
+};
+
+const ENTRY_SOURCE: &str = "import { Persistent } from 'vatline'; import { createDispatchers } from './effects.ts';
+    export default class Root extends Persistent { setUp() { return createDispatchers([null, null, null]); } }";
+
+pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (options, mut fault_kinds) = (draw_options(&mut rng), draw_fault_kinds(&mut rng));
+    fault_kinds.retain(|&kind| kind != FaultKind::Deploy);
+    tracing::info!(?options, ?fault_kinds, "scenario");
+    let mut simulation = Simulation::with_engine(rng.random(), options, create_script_engine);
+    let dispatchers = create_dispatchers(&mut simulation)?;
+
+    let (mut injector, mut time, mut steps) =
+        (FaultInjector::new(SmallRng::from_rng(&mut rng)), simulation.time(), Vec::new());
+    for _ in 0..rng.random_range(3..=8) {
+        let length = draw_duration(&mut rng, Duration::from_millis(20), Duration::from_secs(1));
+        for _ in 0..rng.random_range(5..=40) {
+            let [target, peer] = [(); 2].map(|()| dispatchers[rng.random_range(0..dispatchers.len())]);
+            let arguments = [(steps.len() as f64).into(), peer.into(), dispatchers[0].into()];
+            let send_time = time + rng.random_range(Duration::ZERO..length);
+            steps.push(submit_call(&mut simulation, send_time, target, "runStep", &arguments));
+        }
+        for &kind in (0..rng.random_range(0..=3)).filter_map(|_| fault_kinds.choose(&mut simulation.rng)) {
+            injector.schedule_fault(time + rng.random_range(Duration::ZERO..length), kind);
+        }
+        time += length + draw_duration(&mut rng, Duration::from_millis(20), Duration::from_secs(3));
+    }
+    injector.run(&mut simulation, time)?;
+    simulation.end_faults();
+    for step in steps {
+        if let ResponseBody::Aborted { failure, .. } = simulation.wait_for_task(step, PROGRESS_TIMEOUT)? {
+            let is_expected = matches!(
+                failure.code,
+                ErrorCode::TimelineUnavailable | ErrorCode::Overloaded | ErrorCode::ErrorExpired
+            );
+            ensure!(
+                is_expected || failure.message.contains("no effect"),
+                Promise::Protocol,
+                "a step failed with {failure}"
+            );
+        }
+    }
+    // A timer that was set on a clock that was ahead is due only when the other clocks have caught up.
+    for node in simulation.cluster.list_nodes() {
+        simulation.set_wall_clock_origin(node, simulation.max_wall_clock_origin);
+    }
+    // The second pass finds the events that follow a complete sequence.
+    for _ in 0..2 {
+        simulation.run_for(Duration::from_secs(2))?;
+        for &dispatcher in &dispatchers {
+            simulation.retry_check(|simulation| {
+                while commit_call(simulation, dispatcher, "workOnTasks", &[1.into()])?.as_i64() > Some(0) {}
+                let violations = commit_call(simulation, dispatcher, "listViolations", &[])?;
+                ensure!(violations.as_array() == Some(&[]), Promise::Progress, "events={}", violations.to_json());
+                Ok(())
+            })?;
+        }
+    }
+    Ok(Statistics::collect(&simulation))
+}
+
+fn create_dispatchers(simulation: &mut Simulation) -> Result<Vec<Token>, Violation> {
+    let sources = [("app.ts", ENTRY_SOURCE), ("effects.ts", include_str!("effects.ts"))];
+    let application = build_application(&sources).expect("the application is valid");
+    let deploy = DirectoryRequest::Deploy { id: 0, previous: None, application, options: Default::default() };
+    let DeployReply { root, .. } = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(deploy))?;
+    simulation.read_placement()?;
+    let mut dispatchers = Vec::new();
+    simulation.retry_check(|simulation| {
+        commit_call(simulation, root, "", &[])?;
+        let created = commit_call(simulation, root, "setUp", &[])?;
+        dispatchers = created.as_array().into_iter().flatten().filter_map(Value::as_token).collect();
+        Ok(())
+    })?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.read_placement()?;
+    simulation.generator.add_timelines(dispatchers.iter().map(|dispatcher| dispatcher.reference.timeline));
+    Ok(dispatchers)
+}
+
+/// Without a `method`, it creates the root.
+fn submit_call(
+    simulation: &mut Simulation,
+    time: Duration,
+    target: Token,
+    method: &str,
+    arguments: &[Value],
+) -> TaskId {
+    let call = Call {
+        kind: if method.is_empty() { CallKind::CreateRoot } else { CallKind::Retained },
+        id: TransactionId::Keyed(simulation.rng.random::<u64>().to_string()),
+        target,
+        method: method.into(),
+        arguments: Value::encode_array(arguments).expect("the arguments are valid"),
+        acknowledged: Vec::new(),
+    };
+    simulation.clients.submit_request(time, Route::Leader(target.reference.timeline), RequestBody::Call(call))
+}
+
+fn commit_call(
+    simulation: &mut Simulation,
+    target: Token,
+    method: &str,
+    arguments: &[Value],
+) -> Result<Value, Violation> {
+    let task = submit_call(simulation, simulation.time(), target, method, arguments);
+    match simulation.wait_for_task(task, PROGRESS_TIMEOUT)? {
+        ResponseBody::Committed { result: Some(result), .. } => {
+            Ok(Value::decode(&result).expect("the result is valid"))
+        }
+        body => Err(Violation::new(Promise::Progress, format!("method={method} got response={body:?}"))),
+    }
+}
