@@ -70,7 +70,10 @@ impl Transport {
                 failure.thrown.take_if(|_| protocol_version == MIN_PROTOCOL_VERSION);
                 // A gateway decides for each of its own callers.
                 failure.stack.take_if(|_| !(are_stacks_public || is_gateway || connection.operator_digest.is_some()));
-                if failure.code == ErrorCode::InvalidReference && failure.may_follow_rotation() {
+                if protocol_version == MIN_PROTOCOL_VERSION
+                    && failure.code == ErrorCode::InvalidReference
+                    && failure.may_follow_rotation()
+                {
                     // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
                     failure.code = ErrorCode::Timeout;
                 }
