@@ -38,6 +38,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The cluster tolerates {{ $value }} further node failure(s), but not that of a failure domain. Restore or add a third domain.
+      - alert: VatlineUnderReplicated
+        expr: max(vatline_directory_under_replicated_timeline_count) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} timelines lack a working replica, and repair has not replaced it. `vatline status` lists them."
+      - alert: VatlineBackupOld
+        expr: time() - max(vatline_replication_last_backup_time_seconds) > 26 * 3600
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: No backup has succeeded in 26 hours. Run `vatline backup`, or check its schedule.
       - alert: VatlineNodeDown
         expr: up{job="vatline"} == 0
         for: 15m

@@ -26,7 +26,10 @@ START_TIME = monotonic()
 def get_host_directory(cluster, node_id):
     """Returns a copy of the node's directory, so that rotations reach it only through the network."""
     if not (directory := cluster.directory / "hosts" / str(node_id)).exists():
-        shutil.copytree(cluster.directory / "nodes" / str(node_id), directory)
+        # A copy of a restored data directory would not be trusted, so the node gets the original.
+        directory.parent.mkdir(exist_ok=True)
+        (original := cluster.directory / "nodes" / str(node_id)).rename(directory)
+        shutil.copytree(directory, original, ignore=shutil.ignore_patterns("data"))
     return directory
 
 

@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::Client;
-use vatline_model::{Key, KeySpace, Row, TimelineId};
+use vatline_model::{Key, KeySpace, Row, TimelineId, admin::backup::BackupRequest};
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
@@ -77,13 +77,13 @@ pub async fn take_backup(
         prepare_directory(path).with_context(|| format!("cannot write to {location}"))?;
     }
     let mut attempt_count = 0;
-    let TakenBackup { manifest, salvage_report } = loop {
+    let (TakenBackup { manifest, salvage_report }, pins) = loop {
         attempt_count += 1;
         let mut pins = Pins::new(client.clone());
         let result = attempt_backup(&mut pins, store, options, report_progress).await;
         pins.release().await;
         match result {
-            Ok(backup) => break backup,
+            Ok(backup) => break (backup, pins),
             Err(error) if attempt_count == MAX_ATTEMPT_COUNT => return Err(error),
             Err(error) => report_progress(BackupProgress::Retrying(&error)),
         }
@@ -97,6 +97,10 @@ pub async fn take_backup(
     let is_created = (location.create_object(store, manifest_path, file.encode().into()).await)
         .with_context(|| format!("cannot write {}", location.join(MANIFEST_NAME)))?;
     ensure!(is_created, "another backup has finished in {location}");
+    // A node that misses this reports an earlier backup, and the alert uses the latest of all nodes.
+    if salvage_report.is_none() {
+        pins.broadcast::<()>(BackupRequest::RecordSuccess { start_time_ms: file.manifest.start_time_ms }).await;
+    }
     Ok(TakenBackup { manifest: file.manifest, salvage_report })
 }
 

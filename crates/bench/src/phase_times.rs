@@ -105,7 +105,14 @@ mod tests {
             (bound, totals)
         });
         let (class, method, totals) = Default::default();
-        let times = MethodTimes { class, method, path: CallPath::SingleTimeline, totals, buckets: buckets.into() };
+        let times = MethodTimes {
+            class,
+            method,
+            path: CallPath::SingleTimeline,
+            totals,
+            counts: Default::default(),
+            buckets: buckets.into(),
+        };
         [(NodeId(1), NodeCallTimes { incarnation, methods: vec![times] })].into()
     }
 

@@ -6,6 +6,7 @@ import { AuthenticationError, fetchDocument, hasCredential, setCredential } from
 import { h, updateChildren } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderDeadLetters } from "./pages/dead-letters.js";
+import { renderMethods } from "./pages/methods.js";
 import { renderNodes } from "./pages/nodes.js";
 import { renderObjects } from "./pages/objects.js";
 import { renderOverview } from "./pages/overview.js";
@@ -19,6 +20,7 @@ const PAGES = [
   ["", "Overview", renderOverview],
   ["nodes", "Nodes", renderNodes],
   ["timelines", "Timelines", renderTimelines],
+  ["methods", "Methods", renderMethods],
   ["transactions", "Transactions", renderTransactions],
   ["record", "Record", renderRecord],
   ["dead-letters", "Dead letters", renderDeadLetters],

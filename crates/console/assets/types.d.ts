@@ -41,10 +41,11 @@ export interface ObjectName {
   is_facet?: boolean;
 }
 
+/** `object` is empty for the lock of a vat's outgoing messages. */
 export interface HotObject extends ObjectName {
   fields: string[];
   transaction_count: number;
-  transactions_per_second: number | null;
+  transactions_per_second: number;
 }
 
 export interface Overview {
@@ -138,6 +139,27 @@ export interface List<Item> {
   is_truncated?: boolean;
   /** The cursor of the next page. */
   next?: string | null;
+  unreachable_nodes: number[];
+  /** A timeline whose leader did not answer. */
+  missing_timeline?: number | null;
+}
+
+export interface PhaseTotals {
+  call_count: number;
+  phase_ns: number[];
+}
+
+export interface MethodSums {
+  failure_count: number;
+  conflict_count: number;
+  /** Each key is a lower bound of the duration in microseconds. */
+  buckets: Record<string, PhaseTotals>;
+}
+
+export interface MethodReport {
+  methods: Record<string, MethodSums>;
+  /** Identifies the processes that have answered. */
+  processes: string;
   unreachable_nodes: number[];
 }
 

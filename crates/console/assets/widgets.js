@@ -135,10 +135,12 @@ export function linkIds(ids, linkId, maxCount = MAX_LISTED_IDS) {
 }
 
 /** Says what a list from all nodes omits. @param {List<unknown>} list */
-export function renderListLimits({ items, is_truncated, unreachable_nodes }) {
+export function renderListLimits({ items, is_truncated, unreachable_nodes, missing_timeline }) {
   const nodes = [unreachable_nodes.length === 1 ? "node " : "nodes ", linkIds(unreachable_nodes, linkNode)];
   return [
     is_truncated && h("p.note", {}, `Only ${items.length} are listed.`),
+    missing_timeline != null &&
+      h("p.note", {}, "The list is incomplete: no leader of timeline ", linkTimeline(missing_timeline), " answers."),
     unreachable_nodes.length > 0 &&
       h("p.note", {}, "No answer from ", nodes, ". The list omits any timeline that has no other leader."),
   ];

@@ -15,8 +15,8 @@ pub fn build_router() -> Router {
         "image/svg+xml": "icon.svg";
         "text/javascript; charset=utf-8":
             "api.js", "chart.js", "dom.js", "format.js", "health.js", "main.js", "value.js", "widgets.js",
-            "pages/dead-letters.js", "pages/nodes.js", "pages/objects.js", "pages/overview.js", "pages/timelines.js",
-            "pages/record.js", "pages/transactions.js";
+            "pages/dead-letters.js", "pages/methods.js", "pages/nodes.js", "pages/objects.js", "pages/overview.js",
+            "pages/record.js", "pages/timelines.js", "pages/transactions.js";
     };
     files.into_iter().fold(Router::new(), |router, (name, content_type, contents)| {
         let path = format!("/console/{}", name.trim_end_matches("index.html"));

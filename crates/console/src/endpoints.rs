@@ -20,7 +20,7 @@ use vatline_model::{
 use vatline_value::Value;
 
 use crate::{
-    record,
+    methods, record,
     response::{ApiError, ApiResult, Document, describe_reference, describe_tokens},
     session::Session,
 };
@@ -37,6 +37,7 @@ pub fn build_router() -> Router {
         .route("/nodes/{node}", get(get_node_report))
         .route("/timelines/{timeline}", get(describe_timeline))
         .route("/record", get(record::find_transactions))
+        .route("/methods", get(methods::sum_method_times))
         .route("/prepared", get(list_prepared))
         .route("/dead-letters", get(list_dead_letters))
         .route("/dead-letters/{timeline}/{id}/{action}", post(resolve_dead_letter))
@@ -71,7 +72,7 @@ async fn describe_timeline(
     let turn_count = descriptions.values().map(|replica| replica.turn_count).max();
     let turns = match turn_count {
         Some(count) => {
-            record::list_turns(cluster.get_client(), timeline, selection.until.unwrap_or(count).min(count)).await
+            record::list_turns(cluster.get_client(), &location, selection.until.unwrap_or(count).min(count)).await
         }
         None => Ok(Vec::new()),
     };
@@ -122,7 +123,7 @@ async fn list_dead_letters(
         description
     });
     Ok(Document::new(
-        &json!({"items": Json::from_iter(items), "next": page.next_after_id, "unreachable_nodes": page.unreachable_nodes}),
+        &json!({"items": Json::from_iter(items), "next": page.next_after_id, "unreachable_nodes": page.unreachable_nodes, "missing_timeline": page.missing_timeline}),
     ))
 }
 
@@ -172,7 +173,16 @@ async fn inspect_object(
         ))
     })?;
     let entries = selection.field.map(|field| EntryPage { field, start });
-    let mut description = session.cluster.inspect_object(timeline, &object, entries).await?;
+    let mut description = match session.cluster.inspect_object(timeline, &object, entries).await {
+        // Unlike a token, an id does not prove that its object has ever existed.
+        Err(error) if error.code() == ErrorCode::ObjectDestroyed => {
+            let message = format!(
+                "timeline={timeline} has no object={object}. Check the id; the record shows whether one was destroyed"
+            );
+            return Err(ApiError(Failure::new(ErrorCode::InvalidRequest, message)));
+        }
+        result => result?,
+    };
     if let Some(next) = description.get_mut("next") {
         *next = session.cursors.create_cursor(next.to_string()).into();
     }

@@ -13,6 +13,7 @@ mod assets;
 mod cluster;
 mod cursors;
 mod endpoints;
+mod methods;
 mod overview;
 mod record;
 mod response;

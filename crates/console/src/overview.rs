@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use futures_util::future::join_all;
@@ -47,7 +47,7 @@ struct HotObject {
     class: Option<String>,
     fields: Vec<String>,
     transaction_count: u64,
-    transactions_per_second: Option<f64>,
+    transactions_per_second: u64,
 }
 
 #[derive(Default)]
@@ -56,7 +56,6 @@ pub struct Sampler {
     reports: BTreeMap<NodeId, NodeReport>,
     history: VecDeque<HistoryPoint>,
     hot_objects: Vec<HotObject>,
-    hot_objects_time: Option<Instant>,
 }
 
 impl Sampler {
@@ -138,7 +137,6 @@ impl Sampler {
 
     /// Groups the contended cells of the latest reports by object, the busiest first.
     async fn update_hot_objects(&mut self, cluster: &Cluster) {
-        let seconds = self.hot_objects_time.replace(Instant::now()).map(|time| time.elapsed().as_secs_f64());
         let mut objects = BTreeMap::new();
         for cell in self.reports.values().flat_map(|report| &report.transactions.contended_cells) {
             let object = objects.entry((cell.timeline, &cell.object)).or_insert_with(|| HotObject {
@@ -147,10 +145,11 @@ impl Sampler {
                 class: None,
                 fields: Vec::new(),
                 transaction_count: 0,
-                transactions_per_second: None,
+                transactions_per_second: 0,
             });
             // The cells of one row share a count.
             object.transaction_count = object.transaction_count.max(cell.transaction_count);
+            object.transactions_per_second = object.transactions_per_second.max(cell.transactions_per_second);
             let field = if cell.field.is_empty() { "(header or entry)" } else { &cell.field };
             if !object.fields.iter().any(|known| known == field) {
                 object.fields.push(field.to_owned());
@@ -158,16 +157,14 @@ impl Sampler {
         }
         for previous in &self.hot_objects {
             if let Some(object) = objects.get_mut(&(previous.timeline, &previous.object)) {
-                let increase = object.transaction_count.checked_sub(previous.transaction_count);
-                object.transactions_per_second = increase.zip(seconds).map(|(count, seconds)| count as f64 / seconds);
                 object.class.clone_from(&previous.class);
             }
         }
         let mut objects: Vec<_> = objects.into_values().collect();
-        objects.sort_by_key(|object| std::cmp::Reverse(object.transaction_count));
+        objects.sort_by_key(|object| std::cmp::Reverse((object.transactions_per_second, object.transaction_count)));
         objects.truncate(MAX_HOT_OBJECT_COUNT);
 
-        let unnamed = objects.iter_mut().filter(|object| object.class.is_none());
+        let unnamed = objects.iter_mut().filter(|object| object.class.is_none() && !object.object.is_empty());
         let lookups = unnamed.map(async |object| {
             let description = cluster.inspect_object(object.timeline, &object.object, None).await;
             object.class = description.ok().and_then(|description| Some(description["class"].as_str()?.to_owned()));

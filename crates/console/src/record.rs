@@ -5,7 +5,10 @@ use std::sync::Arc;
 use axum::{Extension, extract::Query};
 use serde::{Deserialize, Serialize};
 use vatline_client::{Client, Error, RecordedTurn, TimelineScan};
-use vatline_model::{ErrorCode, Failure, NodeId, TimelineId, Timestamp, admin::record::TurnFilter};
+use vatline_model::{
+    ErrorCode, Failure, NodeId, TimelineId, Timestamp,
+    admin::{directory::Location, record::TurnFilter},
+};
 
 use crate::{
     response::{ApiError, ApiResult, Document},
@@ -48,9 +51,15 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
         ..TurnFilter::default()
     };
     let (client, mut page) = (session.cluster.get_client(), TransactionPage::default());
+    let mut changed_object = None;
     let turns = match (id, timeline) {
         (Some(id), _) => {
-            let matches = client.find_calls(&id, timeline, filter).await?;
+            let mut matches = client.find_calls(&id, timeline, filter.clone()).await?;
+            // Only the timeline of a call's target has its id, and the call may have changed the object from another vat.
+            if matches.turns.is_empty() && filter.object.is_some() {
+                changed_object = timeline.zip(filter.object.map(|object| object.to_string()));
+                matches = client.find_calls(&id, None, TurnFilter { object: None, ..filter }).await?;
+            }
             page.unreachable_nodes = matches.unreachable_nodes;
             page.error = matches.outage.map(|error| error.to_string());
             matches.turns
@@ -71,13 +80,22 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
         (None, None) => return Err(ApiError(Failure::new(ErrorCode::InvalidRequest, "id or timeline is required"))),
     };
     page.transactions = client.complete_transactions(turns).await;
+    if let Some((timeline, object)) = changed_object {
+        page.transactions.retain(|transaction| {
+            transaction.missing_timelines.contains(&timeline)
+                || transaction.changes.iter().any(|change| change.timeline == timeline && change.object == object)
+        });
+    }
     Ok(Document::new(&page))
 }
 
 /// Returns the page of a timeline's turns that ends at `last_index`, without their values.
-pub async fn list_turns(client: &Client, timeline: TimelineId, last_index: u64) -> Result<Vec<RecordedTurn>, Error> {
+pub async fn list_turns(client: &Client, location: &Location, last_index: u64) -> Result<Vec<RecordedTurn>, Error> {
     let turn_count = last_index.min(PAGE_TURN_COUNT as u64);
-    let mut scan = client.scan_timeline(timeline, last_index - turn_count + 1, TurnFilter::default());
+    let mut scan = client.scan_timeline(location.timeline, last_index - turn_count + 1, TurnFilter::default());
+    if location.leader.is_none() {
+        scan.skip_verification();
+    }
     let mut turns = Vec::new();
     let result = read_page(&mut scan, turn_count as usize, &mut turns).await;
     // After a gap, the scan continues past `last_index`.

@@ -49,6 +49,11 @@ export default class Bank extends Persistent {
   fillScores(count: number) {
     for (let key = 0; key < count; key++) this.scores.set(key, key * key);
   }
+  sumNumbers(count: number) {
+    let sum = 0;
+    for (let index = 0; index < count; index++) sum += index;
+    return sum;
+  }
   setNote(note: string) {
     this.note = note;
   }

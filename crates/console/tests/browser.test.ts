@@ -24,8 +24,12 @@ let origin: string, credential: string, root: string, account: string;
 let browser: Browser, page: Page;
 
 function runCommand(...words: string[]): any {
+  return runCommandIn(directory, words);
+}
+
+function runCommandIn(clusterDirectory: string, words: string[]): any {
   return JSON.parse(
-    execFileSync(BINARY, [...words, "--cluster", directory, "--json"], { encoding: "utf8", stdio: "pipe" }),
+    execFileSync(BINARY, [...words, "--cluster", clusterDirectory, "--json"], { encoding: "utf8", stdio: "pipe" }),
   );
 }
 
@@ -36,8 +40,8 @@ async function callMethod(ref: string, method: string, ...args: unknown[]): Prom
   return body.result;
 }
 
-function waitForText(text: string | RegExp, selector = "main") {
-  return page.locator(selector).filter({ hasText: text }).first().waitFor();
+function waitForText(text: string | RegExp, selector = "main", target = page) {
+  return target.locator(selector).filter({ hasText: text }).first().waitFor();
 }
 
 function followLink(name: string | RegExp) {
@@ -128,6 +132,21 @@ test("load appears in the charts and among the hot objects", async () => {
   }
 });
 
+test("methods are ranked, and a slow one shows its phases", async () => {
+  await followLink("Methods");
+  await followLink("Conflicts");
+  await waitForText(/^Bank\.pay/, "tbody tr:first-child");
+  await page.getByRole("button", { name: "Measure from now" }).click();
+  await waitForText("No call has been answered in this period");
+  await callMethod(root, "sumNumbers", 300_000);
+  assert.throws(() => runCommand("call", account, "receiveStatement", "May", account), /onerror/);
+  await followLink("Failures");
+  await waitForText(/^Account\.receiveStatement.*s110[a-z]/, "tbody tr:first-child");
+  await followLink("Bank.sumNumbers");
+  await waitForText(/Phases of Bank\.sumNumbers.*executionIts own code(?!0 ms)\d/, ".card");
+  assert.equal(await page.getByRole("link", { name: "Bank.pay" }).count(), 0);
+});
+
 test("fields are text, and collections have pages", async () => {
   await followLink("Objects");
   await waitForText("Bank (root)", "h1");
@@ -180,6 +199,12 @@ test("the record shows a transaction by its turn, its id and its object", async 
   await page.getByRole("button", { name: "Search" }).click();
   await page.waitForURL(/id=vts1_/);
   await waitForText(id, "dd");
+  // The target of the call is the root, in another vat.
+  const accountId = (await page.getByRole("link", { name: /^Account / }).first().innerText()).split(" ")[1];
+  await submitSearch("Object", accountId.replace(/\/.*/, `/${"0".repeat(24)}`));
+  await waitForText("The record has no such transaction.");
+  await submitSearch("Object", accountId);
+  await waitForText(id, "dd");
   await followLink(/^Account /);
   await followLink("History");
   await waitForText("created", "td");
@@ -212,6 +237,13 @@ test("dead letters are retried and discarded", async () => {
   await waitForText("50 messages failed");
   await followLink("Dead letters");
   await waitForText("50 dead letters");
+  await page.goto(`${origin}/console/#/dead-letters?after=${"f".repeat(32)}`);
+  await waitForText("No dead letter follows the previous page");
+});
+
+test("a mistyped id is no destroyed object", async () => {
+  await page.goto(`${origin}/console/#/objects/1/${"0".repeat(24)}`);
+  await waitForText("timeline=1 has no object=");
 });
 
 test("the console works over HTTPS", async () => {
@@ -232,6 +264,7 @@ test("600 nodes and 12,000 timelines fit on one screen", async () => {
   json.nodes = Array.from({ length: 600 }, (_, index) => ({ ...json.nodes[0], id: index + 1, is_reachable: index % 20 > 0 }));
   json.under_replicated_timelines = Array.from({ length: 1700 }, (_, index) => 7 * index);
   Object.assign(json, { timeline_count: 12_000, unavailable_timelines: json.under_replicated_timelines.slice(0, 80) });
+  json.hot_objects = [{ timeline: 98, object: "", fields: ["(messages)"], transaction_count: 5, transactions_per_second: 1 }];
   await page.route("**/api/overview", (route) => route.fulfill({ json }));
   for (const name of ["Nodes", "Overview"]) {
     await followLink(name);
@@ -243,6 +276,30 @@ test("600 nodes and 12,000 timelines fit on one screen", async () => {
       assert.ok((await grid.boundingBox())!.height <= height / 2);
     }
   }
+  assert.equal(await page.locator("tr", { hasText: "(messages)" }).getByRole("link").getAttribute("href"), "#/timelines/98");
+});
+
+test("the dead letters of an unavailable vat are reported as missing", async (context) => {
+  const largeDirectory = join(directory, "five-nodes");
+  const run = (...words: string[]) => runCommandIn(largeDirectory, words);
+  const basePort = await findFreePorts(10);
+  run("cluster", "init", "--hosts=127.0.0.1", "--nodes-per-host=5", `--base-port=${basePort}`);
+  context.after(() => run("cluster", "stop"));
+  run("cluster", "start");
+  run("deploy", "tests/application.ts");
+  const receiver = run("call", "root", "openAccount", "grace").result.$ref;
+  const timeline = String(run("locate", receiver).timeline);
+  run("timeline", "move", "0", "--to", "1,2,3,4,5");
+  run("timeline", "move", timeline, "--to", "3,4,5");
+  run("call", "root", "sendStatements", receiver, "1");
+
+  const otherPage = await browser.newPage();
+  await otherPage.goto(`http://127.0.0.1:${basePort + 1}/console/#/dead-letters`);
+  await submitCredential(readFileSync(join(largeDirectory, "operator.credential"), "utf8"), otherPage);
+  await waitForText(/^1 dead letter$/, "h2", otherPage);
+  for (const node of ["4", "5"]) run("cluster", "stop", "--node", node);
+  await waitForText(/have none for this page.*no leader of timeline \d+ answers.*No answer from nodes 4, 5\./, "main", otherPage);
+  await otherPage.close();
 });
 
 test("lost nodes and timelines are reported", async () => {
@@ -262,7 +319,8 @@ test("lost nodes and timelines are reported", async () => {
   await page.goBack();
   await page.locator(".banner.critical").getByRole("link", { name: "1", exact: true }).click();
   // The other nodes could have retired this credential, so a node without any majority shows no turns.
-  await waitForText(/no answer.*follower.*has reached no timeline's majority/);
+  await waitForText("has reached no timeline's majority", "p.empty");
+  for (const row of [/^1follower/, /^2no answer/, /^3no answer/]) await waitForText(row, "tr");
   assert.doesNotMatch(await page.locator("main").innerText(), /sendStatement/);
 });
 

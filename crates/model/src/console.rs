@@ -19,6 +19,8 @@ pub struct ConsoleLine {
     pub timeline: TimelineId,
     pub object: ObjectId,
     pub class_name: String,
+    /// The id of the call, or of a handler's message. The transaction layer sets it. A query has none.
+    pub call_id: Option<String>,
 }
 
 /// Receives the lines of [`crate::Engine::publish_console_lines`].

@@ -45,6 +45,7 @@ impl ConsoleLog {
             timeline: line.timeline,
             object: line.object.to_string(),
             class_name: line.class_name,
+            call_id: line.call_id,
             text: line.text,
         });
         log.next_sequence += 1;
@@ -77,6 +78,7 @@ mod tests {
                 timeline: TimelineId(1),
                 object: ObjectId([0; 12]),
                 class_name: "Account".into(),
+                call_id: None,
             });
         }
         let records = log.read_records(0);

@@ -180,7 +180,7 @@ pub(crate) fn create_report(
         report.next_timer_due_ms = report.next_timer_due_ms.into_iter().chain(leader.next_timer_ms).min();
         report.contended_cells.extend(leader.contention.list_cells(now, leader.timeline));
     }
-    report.contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));
+    report.contended_cells.sort_by_key(|cell| Reverse((cell.transactions_per_second, cell.transaction_count)));
     report.contended_cells.truncate(MAX_REPORTED_CELLS);
     report
 }

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Key,
-    KeySpace, Message, RowAddress, TimelineId, Timestamp, Turn, TurnRecord,
+    Caller, ConsoleLine, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation,
+    InvocationKind, Key, KeySpace, Message, RowAddress, TimelineId, Timestamp, TransactionId, Turn, TurnRecord,
 };
 
 use crate::{
@@ -54,6 +54,25 @@ impl Claim {
                 ChannelId::from_position(*source, *position).get_key(KeySpace::Inbox)
             }
         }
+    }
+
+    /// Returns the id that the record has for a call, or that a message's dead letter would have. It contains no token.
+    pub fn format_id(&self, idempotency_key: &str) -> String {
+        match *self {
+            Self::Outcome { id: OutcomeId::Numbered { session, number }, .. } => {
+                vatline_value::format_transaction_id(&TransactionId::Numbered { session, number })
+            }
+            Self::Outcome { id: OutcomeId::Keyed(_), .. } => vatline_value::redact_tokens(idempotency_key),
+            Self::Inbox { source, position, .. } => {
+                StoredDeadLetter::format_id(&StoredDeadLetter::get_key(source, position))
+            }
+        }
+    }
+
+    pub fn label_lines(&self, idempotency_key: &str, lines: &mut [ConsoleLine]) {
+        lines
+            .iter_mut()
+            .for_each(|line| line.call_id = Some(self.format_id(idempotency_key)).filter(|id| !id.is_empty()));
     }
 
     pub fn get_channel(&self) -> Option<ChannelId> {

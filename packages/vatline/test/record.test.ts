@@ -221,7 +221,7 @@ test("a follower is refused without the credential, with a foreign cursor, and w
   await shop.addTrack("Expired");
   runVatline("cluster", "start");
   await waitUntil(() => runVatline("status").nodes.every((node: any) => node.record?.stored_bytes > 0));
-  const cursor = await client.findRecordEnd();
+  const cursor = await waitForEndCursor();
   runVatline("cluster", "stop");
   for (const node of [1, 2, 3]) appendFileSync(join(clusterDirectory, `nodes/${node}/node.toml`), "[record]\nmax_bytes = 0");
   runVatline("cluster", "start");
@@ -240,7 +240,7 @@ test("the end of the record is unknown while a node does not answer", async () =
 test("a follower fails instead of idling while a timeline has no majority", async () => {
   runVatline("cluster", "start");
   await waitUntil(() => runVatline("status").prepared_count === 0);
-  const cursor = await client.findRecordEnd();
+  const cursor = await waitForEndCursor();
   for (const node of ["2", "3"]) runVatline("cluster", "stop", "--node", node);
   const batches = client.followRecord({ cursor, signal: AbortSignal.timeout(120_000) });
   const readAll = async () => {

@@ -57,8 +57,7 @@ for (const id of [undefined, "order"]) {
     const { client, account } = createClient(context, cluster);
     const first = client.prepareCall(account, { id, timeoutMs: 2000 }).deposit(1);
     const firstAnswer = assert.rejects(first.send(), { name: "TimeoutError" });
-    await sleep(100);
-    assert.ok(hasCall);
+    for (const deadline = Date.now() + 60_000; !hasCall; await sleep(5)) assert.ok(Date.now() < deadline, "no call has arrived");
     // The first copy is outstanding, and then abandoned.
     for (const precondition of [undefined, firstAnswer]) {
       await precondition;

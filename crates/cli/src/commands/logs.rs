@@ -86,7 +86,8 @@ pub async fn run(Arguments { is_following, mut line_count, node, cluster }: Argu
 
 /// Indents further lines, so that application text cannot imitate another record.
 pub fn format_record(record: &ConsoleRecord) -> String {
-    let ConsoleRecord { wall_time_ms, level, timeline, object, class_name, text, .. } = record;
+    let ConsoleRecord { wall_time_ms, level, timeline, object, class_name, call_id, text, .. } = record;
+    let id = call_id.as_ref().map(|id| format!(" id={id:?}")).unwrap_or_default();
     let (time, text) = (format_wall_time(*wall_time_ms), text.replace('\n', "\n    "));
-    escape_control_characters(&format!("{time} {level:<5} {class_name} {timeline}/{object}: {text}"))
+    escape_control_characters(&format!("{time} {level:<5} {class_name} {timeline}/{object}{id}: {text}"))
 }

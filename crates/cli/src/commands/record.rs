@@ -88,9 +88,14 @@ impl Printer<'_> {
             self.print_transactions(matches.turns).await?;
             return Err(explain_error(error).context("the list may be incomplete"));
         }
+        let scope = if timeline.is_some() {
+            " in the object's vat; omit the object to find a call that changed it from another"
+        } else {
+            ""
+        };
         ensure!(
             !matches.turns.is_empty(),
-            "the record has no call with this id. `vatline status` shows how far back it reaches, and `vatline outcome` \
+            "the record has no call with this id{scope}. `vatline status` shows how far back it reaches, and `vatline outcome` \
              knows whether an older call committed"
         );
         self.print_transactions(matches.turns).await

@@ -195,14 +195,37 @@ fn discarded_turns_are_counted_and_reported_as_a_gap() {
 
 /// Only a node with an archive exports every metric.
 #[test]
-fn alert_rules_use_only_exported_metrics() {
+fn alert_rules_and_the_dashboard_use_only_exported_metrics() {
     let (cluster, _) = start_archiving_cluster(1, "");
+    open_account(&cluster);
     let (_, metrics) = cluster.send_http(1, "GET", "/metrics", b"").unwrap();
     let alert_rules = include_str!("../../../../deploy/alerts.yml");
-    for name in alert_rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_') {
+    let dashboard: Json = include_str!("../../../../deploy/grafana-dashboard.json").parse().unwrap();
+    for name in format!("{alert_rules} {dashboard}")
+        .split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
+    {
         let is_exported = metrics.lines().any(|line| line.split([' ', '{']).next() == Some(name));
-        assert!(is_exported || !name.starts_with("vatline_"), "the alert rules use the unknown metric {name}");
+        assert!(is_exported || !name.starts_with("vatline_"), "metric={name} is not exported");
     }
+}
+
+#[test]
+fn the_time_of_the_latest_backup_survives_a_restart() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let read_backup_time = || {
+        let (_, metrics) = cluster.send_http(1, "GET", "/metrics", b"").unwrap();
+        let value = metrics.lines().find_map(|line| line.strip_prefix("vatline_replication_last_backup_time_seconds "));
+        value.unwrap().parse::<f64>().unwrap()
+    };
+    assert_eq!(read_backup_time(), 0.0);
+    let start_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as f64;
+    cluster.run(&["backup", cluster.temporary_directory.path().join("backup").to_str().unwrap()]);
+    let backup_time = read_backup_time();
+    assert!(backup_time >= start_time, "backup_time={backup_time}");
+    cluster.run(&["cluster", "stop"]);
+    cluster.run(&["cluster", "start"]);
+    assert_eq!(read_backup_time(), backup_time);
 }
 
 #[test]

@@ -148,8 +148,12 @@ fn dead_letters_are_paged_and_filtered_across_timelines() {
 fn slow_call_is_logged() {
     let cluster = TestCluster::start(1);
     cluster.deploy_bank();
-    cluster.assert_failure(&["call", "root", "spin", "1e15", "--timeout-ms", "120000"], "limit_exceeded");
-    wait_until(|| cluster.read_node_log(1).lines().any(|line| line.contains("slow call") && line.contains("spin")));
+    let token = cluster.open_account(0);
+    let id = format!("order\n7 {token}");
+    cluster.assert_failure(&["call", "root", "spin", "1e15", "--timeout-ms", "120000", "--id", &id], "limit_exceeded");
+    let expected = ["slow call", "spin", r#""order\n7 vt1_"#];
+    wait_until(|| cluster.read_node_log(1).lines().any(|line| expected.iter().all(|text| line.contains(text))));
+    assert!(!cluster.read_node_log(1).contains(&token));
 }
 
 #[test]

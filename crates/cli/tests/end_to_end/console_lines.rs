@@ -41,7 +41,10 @@ fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
     let cluster = start_cluster();
     let positions = [(); 6].map(|()| cluster.run(&["call", "root", "createPosition"]));
     let send_request = |pair: &[String], label: String, mode: &str| {
-        let request = json!({"ref": pair[0], "method": "logPair", "args": [{"$ref": pair[1]}, label, mode]});
+        let mut request = json!({"ref": pair[0], "method": "logPair", "args": [{"$ref": pair[1]}, label, mode]});
+        if mode != "query" {
+            request["id"] = json!(label);
+        }
         (label, cluster.post(1, if mode == "query" { "/v1/query" } else { "/v1/call" }, request).1)
     };
     let mut answers = Vec::new();
@@ -60,6 +63,9 @@ fn check_lines(worker_count: usize, request_count: usize, modes: &[&str]) {
 
     let records = cluster.run_json(&["logs", "--lines", "100000"]);
     let lines = Vec::from_iter(records.as_array().unwrap().iter().map(|record| record["text"].as_str().unwrap()));
+    for (record, line) in records.as_array().unwrap().iter().zip(&lines) {
+        assert_eq!(record["call_id"].as_str(), line.split(' ').next().filter(|label| !label.starts_with("query")));
+    }
     let mut missing_labels = Vec::new();
     for (label, answer) in &answers {
         let actual = Vec::from_iter(lines.iter().filter(|line| line.split(' ').next() == Some(label)));

@@ -74,7 +74,7 @@ impl Client {
         };
         let members = self.list_members().await?;
         let (mut page, mut uncovered_vats) = (DeadLetterPage::default(), self.list_replicas(members.map_node).await?);
-        let directory_replicas = uncovered_vats.remove(&TimelineId::DIRECTORY).unwrap_or_default();
+        uncovered_vats.remove(&TimelineId::DIRECTORY);
         let read_part = |node| async move { (node, self.read_dead_letters(Destination::Node(node), selection).await) };
         let mut parts = stream::iter(members.list_node_ids()).map(read_part).buffer_unordered(MAX_CONCURRENT_NODES);
         while let Some((node, part)) = parts.next().await {
@@ -87,16 +87,15 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
-        let read_vat = |(timeline, replicas)| async move {
-            (timeline, replicas, self.read_dead_letters(Destination::Leader(timeline), selection).await)
+        let read_vat = |(timeline, _)| async move {
+            (timeline, self.read_dead_letters(Destination::Leader(timeline), selection).await)
         };
         let mut parts = stream::iter(uncovered_vats).map(read_vat).buffer_unordered(MAX_CONCURRENT_NODES);
-        while let Some((timeline, replicas, part)) = parts.next().await {
+        while let Some((timeline, part)) = parts.next().await {
             match part {
                 Ok((part, _)) => add_part(&mut page, part),
                 Err(error) if error.is_retryable() => {
                     page.missing_timeline = Some(timeline);
-                    page.unreachable_nodes.extend(replicas);
                     break;
                 }
                 Err(error) => return Err(error),
@@ -104,12 +103,8 @@ impl Client {
         }
         if !members.is_confirmed && page.missing_timeline.is_none() {
             page.missing_timeline = Some(TimelineId::DIRECTORY);
-            if page.unreachable_nodes.is_empty() {
-                page.unreachable_nodes = directory_replicas;
-            }
         }
         page.unreachable_nodes.sort_unstable();
-        page.unreachable_nodes.dedup();
         Ok(page)
     }
 

@@ -72,14 +72,17 @@ impl Client {
         let members = self.list_record_nodes(map_node).await?;
         let nodes: Vec<_> = members.iter().map(|(node, _)| *node).collect();
         let mut replies = stream::iter(nodes).map(read_node).buffer_unordered(MAX_CONCURRENT_NODES);
-        let (mut pages, mut failure) = (Vec::new(), None);
+        let (mut pages, mut failures) = (Vec::new(), Vec::new());
         while let Some((node, reply)) = replies.next().await {
             match reply {
                 Ok(page) if has_advanced(&page) => return Ok(FoundPage { node, page, outage: None }),
                 Ok(page) => pages.push((node, page)),
-                Err(error) => failure = Some(format!("node={node} may have it: {error}")),
+                Err(error) => failures.push((node, error)),
             }
         }
+        // The refusal of a running node names a remedy, so it precedes the unreachable nodes.
+        let failure = failures.into_iter().min_by_key(|(node, _)| (!self.is_node_connected(*node), *node));
+        let failure = failure.map(|(node, error)| format!("node={node} may have it: {error}"));
         let archive_pages = pages.iter().filter(|(_, page)| page.has_archive && request.includes_archive);
         let archive_nodes = archive_pages.map(|(node, _)| *node).collect();
         if let Some((node, page)) = self.read_archive_page(archive_nodes, request).await? {
@@ -142,6 +145,10 @@ impl Client {
         Ok(current.map(|membership| (membership.member.id, membership.state)).collect())
     }
 
+    fn is_node_connected(&self, node: NodeId) -> bool {
+        self.shared.router.get_connection(node).is_some_and(|connection| connection.is_ready())
+    }
+
     /// Waits while `node` answers pings, and repeats `request` while the node is overloaded, for at most [`READ_TIMEOUT`].
     async fn ask_node<Reply: DeserializeOwned>(&self, node: NodeId, request: RecordRequest) -> Result<Reply, Error> {
         let (client, request) = (self.with_timeout(READ_TIMEOUT), AdminRequest::Record(request));
@@ -160,7 +167,7 @@ impl Client {
             let mut last_ready_time = start_time;
             while last_ready_time.elapsed() < NODE_TIMEOUT {
                 sleep(POLL_INTERVAL).await;
-                if self.shared.router.get_connection(node).is_some_and(|connection| connection.is_ready()) {
+                if self.is_node_connected(node) {
                     last_ready_time = Instant::now();
                 }
             }

@@ -73,6 +73,12 @@ struct IndexSearch {
 }
 
 impl TimelineScan {
+    /// For a timeline that is known to have no leader. The scan then returns unverified turns without waiting for one.
+    pub fn skip_verification(&mut self) {
+        self.verifies_turns = false;
+        self.verification_error = Some(describe_missing_leader(self.request.timeline));
+    }
+
     /// Returns at least one turn and at most `limit`, or none at the end. After the turns that it can read, it fails unless
     /// the timeline's leader confirms that there are no more.
     pub async fn read_turns(&mut self, limit: usize) -> Result<Vec<RecordedTurn>, Error> {

@@ -39,6 +39,14 @@ function renderMessage(letter) {
   ];
 }
 
+/** @param {List<DeadLetter>} letters @param {string} filter @param {string | null} after */
+function describeEmptyPage({ next, missing_timeline }, filter, after) {
+  if (next) return "No dead letter matches so far. Select Next to continue.";
+  if (missing_timeline != null) return "The timelines that answered have none for this page.";
+  if (after) return "No dead letter follows the previous page. Select First to start again.";
+  return filter ? "No dead letter matches." : "No failed message is waiting.";
+}
+
 /** @type {RenderPage} */
 export async function renderDeadLetters({ query, reloadPage }) {
   const filter = query.get("filter") ?? "";
@@ -81,7 +89,7 @@ export async function renderDeadLetters({ query, reloadPage }) {
     renderPageLink("First", after !== null && `#/${getPath({})}`),
     renderPageLink("Next", typeof letters.next === "string" && `#/${getPath({ after: letters.next })}`),
   ];
-  const title = [formatCount(letters.items.length, "dead letter"), pager && " on this page"];
+  const title = [formatCount(letters.items.length, "dead letter"), (pager || letters.missing_timeline != null) && " on this page"];
   const placeholder = "Id, method, argument or error";
   const search = renderSearch("Filter", { placeholder, value: filter }, (filter) => `#/${getPath({ filter })}`);
   return [
@@ -89,7 +97,7 @@ export async function renderDeadLetters({ query, reloadPage }) {
     renderCard(
       title,
       pager,
-      renderTable(columns, letters.items, filter ? `No dead letter matches${letters.next ? " so far. Select Next to continue" : ""}.` : "No failed message is waiting."),
+      renderTable(columns, letters.items, describeEmptyPage(letters, filter, after)),
       renderListLimits(letters),
     ),
   ];

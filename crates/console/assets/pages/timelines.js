@@ -25,7 +25,7 @@ const MAX_LISTED_TIMELINES = 200;
 /** @type {Column<Turn>[]} */
 const TURN_COLUMNS = [
   { title: "Turn", render: linkTurn, isNumeric: true },
-  { title: "Commit time, UTC", render: (turn) => formatDateTime(turn.timestamp / 1e6) },
+  { title: "Execution start, UTC", render: (turn) => formatDateTime(turn.timestamp / 1e6) },
   { title: "Target", render: (turn) => linkObject({ timeline: turn.root, object: turn.object }) },
   { title: "Method", render: (turn) => (turn.method ? h("code", {}, turn.method) : "–") },
   { title: "Outcome", render: renderOutcome },

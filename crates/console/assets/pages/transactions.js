@@ -19,7 +19,7 @@ const MAX_LISTED_TIMELINES = 5;
 
 /** @type {Column<HotObject>[]} */
 const HOT_OBJECT_COLUMNS = [
-  { title: "Object", render: linkObject },
+  { title: "Object", render: (row) => (row.object ? linkObject(row) : ["Outbox of timeline ", linkTimeline(row.timeline)]) },
   { title: "Fields", render: (object) => h("code", {}, object.fields.join(", ")) },
   { title: "Conflicts/s", render: (object) => formatNumber(object.transactions_per_second), isNumeric: true },
   { title: "Total", render: (object) => formatNumber(object.transaction_count), isNumeric: true },
@@ -28,7 +28,7 @@ const HOT_OBJECT_COLUMNS = [
 /** @param {HotObject[]} objects */
 export function renderHotObjects(objects) {
   const table = renderTable(HOT_OBJECT_COLUMNS, objects, "No transactions have conflicted in the last minute.");
-  return renderCard("Hot objects", "Contended in the last minute", table);
+  return renderCard("Hot objects", "Contended in the last minute, by current rate", table);
 }
 
 /** @type {RenderPage} */

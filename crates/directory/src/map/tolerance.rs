@@ -26,9 +26,21 @@ impl ClusterMap {
         FailureTolerance { node_count: spare_count as u32, domain_count: domain_count.count() as u32 }
     }
 
+    fn is_working(&self, node: NodeId) -> bool {
+        self.is_reachable(node) && !self.is_recovering(node)
+    }
+
+    /// Counts the timelines with a replica on a node that is unreachable, or that has not caught up after the loss of its disk.
+    pub fn count_under_replicated_timelines(&self) -> u64 {
+        let assignments = self.assignment_counts.iter().filter(|(assignment, _)| {
+            !assignment.is_abandoned && !assignment.replicas().iter().all(|&node| self.is_working(node))
+        });
+        assignments.map(|(_, &count)| u64::from(count)).sum()
+    }
+
     /// Returns the tolerance of the cluster, as far as the map shows it: a move counts once it has finished.
     pub fn compute_cluster_tolerance(&self) -> FailureTolerance {
-        let is_working = |node| self.is_reachable(node) && !self.is_recovering(node);
+        let is_working = |node| self.is_working(node);
         let assignments = self.assignment_counts.keys().filter(|assignment| !assignment.is_abandoned);
         let tolerances = assignments.map(|assignment| self.compute_tolerance(assignment.replicas(), is_working));
         tolerances.reduce(FailureTolerance::intersect).unwrap_or_default()

@@ -84,7 +84,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
 
     let reports = || answers.values().map(|answer| &answer.transactions);
     let mut contended_cells: Vec<_> = reports().flat_map(|report| report.contended_cells.clone()).collect();
-    contended_cells.sort_by_key(|cell| Reverse(cell.transaction_count));
+    contended_cells.sort_by_key(|cell| Reverse((cell.transactions_per_second, cell.transaction_count)));
     contended_cells.truncate(MAX_CONTENDED_CELLS);
     let nodes = map.members().filter(|membership| membership.state != MemberState::Removed).map(|membership| {
         let answer = answers.get(&membership.member.id);

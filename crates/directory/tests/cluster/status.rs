@@ -94,7 +94,13 @@ fn status_combines_the_transaction_reports() {
         let report = &mut cluster.get_process(NodeId(id)).report;
         (report.prepared_count, report.oldest_prepare_age_ms) = (id.into(), 10 * u64::from(id));
         let (object, field) = (String::new(), format!("field{id}"));
-        report.contended_cells.push(ContendedCell { timeline: ROOT, object, field, transaction_count: id.into() });
+        report.contended_cells.push(ContendedCell {
+            timeline: ROOT,
+            object,
+            field,
+            transaction_count: id.into(),
+            transactions_per_second: 0,
+        });
     }
     let status = cluster.get_status();
     assert_eq!((status.prepared_count, status.oldest_prepare_age_ms), (6, 30));

@@ -28,6 +28,7 @@ fn assert_tolerance(cluster: &mut Cluster, node_count: u32, domain_count: u32) {
         let report = cluster.get_process(node.member.id).directory.get_report();
         let counts = [report.tolerated_node_failure_count, report.tolerated_domain_failure_count];
         assert_eq!(counts, [node_count, domain_count].map(u64::from));
+        assert_eq!(report.under_replicated_timeline_count, status.under_replicated_timelines.len() as u64);
     }
 }
 

@@ -76,6 +76,10 @@ pub enum BackupRequest {
     End {
         id: BackupId,
     },
+    /// A backup that began at this time is complete. The node stores the time for its metrics.
+    RecordSuccess {
+        start_time_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -62,6 +62,13 @@ impl PhaseTotals {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CallCounts {
+    pub failure_count: u64,
+    /// The calls that have waited in [`CallPhase::Locks`], or used [`CallPath::HotObject`].
+    pub conflict_count: u64,
+}
+
 /// The answered calls of one method on one path, since the start of the process.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MethodTimes {
@@ -69,6 +76,8 @@ pub struct MethodTimes {
     pub method: String,
     pub path: CallPath,
     pub totals: PhaseTotals,
+    #[serde(default)]
+    pub counts: CallCounts,
     /// The same calls by their duration. Each key is a lower bound in microseconds. Empty in a node report.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub buckets: BTreeMap<u64, PhaseTotals>,

@@ -65,6 +65,8 @@ pub struct ConsoleRecord {
     /// The object's id in hexadecimal.
     pub object: String,
     pub class_name: String,
+    /// See [`crate::ConsoleLine::call_id`].
+    pub call_id: Option<String>,
     pub text: String,
 }
 

@@ -123,7 +123,6 @@ pub struct DeadLetterPage {
     pub next_after_id: Option<String>,
     /// A timeline whose leader did not answer. The page lacks its letters, and possibly those of others.
     pub missing_timeline: Option<TimelineId>,
-    /// The nodes that did not answer, and the replicas of `missing_timeline`.
     pub unreachable_nodes: Vec<NodeId>,
 }
 
@@ -131,11 +130,13 @@ pub struct DeadLetterPage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ContendedCell {
     pub timeline: TimelineId,
-    /// The object's id in hexadecimal.
+    /// The object's id in hexadecimal. It is empty for the lock of the timeline's outgoing messages.
     pub object: String,
     pub field: String,
     /// Transactions that conflicted on the cell or were batched for it.
     pub transaction_count: u64,
+    /// Those of the last whole second.
+    pub transactions_per_second: u64,
 }
 
 /// The transaction layer's part of a node report. Fields that end in `_total` count from the start of the process.

@@ -122,6 +122,9 @@ fn encode_document(document: &impl serde::Serialize) -> String {
     serde_json::to_string(document).expect("a reply is serializable")
 }
 
+/// A node value; see [`BackupRequest::RecordSuccess`].
+pub(super) const BACKUP_TIME_KEY: &[u8] = b"\x7fbackup-time";
+
 impl Replicator {
     /// `clock` is a fresh reading of the node's hybrid clock, which has observed the `cut` of a `SetCut`. Otherwise a
     /// message could depend on an entry above the cut without carrying a clock above it. `check_cut` asks the leader of
@@ -174,6 +177,12 @@ impl Replicator {
                 return self
                     .create_export_job(id, timeline, ExportContent::History, offset, true)
                     .map(BackupReply::Export);
+            }
+            BackupRequest::RecordSuccess { start_time_ms } => {
+                self.context.counters.last_backup_time_ms = start_time_ms;
+                let encoded = postcard::to_stdvec(&start_time_ms).expect("a number is serializable");
+                self.put_node_value(Key::from(BACKUP_TIME_KEY), Some(encoded.into()));
+                encode_document(&())
             }
             BackupRequest::End { id } => {
                 let pin = self.pins.remove(&id);

@@ -205,6 +205,8 @@ impl Replicator {
         let peers = Peers::new(config.node, config.suspicion_tick_count, peers);
         let mut context = Context::new(now.monotonic, config, store, outbox, peers, fence_ceiling);
         context.queues.dirty_replicas.extend(discarded);
+        let backup_time = all_values.remove(&Key::from(super::backup::BACKUP_TIME_KEY)).unwrap_or_default();
+        context.counters.last_backup_time_ms = backup_time.get_value().map_or(Ok(0), postcard::from_bytes)?;
         let mut replicator = Self {
             boot_history: match history {
                 Some(history) => history.with_next_boot(&mut context.rng, record_count, now.wall),

@@ -340,6 +340,7 @@ impl Runner<'_> {
             timeline: instance.reference.timeline,
             object: instance.reference.object,
             class_name: self.get_class(instance).name.clone(),
+            call_id: None,
         };
         self.tables.console_lines.borrow_mut().push(line);
         Ok(())

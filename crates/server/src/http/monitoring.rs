@@ -106,7 +106,7 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
     let name = "vatline_contended_cell_transactions";
     write_metric_header(&mut text, name, "gauge")?;
     for cell in Vec::<ContendedCell>::deserialize(&report["transactions"]["contended_cells"]).unwrap_or_default() {
-        let ContendedCell { timeline, object, field, transaction_count } = cell;
+        let ContendedCell { timeline, object, field, transaction_count, .. } = cell;
         let field = escape_label(&field);
         writeln!(text, r#"{name}{{timeline="{timeline}",object="{object}",field="{field}"}} {transaction_count}"#)?;
     }
@@ -128,11 +128,13 @@ fn write_method_times(text: &mut String, methods: &[MethodTimes]) -> std::fmt::R
     let format_labels = |MethodTimes { class, method, path, .. }: &MethodTimes| {
         format!(r#"class="{}",method="{}",path={}"#, escape_label(class), escape_label(method), json!(path))
     };
-    let name = "vatline_method_calls_total";
-    write_metric_header(text, name, "counter")?;
-    for times in methods {
-        writeln!(text, "{name}{{{}}} {}", format_labels(times), times.totals.call_count)?;
-    }
+    let mut write_counter = |name: &str, get_count: fn(&MethodTimes) -> u64| {
+        write_metric_header(text, name, "counter")?;
+        methods.iter().try_for_each(|times| writeln!(text, "{name}{{{}}} {}", format_labels(times), get_count(times)))
+    };
+    write_counter("vatline_method_calls_total", |times| times.totals.call_count)?;
+    write_counter("vatline_method_failures_total", |times| times.counts.failure_count)?;
+    write_counter("vatline_method_conflicts_total", |times| times.counts.conflict_count)?;
     let name = "vatline_method_phase_seconds_total";
     write_metric_header(text, name, "counter")?;
     for times in methods {
@@ -160,7 +162,7 @@ mod tests {
 
     #[test]
     fn converts_units_and_escapes_labels() {
-        let cell = json!({"timeline": 4, "object": "ab", "field": "a\"b\\\n", "transaction_count": 9});
+        let cell = json!({"timeline": 4, "object": "ab", "field": "a\"b\\\n", "transaction_count": 9, "transactions_per_second": 2});
         let totals = json!({"call_count": 7, "phase_ns": [0, 0, 0, 250_000_000, 0, 0, 0, 0]});
         let report = json!({
             "node": 1,

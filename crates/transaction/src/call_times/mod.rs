@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use timer::PhaseTimer;
 use vatline_model::{
     ClassId, Engine,
-    admin::call_times::{CallPath, MethodTimes, PhaseTimes, PhaseTotals},
+    admin::call_times::{CallCounts, CallPath, CallPhase, MethodTimes, PhaseTimes, PhaseTotals},
 };
 
 /// Further methods share the series of [`OTHER_NAME`].
@@ -28,14 +28,15 @@ pub(crate) type CallTiming = (SeriesId, PhaseTimer);
 pub(crate) struct CallTimes {
     ids: FxHashMap<(Option<ClassId>, CallPath), FxHashMap<String, SeriesId>>,
     buckets_by_series: Vec<Vec<PhaseTotals>>,
+    counts_by_series: Vec<CallCounts>,
 }
 
 impl CallTimes {
-    /// Only a method that `has_returned` gets a new series, so that callers cannot fill the table with invented names.
-    pub fn choose_series(&mut self, class: ClassId, method: &str, path: CallPath, has_returned: bool) -> SeriesId {
+    /// Only a method that `has_run` gets a new series, so that callers cannot fill the table with invented names.
+    pub fn choose_series(&mut self, class: ClassId, method: &str, path: CallPath, has_run: bool) -> SeriesId {
         if let Some(id) = self.find_series(Some(class), method, path) {
             id
-        } else if has_returned && self.buckets_by_series.len() < MAX_SERIES_COUNT {
+        } else if has_run && self.buckets_by_series.len() < MAX_SERIES_COUNT {
             self.add_series(Some(class), method, path)
         } else {
             self.find_series(None, OTHER_NAME, path).unwrap_or_else(|| self.add_series(None, OTHER_NAME, path))
@@ -44,8 +45,15 @@ impl CallTimes {
 
     pub fn record_end(&mut self, now: Duration, timing: Option<CallTiming>) {
         if let Some((series, timer)) = timing {
-            self.record_call(series, timer.get_times(now));
+            let times = timer.get_times(now);
+            let has_conflicted = timer.path == CallPath::HotObject || times[CallPhase::Locks as usize] > 0;
+            self.counts_by_series[series.0].conflict_count += u64::from(has_conflicted);
+            self.record_call(series, times);
         }
+    }
+
+    pub fn record_failure(&mut self, series: SeriesId) {
+        self.counts_by_series[series.0].failure_count += 1;
     }
 
     fn record_call(&mut self, series: SeriesId, phase_ns: PhaseTimes) {
@@ -64,7 +72,14 @@ impl CallTimes {
         for (&(class, path), ids) in &self.ids {
             for (method, id) in ids {
                 let (class, method) = (class.map_or(OTHER_NAME.into(), get_name), method.clone());
-                let mut times = MethodTimes { class, method, path, totals: Default::default(), buckets: [].into() };
+                let mut times = MethodTimes {
+                    class,
+                    method,
+                    path,
+                    totals: Default::default(),
+                    counts: self.counts_by_series[id.0],
+                    buckets: [].into(),
+                };
                 for (index, bucket) in (0..).zip(&self.buckets_by_series[id.0]) {
                     times.totals.add_totals(bucket);
                     if has_buckets && bucket.call_count > 0 {
@@ -86,6 +101,7 @@ impl CallTimes {
     fn add_series(&mut self, class: Option<ClassId>, method: &str, path: CallPath) -> SeriesId {
         let id = SeriesId(self.buckets_by_series.len());
         self.buckets_by_series.push(Vec::new());
+        self.counts_by_series.push(CallCounts::default());
         self.ids.entry((class, path)).or_default().insert(method.into(), id);
         id
     }
@@ -96,11 +112,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn series_are_bounded_and_failed_calls_create_none() {
-        for (has_returned, expected_count) in [(false, 1), (true, MAX_SERIES_COUNT + 1)] {
+    fn series_are_bounded_and_unknown_methods_create_none() {
+        for (has_run, expected_count) in [(false, 1), (true, MAX_SERIES_COUNT + 1)] {
             let mut times = CallTimes::default();
             for index in 0..1000 {
-                let series = times.choose_series(ClassId(1), &format!("method{index}"), CallPath::Query, has_returned);
+                let series = times.choose_series(ClassId(1), &format!("method{index}"), CallPath::Query, has_run);
                 times.record_call(series, [index; 8]);
             }
             assert_eq!(times.buckets_by_series.len(), expected_count);

@@ -174,6 +174,9 @@ impl Executor {
         mut workspace: Workspace,
         freshness: Freshness,
     ) {
+        if let Some(call) = transaction.as_call() {
+            call.claim.label_lines(&call.idempotency_key, &mut workspace.console_lines);
+        }
         transaction.console_lines = std::mem::take(&mut workspace.console_lines);
         match execution {
             Execution::Returned(result) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    InvocationKind,
+    ErrorCode, InvocationKind,
     admin::call_times::{CallPath, CallPhase},
     client::ResponseBody,
 };
@@ -48,15 +48,20 @@ impl Transaction {
     /// Starts the last phase, which lasts until `answer` is durable. Returns `None` unless that is the verdict of a method, so
     /// that refusals and redirects do not hide slow commits.
     pub(super) fn end_timing(&mut self, context: &mut Context, answer: &ResponseBody) -> Option<CallTiming> {
-        let has_returned = match answer {
-            ResponseBody::Committed { .. } | ResponseBody::QueryResult(_) | ResponseBody::Done => true,
-            ResponseBody::Aborted { .. } => false,
+        let error = match answer {
+            ResponseBody::Committed { .. } | ResponseBody::QueryResult(_) | ResponseBody::Done => None,
+            ResponseBody::Aborted { failure, .. } => Some(failure.code),
             _ => return None,
         };
         let (invocation, timer) = (&self.invocation, &mut self.phase_timer);
         matches!(invocation.kind, InvocationKind::Call | InvocationKind::Query).then_some(())?;
         timer.enter_phase(context.host.now.monotonic, CallPhase::Sync);
         let call_times = &mut context.services.call_times;
-        Some((call_times.choose_series(invocation.target.class, &invocation.method, timer.path, has_returned), *timer))
+        let has_run = error.is_none_or(|code| code == ErrorCode::ApplicationError);
+        let series = call_times.choose_series(invocation.target.class, &invocation.method, timer.path, has_run);
+        if error.is_some() {
+            call_times.record_failure(series);
+        }
+        Some((series, *timer))
     }
 }

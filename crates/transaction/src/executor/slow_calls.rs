@@ -16,7 +16,7 @@ pub(super) struct SlowCallLog {
 }
 
 impl SlowCallLog {
-    /// Arguments and ids are left out, because they can hold tokens and personal data.
+    /// Arguments are left out, because they can hold tokens and personal data.
     pub fn record_end(&mut self, host: &Host, transaction: &Transaction) {
         let now = host.now.monotonic;
         let duration = now.saturating_sub(transaction.started_at);
@@ -30,6 +30,7 @@ impl SlowCallLog {
         self.next_line_at = now + MIN_LOG_INTERVAL;
         let (invocation, omitted_count) = (&transaction.invocation, std::mem::take(&mut self.omitted_count));
         tracing::warn!(
+            id = transaction.as_call().map(|call| tracing::field::debug(call.claim.format_id(&call.idempotency_key))),
             class = host.engine.get_class_name(invocation.target.class),
             method = ?invocation.method,
             object = %format_args!("{}/{}", invocation.target.timeline, invocation.target.object),

@@ -37,6 +37,8 @@ struct RowState {
     recent_conflict_count: u32,
     is_hot: bool,
     total_count: u64,
+    /// The conflicts in the second of `updated_at`, and in the second before.
+    counts_by_second: [u64; 2],
     updated_at: Duration,
     /// The stream of another timeline that it has joined, with the time at which it leaves.
     foreign_stream: Option<(Arc<Stream>, Duration)>,
@@ -45,6 +47,15 @@ struct RowState {
 }
 
 impl RowState {
+    /// Like `counts_by_second`, for the second of `now`.
+    fn get_recent_counts(&self, now: Now) -> [u64; 2] {
+        match now.monotonic.as_secs().saturating_sub(self.updated_at.as_secs()) {
+            0 => self.counts_by_second,
+            1 => [0, self.counts_by_second[0]],
+            _ => [0, 0],
+        }
+    }
+
     fn is_hot_at(&self, now: Now) -> bool {
         self.is_hot && now.monotonic <= self.updated_at + HOT_TIMEOUT
     }
@@ -93,6 +104,8 @@ impl Contention {
         state.recent_conflict_count = state.recent_conflict_count.saturating_add(1);
         state.is_hot = state.recent_conflict_count >= settings.hot_conflict_count;
         state.total_count += 1;
+        state.counts_by_second = state.get_recent_counts(now);
+        state.counts_by_second[0] += 1;
         state.updated_at = now.monotonic;
         state.is_hot
     }
@@ -169,18 +182,21 @@ impl Contention {
 
     /// Lists each field of an object once, with the sum over its rows, such as the entries of a collection.
     pub fn list_cells(&self, now: Now, timeline: TimelineId) -> impl Iterator<Item = ContendedCell> {
-        let mut counts: BTreeMap<(String, String), u64> = BTreeMap::new();
+        let mut counts: BTreeMap<(String, String), (u64, u64)> = BTreeMap::new();
         for (key, state) in self.rows.iter().filter(|(_, state)| now.monotonic < state.updated_at + REPORTED_TIME) {
             let object: String = key.iter().skip(1).take(12).map(|byte| format!("{byte:02x}")).collect();
             for field in state.columns.iter().map(|column| describe_column(column)).collect::<BTreeSet<_>>() {
-                *counts.entry((object.clone(), field)).or_default() += state.total_count;
+                let (total_count, rate) = counts.entry((object.clone(), field)).or_default();
+                *total_count += state.total_count;
+                *rate += state.get_recent_counts(now)[1];
             }
         }
-        counts.into_iter().map(move |((object, field), transaction_count)| ContendedCell {
+        counts.into_iter().map(move |((object, field), (transaction_count, transactions_per_second))| ContendedCell {
             timeline,
             object,
             field,
             transaction_count,
+            transactions_per_second,
         })
     }
 
@@ -202,6 +218,19 @@ mod tests {
             contention.record_conflict(&Settings::default(), now, &key, columns[range].to_vec());
         }
         assert!(contention.rows[&key].columns == columns);
+    }
+
+    #[test]
+    fn the_rate_of_a_cell_is_that_of_the_last_whole_second() {
+        let (mut contention, key) = (Contention::default(), Key::new(KeySpace::Object).with_suffix(&[1; 12]));
+        let create_time = |time_ms| Now { monotonic: Duration::from_millis(time_ms), wall: Duration::ZERO };
+        for time_ms in [900, 1100, 1200, 1900, 2100] {
+            contention.record_conflict(&Settings::default(), create_time(time_ms), &key, vec![Key::default()]);
+        }
+        let get_rate = |time_ms| {
+            contention.list_cells(create_time(time_ms), TimelineId(1)).next().unwrap().transactions_per_second
+        };
+        assert_eq!([2500, 3500, 4500].map(get_rate), [3, 1, 0]);
     }
 
     #[test]

@@ -23,11 +23,11 @@ impl StoredDeadLetter {
     pub fn get_key(source: TimelineId, position: Position) -> Key {
         append_position(Key::new(KeySpace::DeadLetter), position).with_suffix(&source.0.to_be_bytes())
     }
-}
 
-/// The id of a dead letter is its key, without the key space, as a hexadecimal number.
-fn format_id(key: &Key) -> String {
-    format!("{:032x}", key[1..].try_into().map_or(0, u128::from_be_bytes))
+    /// The id of a dead letter is its key, without the key space, as a hexadecimal number.
+    pub fn format_id(key: &Key) -> String {
+        format!("{:032x}", key[1..].try_into().map_or(0, u128::from_be_bytes))
+    }
 }
 
 fn parse_id(id: &str) -> Option<Key> {
@@ -42,7 +42,7 @@ fn describe_letter(timeline: TimelineId, key: &Key, row: &Row) -> Option<DeadLet
     let arguments = if arguments.len() <= DeadLetter::MAX_ARGUMENT_BYTES { arguments } else { Default::default() };
     Some(DeadLetter {
         timeline,
-        id: format_id(key),
+        id: StoredDeadLetter::format_id(key),
         source,
         object: target.object,
         method,

@@ -39,6 +39,7 @@ impl DevelopmentEngine {
             timeline: target.timeline,
             object: target.object,
             class_name: class.map_or_else(String::new, |class| class.name.clone()),
+            call_id: None,
         });
     }
 }

@@ -84,6 +84,7 @@ impl FormingBatch {
             }
         };
         claim.record_verdict(&mut workspace, invocation, &submission.idempotency_key, &verdict);
+        claim.label_lines(&submission.idempotency_key, &mut workspace.console_lines);
         let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
         let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
