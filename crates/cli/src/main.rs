@@ -80,6 +80,9 @@ enum Command {
     /// Replace a token, the cluster key, the certificates or the operator's credential, without downtime.
     #[command(subcommand)]
     Rotate(commands::rotate::Command),
+    /// Show or finalize a rolling upgrade of the nodes' binary.
+    #[command(subcommand)]
+    Upgrade(commands::upgrade::Command),
     /// Measure a cluster under load, and verify every answer.
     #[command(subcommand)]
     Bench(commands::bench::Command),
@@ -111,6 +114,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Restore(arguments) => block_on(commands::restore::run(arguments)),
         Command::Archive(command) => block_on(commands::archive::run(command)),
         Command::Rotate(command) => block_on(commands::rotate::run(command)),
+        Command::Upgrade(command) => block_on(commands::upgrade::run(command)),
         Command::Bench(command) => commands::bench::run(command),
         Command::Completions(arguments) => commands::completions::run(arguments),
     }

@@ -92,3 +92,10 @@ async fn no_failure_follows_from_part_of_a_transaction() {
     let load = LoadOptions { rate: 100, comparison_worker_count: 2, ..LOAD };
     assert_promises_hold_with(5, load, &[KillLeader, PauseLeader, Move]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(debug_assertions), ignore = "the binary has no test release")]
+async fn promises_hold_through_an_upgrade_and_its_rollback() {
+    let faults = [Upgrade, KillLeader, Move, Upgrade, Deploy, Downgrade, Upgrade, FinalizeUpgrade, EmptyDisk];
+    assert_promises_hold_with(5, LOAD, &faults).await;
+}

@@ -118,11 +118,12 @@ impl Operator {
     }
 
     /// Starts `node` as a child process, which is killed when it is dropped.
-    pub fn spawn_node(&self, node: u32) -> anyhow::Result<Child> {
+    pub fn spawn_node(&self, node: u32, is_test_release: bool) -> anyhow::Result<Child> {
         let directory = self.get_node_directory(node);
         let log = OpenOptions::new().append(true).create(true).open(directory.join("node.log"))?;
         let mut command = Command::new(&self.binary);
         command.args(["node", "--config"]).arg(directory.join("node.toml"));
+        command.envs(is_test_release.then_some(("VATLINE_TEST_RELEASE", "1")));
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?)
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatline_model::NodeId;
+use vatline_model::{NodeId, Timestamp};
 
 use crate::{FrameError, FrameReport, backup_relay::RelayMessage};
 
@@ -22,13 +22,15 @@ const MAX_DEFERRAL: Duration = Duration::from_secs(3);
 pub(crate) enum Message {
     Replication(vatline_replication::Message),
     Transaction(vatline_transaction::PeerMessage),
-    Directory(vatline_directory::Message),
+    /// With the sender's hybrid clock, so that whatever depends on a version of the map has a higher clock than its entry.
+    Directory(vatline_directory::Message, Timestamp),
     BackupRelay(Box<RelayMessage>),
     /// Passes through a third node, because the link from `source` to `destination` is cut.
     DetouredDirectory {
         source: NodeId,
         destination: NodeId,
         message: vatline_directory::Message,
+        clock: Timestamp,
     },
 }
 
@@ -230,7 +232,7 @@ mod tests {
         let decode = |tag| decode_frame::<Message>(&[&[1, tag][..], &[0; 64]].concat()).next().unwrap();
         assert!(matches!(decode(0), Ok(Message::Replication(_))));
         assert!(matches!(decode(1), Ok(Message::Transaction(_))));
-        assert!(matches!(decode(2), Ok(Message::Directory(_))));
+        assert!(matches!(decode(2), Ok(Message::Directory(..))));
         assert!(matches!(decode(3), Ok(Message::BackupRelay(_))));
         assert!(matches!(decode(4), Ok(Message::DetouredDirectory { .. })));
         assert!(matches!(decode(5), Err(FrameError::Malformed { offset: 1, .. })));

@@ -5,14 +5,15 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
-    ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId, Placement,
-    ProcessorScore, TimelineEvent, TimelineId, Timelines, Timestamp,
+    ClusterVersion, ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId,
+    Placement, ProcessorScore, SupportedVersions, TimelineEvent, TimelineId, Timelines, Timestamp,
     admin::{
         backup::BackupRequest,
         directory::CLOSED_CLUSTER_MESSAGE,
         record::{EpochEnds, LeaderEnd, LeaderEnds, PositionCheck, Verification},
     },
     client::{Request, Response, ResponseBody},
+    decode_test_format, encode_test_format,
 };
 use vatline_replication::{BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
@@ -43,6 +44,7 @@ struct PendingDeploy {
 
 pub struct Node {
     id: NodeId,
+    supported_versions: SupportedVersions,
     /// See [`RelayTicket::process_id`].
     process_id: u64,
     keys: KeyTable,
@@ -92,6 +94,7 @@ impl Node {
         };
         let mut node = Self {
             id: node_id,
+            supported_versions: directory_config.settings.supported_versions,
             process_id: u64::from_le_bytes(derive_seed(&seed, "process")),
             keys,
             directory: Directory::new(now, directory_config, &mut replicator)?,
@@ -114,7 +117,7 @@ impl Node {
     /// `sender` must be authenticated by the transport.
     pub fn handle_frame(&mut self, now: Now, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
         self.outbox.report.frames_received_total += 1;
-        for message in decode_frame(frame) {
+        for message in decode_frame(decode_test_format(self.supported_versions, frame)) {
             let message = message?;
             tracing::trace!(%sender, ?message, "received");
             match message {
@@ -124,15 +127,13 @@ impl Node {
                         transactions.handle_message(host, sender, message)
                     });
                 }
-                Message::Directory(message) => {
-                    self.directory.handle_message(now, &mut self.replicator, sender, message)
-                }
+                Message::Directory(message, clock) => self.handle_directory_message(now, sender, message, clock),
                 message @ Message::DetouredDirectory { destination, .. } if destination != self.id => {
                     self.outbox.push(destination, &message);
                 }
-                Message::DetouredDirectory { source, message, .. } => {
+                Message::DetouredDirectory { source, message, clock, .. } => {
                     self.transactions.accept_detour(now, source, sender);
-                    self.directory.handle_message(now, &mut self.replicator, source, message);
+                    self.handle_directory_message(now, source, message, clock);
                 }
                 Message::BackupRelay(message) => self.handle_relay_message(now, sender, *message),
             }
@@ -311,6 +312,16 @@ impl Node {
         self.directory.is_cluster_closed() == Some(true)
     }
 
+    /// Passes the finalized cluster version to `store_version`, and writes the formats of the version that it returns.
+    /// That one must be durable, and can be newer if a peer has announced it.
+    #[inline]
+    pub fn update_cluster_version<E>(
+        &mut self,
+        store_version: impl FnOnce(ClusterVersion) -> Result<ClusterVersion, E>,
+    ) -> Result<(), E> {
+        store_version(self.directory.get_finalized_version()).map(|version| self.directory.set_active_version(version))
+    }
+
     /// Replaces the keys of tokens.
     pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
         self.keys.set_keys(key_ring);
@@ -387,6 +398,9 @@ impl Node {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
         self.poll_pending_deploy(now, &mut perform);
+        if now.monotonic >= self.directory.get_next_timeout() {
+            self.directory.set_clock(self.transactions.advance_clock(now, Timestamp::default()));
+        }
         let is_busy = |timeline| self.transactions.is_timeline_busy(timeline);
         self.directory.flush(
             now,
@@ -422,6 +436,7 @@ impl Node {
             self.drain_directory(now, &mut perform);
         }
         self.outbox.drain_frames(now.monotonic, |peer, frame| {
+            let frame = &encode_test_format(self.directory.active_version(), frame);
             self.held_outputs.pass_effect(now, &self.replicator, Effect::SendFrame { peer, frame }, &mut perform);
         });
         self.responses.drain(..).for_each(|(connection, response)| perform(Effect::Respond { connection, response }));
@@ -591,6 +606,17 @@ impl Node {
     }
 
     /// Events go first, so that a deploy is installed before any message confirms it.
+    fn handle_directory_message(
+        &mut self,
+        now: Now,
+        sender: NodeId,
+        message: vatline_directory::Message,
+        clock: Timestamp,
+    ) {
+        self.directory.set_clock(self.transactions.advance_clock(now, clock));
+        self.directory.handle_message(now, &mut self.replicator, sender, message);
+    }
+
     fn drain_directory(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
         loop {
             self.deliver_timeline_events(now);
@@ -599,14 +625,17 @@ impl Node {
             }
             match self.directory.poll_message() {
                 Some((peer, message)) if peer == self.id => {
-                    self.directory.handle_message(now, &mut self.replicator, peer, message);
+                    self.handle_directory_message(now, peer, message, Timestamp::default());
                 }
-                Some((destination, message)) => match self.transactions.get_detour_relay(destination) {
-                    Some(relay) => {
-                        self.outbox.push(relay, &Message::DetouredDirectory { source: self.id, destination, message });
+                Some((destination, message)) => {
+                    let clock = self.transactions.advance_clock(now, Timestamp::default());
+                    match self.transactions.get_detour_relay(destination) {
+                        Some(relay) => self
+                            .outbox
+                            .push(relay, &Message::DetouredDirectory { source: self.id, destination, message, clock }),
+                        None => self.outbox.push(destination, &Message::Directory(message, clock)),
                     }
-                    None => self.outbox.push(destination, &Message::Directory(message)),
-                },
+                }
                 None => return,
             }
         }

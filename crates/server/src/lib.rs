@@ -53,6 +53,7 @@ mod secrets;
 mod server;
 mod shard;
 mod step_meter;
+mod stored_version;
 mod transport;
 
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};

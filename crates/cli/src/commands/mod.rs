@@ -25,3 +25,4 @@ pub mod test;
 pub mod timeline;
 pub mod timeline_archive;
 pub mod timeline_move;
+pub mod upgrade;

@@ -84,7 +84,11 @@ pub fn run(
 
     // Registered first, so that a signal during recovery is not lost.
     let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
-    let server = Server::start(config, ServerOptions { memory, ..ServerOptions::default() })?;
+    let mut options = ServerOptions { memory, ..ServerOptions::default() };
+    if cfg!(debug_assertions) && std::env::var_os("VATLINE_TEST_RELEASE").is_some() {
+        options.settings.directory.supported_versions = vatline_model::SupportedVersions::TEST_RELEASE;
+    }
+    let server = Server::start(config, options)?;
     let handle = server.handle().clone();
     thread::Builder::new().name("signals".into()).spawn(move || {
         let mut is_stopping = false;

@@ -53,7 +53,7 @@ impl Load {
                 &key_argument,
             ])
             .await?;
-        let _node = operator.spawn_node(1)?;
+        let _node = operator.spawn_node(1, false)?;
 
         let (client, deadline) = (create_client(&operator)?, Instant::now() + LIVENESS_TIMEOUT);
         retry_until(deadline, async || operator.check_health().await).await?;

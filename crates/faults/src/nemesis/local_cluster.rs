@@ -34,6 +34,8 @@ pub struct LocalCluster {
     pub nodes: Vec<u32>,
     /// A node may exit when it reads damage that its start did not see.
     pub damaged_nodes: BTreeSet<u32>,
+    /// The nodes that start as the test release.
+    pub upgraded_nodes: BTreeSet<u32>,
     /// Describes each exit that nobody asked for.
     pub crashes: Vec<String>,
     operator: Arc<Operator>,
@@ -69,6 +71,7 @@ impl LocalCluster {
             network,
             nodes: (1..=u32::from(node_count)).collect(),
             damaged_nodes: BTreeSet::new(),
+            upgraded_nodes: BTreeSet::new(),
             crashes: Vec::new(),
             operator,
             spare_port: base_port + node_count * PORTS_PER_NODE,
@@ -87,7 +90,7 @@ impl LocalCluster {
         if self.processes.contains_key(&node) {
             return Ok(());
         }
-        let process = self.operator.spawn_node(node)?;
+        let process = self.operator.spawn_node(node, self.upgraded_nodes.contains(&node))?;
         self.network.socket_owners.process_ids.lock().extend(process.id().map(|process_id| (node, process_id)));
         self.processes.insert(node, process);
         Ok(())
@@ -96,6 +99,7 @@ impl LocalCluster {
     /// Announces and starts a node that has no proxy and is not one of `nodes`.
     pub async fn add_node(&mut self) -> anyhow::Result<u32> {
         let node = self.operator.add_node(self.spare_port).await?;
+        self.upgraded_nodes.extend((!self.upgraded_nodes.is_empty()).then_some(node));
         self.start_node(node).map(|()| node)
     }
 

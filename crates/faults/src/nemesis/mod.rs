@@ -6,6 +6,7 @@ mod local_cluster;
 mod process_faults;
 mod proxy;
 mod socket_owners;
+mod upgrade;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -66,6 +67,12 @@ pub enum FaultKind {
     /// Two of three replicas run on old copies for a while, beside a third that has been down since they were taken.
     TwoOldCopies,
     RollingRestart,
+    /// Half of the nodes restart as the test release, one at a time. It needs a binary with debug assertions.
+    Upgrade,
+    /// The upgraded nodes return to this release, one at a time.
+    Downgrade,
+    /// The remaining nodes are upgraded, and the cluster version is raised. No `downgrade` can follow.
+    FinalizeUpgrade,
     /// A node is added, receives replicas and is drained.
     AddAndDrain,
     /// Overlapping kills, pauses and partitions, during a move and a backup.
@@ -106,6 +113,11 @@ impl FaultKind {
         }
     }
 
+    /// Returns true if the fault needs a binary with debug assertions, and so runs only on request.
+    pub fn needs_test_release(self) -> bool {
+        matches!(self, Self::Upgrade | Self::Downgrade | Self::FinalizeUpgrade)
+    }
+
     /// Returns false if such a run has no node at which the fault could be aimed.
     pub fn is_possible(self, node_count: u16, hot_rate: u32) -> bool {
         match self.get_role() {
@@ -138,6 +150,9 @@ impl<'a> Nemesis<'a> {
         let is_planned = matches!(
             kind,
             FaultKind::RollingRestart
+                | FaultKind::Upgrade
+                | FaultKind::Downgrade
+                | FaultKind::FinalizeUpgrade
                 | FaultKind::AddAndDrain
                 | FaultKind::Move
                 | FaultKind::Deploy

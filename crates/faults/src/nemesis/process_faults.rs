@@ -81,6 +81,11 @@ impl Nemesis<'_> {
             FaultKind::InterruptedDeploy => return self.interrupt_deploys(cluster).await,
             FaultKind::MissingDisks => return run_without_disks(cluster).await,
             FaultKind::RollingRestart => return restart_each_node(cluster).await,
+            FaultKind::Upgrade => return self.upgrade_half(cluster).await,
+            FaultKind::Downgrade => {
+                return super::upgrade::replace_release(cluster, cluster.nodes.clone(), false).await;
+            }
+            FaultKind::FinalizeUpgrade => return self.finalize_upgrade(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
             FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Rotate | FaultKind::Overload => {
                 unreachable!("{kind:?} needs no process")

@@ -13,6 +13,7 @@ mod startup;
 use std::{
     mem,
     path::PathBuf,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -46,6 +47,7 @@ use crate::{
     request_sampler::RequestSampler,
     sealed_id::IdKey,
     step_meter::StepMeter,
+    stored_version::StoredVersion,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +61,7 @@ pub struct Shard {
     id: NodeId,
     node: Node,
     clock: Clock,
+    stored_version: Arc<StoredVersion>,
     secrets: SecretsState,
     access: Access,
     /// One for each secret that the cluster key has had.
@@ -134,6 +137,7 @@ impl Shard {
 
     /// Runs a few turns, and flushes if `pacer` says so.
     pub fn run_iteration(&mut self, pacer: &mut Pacer, outlet: &mut impl Outlet) -> anyhow::Result<()> {
+        self.node.update_cluster_version(|version| self.stored_version.raise_version(version))?;
         self.release_held_requests();
         self.poll_confirmations(outlet);
         self.answer_server_requests(outlet);

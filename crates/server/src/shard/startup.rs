@@ -26,6 +26,7 @@ use crate::{
     request_sampler::RequestSampler,
     secrets::{SalvagePermit, Secrets},
     step_meter::StepMeter,
+    stored_version::StoredVersion,
 };
 
 const RECORD_DIRECTORY: &str = "record";
@@ -38,6 +39,7 @@ pub struct ShardPlan {
     pub secrets: Arc<Secrets>,
     pub known_members: KnownMembers,
     pub console: ConsoleLog,
+    pub stored_version: Arc<StoredVersion>,
 }
 
 impl ShardPlan {
@@ -45,7 +47,7 @@ impl ShardPlan {
     pub fn recover_shard(self, inbox: Inbox) -> anyhow::Result<Shard> {
         let mut clock = Clock::new();
         let DataDirectory { condition, log, store } = self.open_data_directory()?;
-        let Self { config, options, secrets, known_members, console } = self;
+        let Self { config, options, secrets, known_members, console, stored_version } = self;
         let is_first_shard = config.node_id.shard_index() == 0;
         let founding_permit =
             if is_first_shard { FoundingPermit::load(&config, &known_members, condition)? } else { None };
@@ -83,6 +85,7 @@ impl ShardPlan {
             id: config.node_id,
             node,
             clock,
+            stored_version,
             secrets: SecretsState { secrets, is_lost: false, is_behind: false },
             access: Access::new(SalvagePermit::new(&config)),
             id_keys: Vec::new(),

@@ -38,7 +38,7 @@ use mio::{
 };
 use slab::Slab;
 use vatline_link::{PacketKind, Side};
-use vatline_model::{ConnectionId, NodeId, admin::server::TransportReport, client::Request};
+use vatline_model::{ClusterVersion, ConnectionId, NodeId, admin::server::TransportReport, client::Request};
 
 pub use self::clients::CONNECTION_STATE_BYTES;
 use self::{
@@ -52,6 +52,7 @@ use self::{
 };
 use crate::{
     certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest, process::get_connection_quota,
+    stored_version::StoredVersion,
 };
 
 const LISTENER_TOKEN: Token = Token(usize::MAX);
@@ -124,10 +125,13 @@ struct Connection {
     /// It is in [`Transport::recently_read`].
     is_recently_read: bool,
     keepalive_interval: Duration,
+    /// The cluster version that has been sent to a peer.
+    announced_version: ClusterVersion,
 }
 
 pub struct Transport {
     node: NodeId,
+    stored_version: Arc<StoredVersion>,
     config: NetworkConfig,
     tls: NodeTls,
     operator_digests: Vec<CredentialDigest>,
@@ -179,6 +183,7 @@ impl Transport {
         tls: NodeTls,
         operator_digests: Vec<CredentialDigest>,
         mut config: NetworkConfig,
+        stored_version: Arc<StoredVersion>,
     ) -> io::Result<Self> {
         let quota = get_connection_quota();
         config.max_client_connections = config.max_client_connections.min(quota as u64);
@@ -190,6 +195,7 @@ impl Transport {
         let now = Instant::now();
         Ok(Self {
             node,
+            stored_version,
             config,
             tls,
             operator_digests,
@@ -450,6 +456,7 @@ impl Transport {
             is_queued_for_read: false,
             is_queued_for_write: false,
             is_recently_read: false,
+            announced_version: ClusterVersion::FIRST,
             keepalive_interval: self.config.keepalive_interval,
         });
         Ok(id)

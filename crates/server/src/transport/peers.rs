@@ -3,6 +3,7 @@
 //! After the mutual TLS handshake each side sends a [`PeerHello`]. Every later frame belongs to the node, except that
 //! an empty frame only shows that the connection is alive.
 //!
+//! - **Cluster version.** The hello has the sender's version, and a later one precedes the sender's next frame.
 //! - **One connection per pair.** Either side dials on demand. If both did, or one replaced a connection that the other
 //!   still holds, the lower id sends on the newest and the higher id follows it. The other falls silent and is closed.
 //! - **Half-open connections.** A node that receives bytes after [`SILENCE_THRESHOLD`] without sending answers at its
@@ -24,15 +25,21 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use vatline_link::Side;
-use vatline_model::{ConnectionId, NodeId};
+use vatline_model::{ClusterVersion, ConnectionId, NodeId};
 
 use super::{
     Connection, HANDSHAKE_TIMEOUT, Handler, MAX_HELLO_BYTES, PeerEvent, Role, StreamError, Transport,
     build_timeout_error, get_index, resolver::Resolution, stream::FrameQueue,
 };
-use crate::certificates::{get_server_name, verify_node_name};
+use crate::{
+    certificates::{get_server_name, verify_node_name},
+    stored_version::StoredVersion,
+};
 
+/// Excludes the releases up to 0.3.0. Later changes of the protocol belong to a [`ClusterVersion`] instead.
 const PEER_PROTOCOL_VERSION: u32 = 4;
+/// The first byte of a frame that has the sender's new [`ClusterVersion`].
+const VERSION_FRAME_TAG: u8 = 240;
 pub const MAX_PEER_FRAME_BYTES: usize = 256 << 20;
 /// Frames for a peer with this many unsent bytes are dropped.
 pub(super) const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -45,10 +52,12 @@ const WARM_RETRY_DELAY: Duration = Duration::from_secs(10);
 /// A failed dial repeats a name resolution that is older than this.
 const RESOLUTION_LIFETIME: Duration = Duration::from_secs(5);
 
+/// Every release must be able to decode it: append only.
 #[derive(Serialize, Deserialize)]
 struct PeerHello {
     protocol_version: u32,
     node: NodeId,
+    cluster_version: ClusterVersion,
 }
 
 struct Peer {
@@ -144,6 +153,22 @@ impl Peer {
     }
 }
 
+impl Connection {
+    /// Returns the queue for frames in the formats of `version`.
+    fn prepare_peer_output(&mut self, version: ClusterVersion) -> &mut FrameQueue {
+        if mem::replace(&mut self.announced_version, version) < version {
+            self.stream.output.push_message(&(VERSION_FRAME_TAG, version));
+        }
+        &mut self.stream.output
+    }
+}
+
+fn adopt_version(stored_version: &StoredVersion, peer: NodeId, version: ClusterVersion) -> Result<(), StreamError> {
+    let describe_error =
+        |error| StreamError::Protocol(format!("cannot adopt the version of node_id={peer}: {error:#}"));
+    stored_version.raise_version(version).map(drop).map_err(describe_error)
+}
+
 /// Returns true for exactly one node of each pair, and for about half of every node's pairs.
 pub(super) fn is_warming_side(node: NodeId, peer: NodeId) -> bool {
     (node < peer) == (node.0 ^ peer.0).is_multiple_of(2)
@@ -178,7 +203,7 @@ impl Transport {
         let now = self.now;
         let peer = self.peers.get_or_insert(node, now);
         let queue = match peer.active {
-            Some(id) => &mut self.connections[get_index(id)].stream.output,
+            Some(id) => self.connections[get_index(id)].prepare_peer_output(self.stored_version.get_version()),
             None => &mut peer.pending,
         };
         if queue.len() >= MAX_QUEUED_BYTES || frame.len() > MAX_PEER_FRAME_BYTES {
@@ -238,7 +263,9 @@ impl Transport {
     }
 
     fn queue_hello(&mut self, id: ConnectionId) {
-        let hello = PeerHello { protocol_version: PEER_PROTOCOL_VERSION, node: self.node };
+        let cluster_version = self.stored_version.get_version();
+        let hello = PeerHello { protocol_version: PEER_PROTOCOL_VERSION, node: self.node, cluster_version };
+        self.connections[get_index(id)].announced_version = cluster_version;
         self.connections[get_index(id)].stream.output.push_message(&hello);
     }
 
@@ -267,19 +294,21 @@ impl Transport {
     pub(super) fn receive_peer_hello(&mut self, id: ConnectionId) -> Result<(), StreamError> {
         let connection = &mut self.connections[get_index(id)];
         let Some(frame) = connection.stream.peek_frame(MAX_HELLO_BYTES)? else { return Ok(()) };
-        let PeerHello { protocol_version, node } = postcard::from_bytes(frame)
-            .map_err(|error| StreamError::Protocol(format!("malformed peer hello: {error}")))?;
-        connection.stream.consume_frame();
+        let describe_error = |error| StreamError::Protocol(format!("malformed peer hello: {error}"));
+        let (protocol_version, node): (u32, NodeId) = postcard::from_bytes(frame).map_err(describe_error)?;
         if protocol_version != PEER_PROTOCOL_VERSION {
             return Err(StreamError::Protocol(format!(
                 "node_id={node} has peer_protocol_version={protocol_version}, expected {PEER_PROTOCOL_VERSION}"
             )));
         }
+        let PeerHello { cluster_version, .. } = postcard::from_bytes(frame).map_err(describe_error)?;
+        connection.stream.consume_frame();
         let is_dialed = matches!(connection.role, Role::Dialing(_));
         if node == self.node || (is_dialed && connection.role != Role::Dialing(node)) {
             return Err(StreamError::Protocol(format!("unexpected node_id={node} in a peer hello")));
         }
         verify_node_name(&connection.stream.tls.peer_certificates().expect("a peer has a certificate")[0], node)?;
+        adopt_version(&self.stored_version, node, cluster_version)?;
         connection.role = Role::Peer(node);
         if !is_dialed {
             self.queue_hello(id);
@@ -296,7 +325,9 @@ impl Transport {
         peer.failure_count = 0;
         peer.reply_deadline = None;
         peer.last_received_at = self.now;
-        self.connections[get_index(id)].stream.output.append(mem::take(&mut peer.pending));
+        self.connections[get_index(id)]
+            .prepare_peer_output(self.stored_version.get_version())
+            .append(mem::take(&mut peer.pending));
         self.peer_events.push((node, PeerEvent::Connected));
         Ok(())
     }
@@ -317,6 +348,10 @@ impl Transport {
                 has_node_bytes = true;
                 self.report.peer_frames_received_total += 1;
                 let result = match frame {
+                    [VERSION_FRAME_TAG, body @ ..] => {
+                        let version = super::stream::decode_message(body).map_err(StreamError::Protocol)?;
+                        adopt_version(&self.stored_version, node, version).map(Ok)?
+                    }
                     [super::forwarding::FRAME_TAG, body @ ..] => {
                         super::stream::decode_message(body).map(|message| forwarding_messages.push(message))
                     }

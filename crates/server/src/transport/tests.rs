@@ -11,7 +11,7 @@ use rustls::{
     pki_types::{CertificateDer, pem::PemObject},
 };
 use vatline_model::{
-    ErrorCode, Failure,
+    ErrorCode, Failure, SupportedVersions,
     client::{Hello, MAX_FRAME_BYTES, PROTOCOL_VERSION, RequestBody, Response, ResponseBody, Welcome},
 };
 
@@ -53,6 +53,7 @@ struct Endpoint {
     transport: Transport,
     recorder: Recorder,
     address: String,
+    data_directory: tempfile::TempDir,
 }
 
 impl Endpoint {
@@ -65,9 +66,11 @@ impl Endpoint {
             let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let tls = NodeTls::new(node, &authority.0.certificate, &identity).unwrap();
-            let transport = Transport::new(node, listener, tls, vec![digest], config.clone()).unwrap();
+            let data_directory = tempfile::tempdir().unwrap();
+            let version = StoredVersion::load(data_directory.path(), SupportedVersions::TEST_RELEASE).unwrap();
+            let transport = Transport::new(node, listener, tls, vec![digest], config.clone(), version.into()).unwrap();
             if transport.datagrams.socket.is_some() {
-                return Self { transport, recorder: Recorder::default(), address };
+                return Self { transport, recorder: Recorder::default(), address, data_directory };
             }
         }
         panic!("node={node} could not bind a UDP socket");
@@ -681,4 +684,31 @@ fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination
     assert_eq!(exchange(&mut endpoints, 2, &ping, &|_| {}), (1, Err(ErrorCode::Overloaded)));
     endpoints.pop();
     assert_eq!(exchange(&mut endpoints, 2, &[], &|_| {}), (1, Ok(ResponseBody::Interrupted { leader: None })));
+}
+
+#[test]
+fn peer_stores_a_cluster_version_before_it_handles_a_later_frame() {
+    let [old_release, new_release] = [SupportedVersions::THIS_RELEASE, SupportedVersions::TEST_RELEASE];
+    for is_connected in [false, true] {
+        let mut endpoints = create_mesh(3, &build_on_demand_config());
+        let load_version = |endpoint: &Endpoint, release| StoredVersion::load(endpoint.data_directory.path(), release);
+        endpoints[2].transport.stored_version = load_version(&endpoints[2], old_release).unwrap().into();
+        let peers = [2, 3].map(NodeId);
+        if is_connected {
+            peers.iter().for_each(|&peer| endpoints[0].transport.send_frame(peer, &[]));
+            run_until(&mut endpoints, |endpoints| endpoints[0].transport.report.peer_connection_count == 2);
+        }
+        assert!(load_version(&endpoints[1], old_release).is_ok());
+
+        endpoints[0].transport.stored_version.raise_version(new_release.newest).unwrap();
+        peers.iter().for_each(|&peer| endpoints[0].transport.send_frame(peer, b"new format"));
+        run_until(&mut endpoints, |endpoints| {
+            let is_refused =
+                [PeerEvent::Reset, PeerEvent::Failed].iter().any(|&event| endpoints[0].has_event(3, event));
+            is_refused && !endpoints[1].recorder.frames.is_empty()
+        });
+        assert_eq!(load_version(&endpoints[1], new_release).unwrap().get_version(), new_release.newest);
+        assert!(load_version(&endpoints[1], old_release).is_err());
+        assert!(endpoints[2].recorder.frames.is_empty());
+    }
 }
