@@ -54,6 +54,8 @@ enum Command {
     Watch(commands::request::WatchArguments),
     /// Ask whether a call committed. A call that has not arrived is aborted.
     Outcome(commands::request::OutcomeArguments),
+    /// Pass the rows of a JSON Lines or CSV file to a method, each once.
+    Import(commands::import::Arguments),
     /// Show the class and the fields of an object.
     Inspect(commands::inspect::Arguments),
     /// Show past transactions, by the id of their call or by object and time.
@@ -103,6 +105,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Query(arguments) => block_on(commands::request::run_query(arguments)),
         Command::Watch(arguments) => block_on(commands::request::run_watch(arguments)),
         Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),
+        Command::Import(arguments) => block_on(commands::import::run(arguments)),
         Command::Inspect(arguments) => block_on(commands::inspect::run(arguments)),
         Command::Record(arguments) => block_on(commands::record::run(arguments)),
         Command::Locate(arguments) => block_on(commands::locate::run(arguments)),

@@ -8,6 +8,7 @@ pub mod completions;
 pub mod dead_letters;
 pub mod deploy;
 pub mod dev;
+pub mod import;
 pub mod init;
 pub mod inspect;
 pub mod locate;

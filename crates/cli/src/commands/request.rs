@@ -17,7 +17,7 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-struct Target {
+pub struct Target {
     /// A token, `root` for the root object, or @FILE for a file that holds a token.
     #[arg(value_name = "TOKEN")]
     token: String,
@@ -28,7 +28,7 @@ struct Target {
     #[arg(long = "operator")]
     is_operator: bool,
     #[command(flatten)]
-    cluster: ClusterOptions,
+    pub cluster: ClusterOptions,
 }
 
 #[derive(clap::Args)]
@@ -68,7 +68,7 @@ pub struct OutcomeArguments {
 }
 
 impl Target {
-    fn resolve(&self) -> anyhow::Result<(Client, Token)> {
+    pub fn resolve(&self) -> anyhow::Result<(Client, Token)> {
         let client =
             if self.is_operator { self.cluster.create_operator_client() } else { self.cluster.create_client() };
         Ok((client?.with_timeout(Duration::from_millis(self.timeout_ms)), self.cluster.resolve_target(&self.token)?))

@@ -88,7 +88,7 @@ fn dead_letters_are_listed_retried_and_discarded() {
     cluster.deploy_bank();
     let (sender, receiver) = (cluster.open_account(0), cluster.open_account(0));
     cluster.run(&["call", &receiver, "setFrozen", "true"]);
-    cluster.assert_failure(&["call", &receiver, "addNote", "direct"], "bank.ts:");
+    cluster.assert_failure(&["call", &receiver, "addNote", "direct", "--operator"], "bank.ts:");
     for note in ["retried", "discarded"] {
         cluster.run(&["call", &sender, "sendNote", &receiver, note]);
     }
