@@ -31,3 +31,14 @@ Applying the deletion of a handle deletes its timer. Firing skips a timer whose 
 `Sending.due_ms` became an enum whose first two variants have the layout of the earlier `Option`, so stored prepares need no migration.
 
 One application, `crates/faults/application/effects.ts`, logs and checks its own events in the simulator and on real processes. In 100 simulator seeds, 4,483 calls went through streams, and none failed the check.
+
+## Throughput
+
+`examples/checkout/measure.ts` with 10,000 orders and one queue. Three nodes and the Node.js process shared 4 cores of a machine with a load average near 65, so these are only indications. Runs alternated.
+
+| Worker | Backlog, tasks/s | With concurrent checkouts, tasks/s |
+|---|---|---|
+| One claim and one report of 64 at a time | 4,468; 4,082; 4,341 | 1,917; 2,049; 2,008 |
+| Several batches in each round (chosen) | 4,885; 4,727; 5,863 | 1,821; 2,207; 1,965 |
+
+Every claim of the first version was full, which suggested that round trips limited it. That was right only for the backlog. The checkouts alone reached 2,600 to 3,100 per second, so the cores limit the second column.

@@ -1,6 +1,6 @@
 // Runs the tasks of a `TaskQueue`. It uses no module of Node.js.
 //
-// A live query wakes it, so it never polls. It has one claim and one report in flight, and each carries all that is waiting.
+// A live query wakes it, so it never polls. It claims and reports in rounds, each with as many batches as there is work or room for.
 
 import type { Ref, WatchedRef } from "../types/index.js";
 import type { CallPreparer, PreparedCall, WatchOptions } from "./api.js";
@@ -100,18 +100,26 @@ export class TaskWorker<Input, Output> {
   }
 
   async #claimReadyTasks(): Promise<void> {
-    for (let batchSize = MAX_BATCH_SIZE; ; ) {
+    for (let [hasMore, maxBatchCount] = [true, 1]; hasMore; maxBatchCount *= 2) {
       await this.#waitForLeaseCount(this.#concurrency - 1, this.#stop.signal);
-      const maxCount = Math.min(batchSize, this.#concurrency - this.#leases.size);
-      try {
-        const claim = await this.#commitCall(this.#stop.signal, () => this.#calls.claimTasks(maxCount, this.#leaseMs));
-        for (const task of claim?.tasks ?? []) this.#runInBackground(this.#runTask(task));
-        if (!claim?.hasMore) return;
-      } catch (error) {
-        // The inputs together exceed the limit of a result.
-        if (!(error instanceof VatlineError && error.code === "limit_exceeded" && maxCount > 1)) throw error;
-        batchSize = maxCount >> 1;
+      const claims = [];
+      for (let count = this.#concurrency - this.#leases.size; count > 0 && claims.length < maxBatchCount; count -= MAX_BATCH_SIZE) {
+        claims.push(this.#claimBatch(Math.min(count, MAX_BATCH_SIZE)));
       }
+      hasMore = (await Promise.all(claims)).every(Boolean) && !this.#stop.signal.aborted;
+    }
+  }
+
+  /** Returns false if it has emptied the ready list. */
+  async #claimBatch(maxCount: number): Promise<boolean> {
+    try {
+      const claim = await this.#commitCall(this.#stop.signal, () => this.#calls.claimTasks(maxCount, this.#leaseMs));
+      for (const task of claim?.tasks ?? []) this.#runInBackground(this.#runTask(task));
+      return claim?.hasMore ?? false;
+    } catch (error) {
+      // The inputs together exceed the limit of a result.
+      if (error instanceof VatlineError && error.code === "limit_exceeded" && maxCount > 1) return this.#claimBatch(maxCount >> 1);
+      throw error;
     }
   }
 
@@ -131,11 +139,14 @@ export class TaskWorker<Input, Output> {
     this.#isReporting = true;
     // The tasks that end together share a report.
     await sleepUnlessAborted(0, this.#failure.signal);
-    while (this.#reports.length > 0) {
-      const batch = this.#reports.splice(0, MAX_BATCH_SIZE);
+    const reportBatch = async (batch: [ClaimedTask<Input>, TaskOutcome<Output>][]) => {
       await this.#sendReports(batch.map(([{ id, attempt }, outcome]) => ({ id, attempt, outcome })));
       for (const [task] of batch) this.#leases.delete(task);
       this.#handleFreeSlot();
+    };
+    while (this.#reports.length > 0) {
+      const length = Math.ceil(this.#reports.length / MAX_BATCH_SIZE);
+      await Promise.all(Array.from({ length }, () => reportBatch(this.#reports.splice(0, MAX_BATCH_SIZE))));
     }
     this.#isReporting = false;
   }
