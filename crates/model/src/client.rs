@@ -13,7 +13,6 @@ use crate::{Failure, NodeId, SessionId, TimelineId, Token, TransactionId, append
 
 /// Version 2 adds [`RequestBody::TimedCall`] and [`Failure::thrown`].
 pub const PROTOCOL_VERSION: u32 = 2;
-pub const MIN_PROTOCOL_VERSION: u32 = 1;
 /// The maximum length of a frame's body, in bytes.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 /// Further acknowledged numbers of one request are ignored, and their results expire.

@@ -23,7 +23,6 @@ mod membership;
 #[cfg(target_os = "linux")]
 mod memory;
 mod migrations;
-mod old_client;
 mod record;
 mod record_rollback;
 mod record_search;

@@ -288,6 +288,22 @@ fn a_late_copy_of_a_move_does_not_replace_a_later_move() {
     assert_eq!(cluster.get_replicas(timeline).len(), 5);
 }
 
+/// The command of release 0.2.0 sends `MoveTimeline`.
+#[test]
+#[should_panic(expected = "the late copy has taken effect")]
+fn known_issue_a_late_move_without_an_id_does_not_replace_a_later_move() {
+    let (mut cluster, timeline) = (Cluster::start(5, 1), TimelineId(1));
+    let request = DirectoryRequest::MoveTimeline { timeline, replicas: (1..=3).map(NodeId).collect() };
+    wait_for_completion(&mut cluster, request.clone());
+    wait_for_completion(
+        &mut cluster,
+        DirectoryRequest::StartMove { id: 1, timeline, replicas: (1..=5).map(NodeId).collect() },
+    );
+    _ = cluster.ask::<Progress>(request);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_replicas(timeline).len(), 5, "the late copy has taken effect");
+}
+
 #[test]
 fn a_started_drain_removes_its_node_only_on_request() {
     let (mut cluster, node) = (Cluster::start(4, 1), NodeId(4));

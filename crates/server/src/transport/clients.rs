@@ -5,8 +5,8 @@ use std::{io, time::Instant};
 use vatline_model::{
     ConnectionId, ErrorCode, Failure, NodeId,
     client::{
-        FORWARDING_FEATURE, Hello, MAX_FRAME_BYTES, MIN_PROTOCOL_VERSION, NOTIFICATION_REQUEST_ID, PROTOCOL_VERSION,
-        Request, RequestBody, Response, ResponseBody, Topology, Welcome,
+        FORWARDING_FEATURE, Hello, MAX_FRAME_BYTES, NOTIFICATION_REQUEST_ID, PROTOCOL_VERSION, Request, RequestBody,
+        Response, ResponseBody, Topology, Welcome,
     },
 };
 use vatline_value::KeyRing;
@@ -60,23 +60,13 @@ impl Transport {
             // Closing the connection would also discard the queued responses, so none might ever cross a slow link.
             let body = ResponseBody::Interrupted { leader: None };
             connection.stream.output.push_message(&Response { request_id: response.request_id, body });
-        } else if let (
-            ResponseBody::Aborted { .. } | ResponseBody::Refused(_),
-            Role::Client { protocol_version, is_gateway },
-        ) = (&response.body, connection.role)
+        } else if let (ResponseBody::Aborted { .. } | ResponseBody::Refused(_), Role::Client { is_gateway }) =
+            (&response.body, connection.role)
         {
             let mut response = response.clone();
             if let ResponseBody::Aborted { failure, .. } | ResponseBody::Refused(failure) = &mut response.body {
-                failure.thrown.take_if(|_| protocol_version == MIN_PROTOCOL_VERSION);
                 // A gateway decides for each of its own callers.
                 failure.stack.take_if(|_| !(are_stacks_public || is_gateway || connection.operator_digest.is_some()));
-                if protocol_version == MIN_PROTOCOL_VERSION
-                    && failure.code == ErrorCode::InvalidReference
-                    && failure.may_follow_rotation()
-                {
-                    // Such a client takes `invalid_reference` as final, even if an earlier copy has committed.
-                    failure.code = ErrorCode::Timeout;
-                }
             }
             connection.stream.output.push_message(&response);
         } else {
@@ -167,9 +157,9 @@ impl Transport {
         // The version comes first, because another version may lay out the rest differently.
         let (protocol_version, _) =
             postcard::take_from_bytes::<u32>(frame).map_err(|error| build_failure(error.to_string()))?;
-        if !(MIN_PROTOCOL_VERSION..=PROTOCOL_VERSION).contains(&protocol_version) {
+        if protocol_version != PROTOCOL_VERSION {
             let message = format!(
-                "protocol_version={protocol_version} is not one of the node's, {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}"
+                "the client has protocol_version={protocol_version}, and the node has {PROTOCOL_VERSION}; use the client library of the node's release"
             );
             return Err(Failure::new(ErrorCode::InvalidRequest, message));
         }
@@ -186,7 +176,7 @@ impl Transport {
                 format!("the node has max_client_connections={max_count}"),
             ));
         }
-        Ok((Role::Client { protocol_version, is_gateway }, digest.filter(|_| is_operator)))
+        Ok((Role::Client { is_gateway }, digest.filter(|_| is_operator)))
     }
 
     pub(super) fn dispatch_requests(

@@ -102,7 +102,6 @@ enum Role {
     Dialing(NodeId),
     Peer(NodeId),
     Client {
-        protocol_version: u32,
         /// It is the HTTP gateway of a node.
         is_gateway: bool,
     },

@@ -407,25 +407,11 @@ fn run_clients_with_config(
 }
 
 #[test]
-fn omits_the_thrown_error_for_a_client_of_version_1() {
-    let plain = vatline_model::Failure::new(ErrorCode::ApplicationError, "sold out");
-    let thrown = Some(vatline_model::ThrownError { name: "SoldOutError".into(), data: None }.into());
-    let bodies = [plain.clone(), vatline_model::Failure { thrown, ..plain }]
-        .map(|failure| ResponseBody::Aborted { failure, is_retained: true });
-    run_clients(bodies[1].clone(), move |connect| {
-        for (protocol_version, expected) in (1..).zip(bodies) {
-            let mut client = connect();
-            client.exchange_hello(protocol_version, None).unwrap();
-            client.write_message(&Request { request_id: 5, body: RequestBody::Ping });
-            assert_eq!(client.read_message::<Response>().body, expected);
-        }
-    });
-}
-
-#[test]
 fn checks_the_protocol_version_and_the_operator_credential() {
     let endpoint = run_clients(ResponseBody::Done, |connect| {
-        assert_eq!(connect().exchange_hello(99, None).unwrap_err().code, ErrorCode::InvalidRequest);
+        for version in [1, 99] {
+            assert_eq!(connect().exchange_hello(version, None).unwrap_err().code, ErrorCode::InvalidRequest);
+        }
         let failure = connect().exchange_hello(PROTOCOL_VERSION, Some("wrong")).unwrap_err();
         assert_eq!(failure.code, ErrorCode::PermissionDenied);
         for credential in [None, Some(OPERATOR_CREDENTIAL)] {
