@@ -8,6 +8,7 @@
 //! - The timestamp is at least the clock of every entry on a majority of each timeline, and so of every acknowledged one.
 //!   During a move, a leader that commits after the cut stands in for the majority of either configuration.
 //! - A timeline is read only where it is sealed: an entry above the timestamp is committed, so its prefix is final.
+//!   One that is idle on a majority needs no seal, because its next entry commits after the hold.
 //! - No entry in the cut depends on a timeline that is not in it.
 //! - Nothing above the cut is acknowledged before every entry in it has been written, whatever the clocks say. The nodes
 //!   hold their answers until all their clocks have passed it, and report the entries of other nodes that came later.
@@ -20,9 +21,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use vatline_client::{Destination, Error};
 use vatline_model::{
-    DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
+    DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, TimelineSet, Timestamp,
     admin::{
-        backup::{BackupRequest, CutStatus},
+        backup::{BackupRequest, CutStatus, IDLE_PAGE_SIZE},
         directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest},
     },
 };
@@ -33,6 +34,9 @@ use crate::{
     sources::{Cut, CutTimeline, SealReply, Source},
 };
 
+/// One `Seal` names this many timelines for each node that takes part.
+const SEALED_TIMELINES_PER_NODE: usize = 2048;
+/// How long sealing can make no progress.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(20);
 const SEAL_INTERVAL: Duration = Duration::from_millis(150);
 const MAX_CUT_COUNT: u16 = 5;
@@ -82,7 +86,8 @@ impl Pins {
         let deadline = Instant::now() + DECISION_TIMEOUT;
         while is_complete && cut.timelines.iter().any(is_undecided) && Instant::now() < deadline {
             sleep(SEAL_INTERVAL).await;
-            cut.update_statuses(&self.request_seals(Vec::new()).await);
+            let page = self.select_page(cut.find_timelines(|_, timeline| is_undecided(timeline)));
+            cut.update_statuses(&page, &self.request_seals(&page, Vec::new()).await);
         }
         let suspects = cut.find_timelines(|_, timeline| match timeline.status {
             Some(CutStatus::Decided) => false,
@@ -128,29 +133,51 @@ impl Pins {
             Ok(timestamp) => timestamp,
             Err(error) => return Ok(Err(error)),
         };
-        let deadline = Instant::now() + SEAL_TIMEOUT;
+        self.find_idle_sources(&mut cut).await;
+        let mut unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
+        let (mut deadline, mut unasked) =
+            (Instant::now() + SEAL_TIMEOUT, TimelineSet::from_iter(unsealed.iter().copied()));
+        let (mut min_unsealed_count, mut is_catalog_outdated) = (unsealed.len(), unsealed.len() < cut.timelines.len());
         loop {
+            // A stalled page gives way to the timelines that no page has named.
+            let is_stalled = Instant::now() >= deadline && !unasked.is_empty();
+            let tentative = cut.find_timelines(|_, timeline| {
+                matches!(timeline.source, Source::Uncreated | Source::Lost | Source::Salvaged { .. })
+            });
+            let mut page = if is_stalled {
+                self.select_page(unasked.iter())
+            } else {
+                self.select_page(unsealed.into_iter().chain(tentative))
+            };
+            page.extend(cut.find_timelines(|_, timeline| timeline.source == Source::Uncreated));
+            unasked -= &page;
             if is_salvage {
                 lost_timelines.extend(cut.find_timelines(|_, CutTimeline { entry, .. }| {
                     !entry.destination.is_empty() && !self.has_any_majority(entry)
                 }));
             }
-            let missing =
-                cut.find_timelines(|id, timeline| timeline.source <= Source::Uncreated && lost_timelines.contains(&id));
+            let missing = cut.find_timelines(|id, timeline| {
+                timeline.source <= Source::Uncreated && lost_timelines.contains(&id) && page.contains(id)
+            });
             let has_new_rows =
-                cut.update_sources(&self.request_seals(missing).await, &lost_timelines, |node| self.is_relayed(node));
-            self.check_majorities(&cut, &lost_timelines, refusal.as_ref())?;
+                cut.update_sources(&page, &self.request_seals(&page, missing).await, &lost_timelines, |node| {
+                    self.is_relayed(node)
+                });
+            self.check_majorities(&cut, |id| lost_timelines.contains(&id) || unasked.contains(id), refusal.as_ref())?;
             let late = cut.find_timelines(|_, timeline| timeline.is_late);
             if !late.is_empty() {
                 return Ok(Err(anyhow!("a node that takes no part wrote to {}", describe_timelines(&late))));
             }
             // An entry in the cut can depend only on timelines that had started when its own was sealed.
+            let has_new_rows = std::mem::take(&mut is_catalog_outdated) || has_new_rows;
             if has_new_rows {
+                let known_count = cut.timelines.len() as u32;
                 self.extend_catalog(&mut cut, is_cached).await?;
+                unasked |= &TimelineSet::from_range(known_count..cut.timelines.len() as u32);
             }
             // The map does not say which configuration of a move is in force.
             let needs_leader = |id, timeline: &CutTimeline| {
-                !(timeline.source == Source::Uncreated
+                !(matches!(timeline.source, Source::Uncreated | Source::Idle { .. })
                     || timeline.has_sealed_leader
                     || lost_timelines.contains(&id)
                     || self.has_majorities(&timeline.entry))
@@ -170,13 +197,16 @@ impl Pins {
             if !departed.is_empty() && cut_number < MAX_CUT_COUNT {
                 return Ok(Err(anyhow!("all pinned replicas have moved for {}", describe_timelines(&departed))));
             }
-            let unsealed = cut.find_timelines(|id, timeline| {
+            unsealed = cut.find_timelines(|id, timeline| {
                 matches!(timeline.source, Source::Unknown | Source::Salvaged { is_readable: false, .. })
                     || needs_leader(id, timeline)
             });
+            if unsealed.len() < min_unsealed_count {
+                (min_unsealed_count, deadline) = (unsealed.len(), Instant::now() + SEAL_TIMEOUT);
+            }
             if !unsealed.is_empty() {
                 // A timeline can have a majority of replicas and still no leader, if one of them is a copy.
-                if Instant::now() >= deadline {
+                if Instant::now() >= deadline && (unasked.is_empty() || has_new_rows && !is_salvage) {
                     let description = describe_timelines(&unsealed);
                     ensure!(is_salvage, "no replica was sealed within timeout={SEAL_TIMEOUT:?} for {description}");
                     if unsealed.iter().all(|id| lost_timelines.contains(id)) {
@@ -237,11 +267,11 @@ impl Pins {
     fn check_majorities(
         &self,
         cut: &Cut,
-        lost_timelines: &BTreeSet<TimelineId>,
+        is_skipped: impl Fn(TimelineId) -> bool,
         refusal: Option<&Error>,
     ) -> Result<()> {
         let timelines = cut.find_timelines(|id, CutTimeline { entry, source, .. }| {
-            let is_exempt = *source == Source::Uncreated || lost_timelines.contains(&id);
+            let is_exempt = matches!(source, Source::Uncreated | Source::Idle { .. }) || is_skipped(id);
             !(is_exempt || self.has_any_majority(entry))
         });
         let cause = refusal.map(|refusal| format!(" ({refusal})")).unwrap_or_default();
@@ -249,8 +279,25 @@ impl Pins {
         Ok(())
     }
 
-    async fn request_seals(&self, lost_timelines: Vec<TimelineId>) -> Vec<SealReply> {
-        let replies = self.broadcast(BackupRequest::Seal { id: self.id, lost_timelines }).await;
+    async fn find_idle_sources(&self, cut: &mut Cut) {
+        for first_timeline in (0..cut.timelines.len() as u32).step_by(IDLE_PAGE_SIZE as usize).map(TimelineId) {
+            let mut replicas = Vec::new();
+            for (node, reply) in self.broadcast::<Vec<_>>(BackupRequest::ListIdle { id: self.id, first_timeline }).await
+            {
+                let readable = reply.ok().filter(|_| !self.is_relayed(node));
+                replicas.extend(readable.into_iter().flatten().map(|replica| (replica, node)));
+            }
+            cut.add_idle_sources(replicas);
+        }
+    }
+
+    fn select_page(&self, timelines: impl IntoIterator<Item = TimelineId>) -> TimelineSet {
+        timelines.into_iter().take(SEALED_TIMELINES_PER_NODE * self.nodes.len().max(1)).collect()
+    }
+
+    async fn request_seals(&self, page: &TimelineSet, lost_timelines: Vec<TimelineId>) -> Vec<SealReply> {
+        let replies =
+            self.broadcast(BackupRequest::Seal { id: self.id, timelines: page.clone(), lost_timelines }).await;
         replies.into_iter().map(|(node, reply)| (node, reply.ok())).collect()
     }
 }

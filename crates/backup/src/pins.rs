@@ -196,6 +196,7 @@ impl Pins {
             start: start.clone(),
             is_salvage,
             includes_mirror,
+            idle_index: if let Source::Idle { entry_index, .. } = timeline.source { Some(entry_index) } else { None },
             offset,
         };
         self.read_from_sources(id, timeline, build_request).await

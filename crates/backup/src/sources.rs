@@ -1,11 +1,11 @@
 //! What the nodes' answers say about each timeline of a cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::{
-    NodeId, TimelineId, Timestamp,
+    NodeId, TimelineId, TimelineSet, Timestamp,
     admin::{
-        backup::{CutState, CutStatus, PinnedReplica},
+        backup::{CutState, CutStatus, IdleReplica, PinnedReplica},
         directory::{CatalogTimeline, DeployedCode},
     },
 };
@@ -53,20 +53,40 @@ pub(crate) enum Source {
     },
     /// Any replica that is sealed. This is one.
     Sealed(NodeId),
+    /// A majority has been idle at `entry_index` since before the cut, and `node` is part of it.
+    Idle {
+        entry_index: u64,
+        node: NodeId,
+    },
     /// There are no rows.
     Empty,
 }
 
 impl Source {
     pub fn has_rows(self) -> bool {
-        matches!(self, Self::Salvaged { .. } | Self::Sealed(_))
+        matches!(self, Self::Salvaged { .. } | Self::Sealed(_) | Self::Idle { .. })
     }
 }
 
 impl Cut {
-    pub fn update_statuses(&mut self, replies: &[SealReply]) {
-        for timeline in &mut self.timelines {
-            timeline.status.take_if(|status| *status == CutStatus::Undecided);
+    /// Takes the answers of all nodes to one `ListIdle`.
+    pub fn add_idle_sources(&mut self, mut replicas: Vec<(IdleReplica, NodeId)>) {
+        replicas.sort_unstable();
+        for group in replicas.chunk_by(|left, right| left.0 == right.0) {
+            let IdleReplica { timeline: id, entry_index, voter_count } = group[0].0;
+            if let Some(timeline) =
+                self.timelines.get_mut(id.0 as usize).filter(|_| 2 * group.len() > usize::from(voter_count))
+            {
+                timeline.source = Source::Idle { entry_index, node: group[id.0 as usize % group.len()].1 };
+                timeline.status = Some(CutStatus::Decided);
+            }
+        }
+    }
+
+    /// `replies` answer a `Seal` of `page`.
+    pub fn update_statuses(&mut self, page: &TimelineSet, replies: &[SealReply]) {
+        for id in page.iter() {
+            self.timelines[id.0 as usize].status.take_if(|status| *status == CutStatus::Undecided);
         }
         for replica in replies.iter().flat_map(|(_, reply)| reply).flatten() {
             if let Some(timeline) = self.timelines.get_mut(replica.timeline.0 as usize) {
@@ -78,14 +98,15 @@ impl Cut {
     /// Returns true if a timeline with rows has found its source.
     pub fn update_sources(
         &mut self,
+        page: &TimelineSet,
         replies: &[SealReply],
         lost_timelines: &BTreeSet<TimelineId>,
         is_relayed: impl Fn(NodeId) -> bool,
     ) -> bool {
-        self.update_statuses(replies);
-        let count_sources = |cut: &Cut| cut.timelines.iter().filter(|timeline| timeline.source.has_rows()).count();
+        self.update_statuses(page, replies);
+        let count_sources = |cut: &Cut| page.iter().filter(|id| cut.timelines[id.0 as usize].source.has_rows()).count();
         let previous_count = count_sources(self);
-        let mut states = vec![Vec::new(); self.timelines.len()];
+        let mut states = BTreeMap::from_iter(page.iter().map(|id| (id, Vec::new())));
         let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
         for (node, reply) in replies {
             for &PinnedReplica { timeline, state, status } in reply.iter().flatten() {
@@ -93,10 +114,11 @@ impl Cut {
                     timeline.has_sealed_leader |=
                         status.is_some() && matches!(state, CutState::Sealed | CutState::Empty);
                 }
-                states.get_mut(timeline.0 as usize).into_iter().for_each(|states| states.push((*node, state)));
+                states.get_mut(&timeline).into_iter().for_each(|states| states.push((*node, state)));
             }
         }
-        for ((id, timeline), mut states) in (0..).map(TimelineId).zip(&mut self.timelines).zip(states) {
+        for (id, mut states) in states {
+            let timeline = &mut self.timelines[id.0 as usize];
             states.retain(|(node, state)| *state != CutState::Uncreated || timeline.entry.replicas.contains(node));
             let is_lost = lost_timelines.contains(&id);
             timeline.update_source(&states, is_lost, &is_relayed);
@@ -170,7 +192,7 @@ impl CutTimeline {
         match self.source {
             Source::Unknown | Source::Uncreated | Source::Lost | Source::Empty => Vec::new(),
             Source::Salvaged { node, .. } => vec![node],
-            Source::Sealed(node) => {
+            Source::Sealed(node) | Source::Idle { node, .. } => {
                 let hosts = self.entry.replicas.iter().chain(&self.entry.destination).copied();
                 std::iter::once(node).chain(hosts.filter(|host| *host != node)).collect()
             }
@@ -196,7 +218,12 @@ mod tests {
             states.iter().map(|&state| PinnedReplica { timeline: SPARE, state, status: None }).collect()
         };
         let replies: Vec<_> = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
-        cut.update_sources(&replies, &is_lost.then_some(SPARE).into_iter().collect(), |node| node == RELAYED_NODE);
+        cut.update_sources(
+            &TimelineSet::from_range(0..cut.timelines.len() as u32),
+            &replies,
+            &is_lost.then_some(SPARE).into_iter().collect(),
+            |node| node == RELAYED_NODE,
+        );
         cut.timelines[SPARE.0 as usize].source
     }
 

@@ -17,6 +17,7 @@ pub mod contention;
 mod driver;
 pub mod furlong;
 pub mod hot_object;
+pub mod idle_vats;
 pub mod long_timeline;
 mod metrics;
 mod options;

@@ -1,9 +1,12 @@
 //! The answering side of surveys.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatline_model::{
-    DeployNumber, Failure, Key, KeySpace, LeaderStatus, NodeId, TimelineId, Timelines,
+    DeployNumber, Failure, Key, KeyRange, KeySpace, LeaderStatus, NodeId, TimelineId, Timelines,
     admin::{record::RecordReport, transaction::TransactionReport},
     decode_counter,
     migration::MigrationReports,
@@ -12,7 +15,7 @@ use vatline_model::{
 use vatline_replication::Replicator;
 
 use crate::{
-    context::Context,
+    context::{BUSY_TICK, Context},
     hosting::Hosting,
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
@@ -23,11 +26,14 @@ use crate::{
 
 /// Beyond this, questions are dropped, and their senders repeat them.
 const MAX_WAITING_QUESTIONS: usize = 1024;
+const ACTIVATION_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Answerer {
     /// Each question waits for the next flush, and for the map to reach its version.
     questions: BTreeMap<(NodeId, ExchangeId), (Version, Question)>,
+    /// The idle vats whose election a [`Question::Leader`] waits for, each with the end of that wait.
+    activations: BTreeMap<TimelineId, Duration>,
     install_failure: Option<(DeployNumber, Failure)>,
     /// The node is still loading the latest deploy, so no installation is confirmed.
     pub is_installing: bool,
@@ -64,8 +70,31 @@ impl Answerer {
         let version = context.map.version();
         let mut get_transaction_report = Some(get_transaction_report);
         let mut status = None;
+        self.activations.retain(|&vat, deadline| {
+            context.now < *deadline
+                && !context.led_timelines.contains(&vat)
+                && [LeaderStatus::Electing, LeaderStatus::Known(context.node_id)]
+                    .contains(&replicator.get_leader_status(vat))
+        });
+        for (_, question) in self.questions.values() {
+            if let &Question::Leader(vat) = question {
+                if replicator.is_idle(vat) && replicator.get_leader_status(vat) == LeaderStatus::Electing {
+                    self.activations.entry(vat).or_insert(context.now + ACTIVATION_TIMEOUT);
+                }
+                replicator.keep_active(vat);
+            }
+        }
+
+        if !self.activations.is_empty() {
+            context.wake_after(BUSY_TICK);
+        }
         let is_answerable = |_: &_, (asked, question): &mut (Version, Question)| {
-            *asked <= version && !(self.is_installing && matches!(question, Question::Installation(_)))
+            *asked <= version
+                && match question {
+                    Question::Installation(_) => !self.is_installing,
+                    Question::Leader(vat) => !self.activations.contains_key(vat),
+                    _ => true,
+                }
         };
         for ((sender, id), (_, question)) in self.questions.extract_if(.., is_answerable) {
             let answer = match question {
@@ -101,9 +130,9 @@ impl Answerer {
                 Question::RunBackfill(deploy) => {
                     self.backfill.advance_backfill(context, replicator, &mut self.retirement, migration_reports, deploy)
                 }
-                Question::Migration => describe_migration(context, replicator, migration_reports),
+                Question::Migration => describe_migration(context, &self.backfill, replicator, migration_reports),
                 Question::StartDryRun(plan) => start_dry_run(context, replicator, plan),
-                Question::RenewDryRun(id) => renew_dry_run(context, migration_reports, id),
+                Question::RenewDryRun(id) => renew_dry_run(context, replicator, migration_reports, id),
                 Question::Load => Answer::Load(hosting.get_load()),
             };
             context
@@ -120,16 +149,15 @@ fn describe_node(
     transactions: TransactionReport,
     record: RecordReport,
 ) -> StatusAnswer {
-    let voting = replicator.replicas().filter(|status| status.is_voter).map(|status| status.timeline);
-    let has_quorum = |&timeline: &TimelineId| replicator.get_leader_status(timeline) != LeaderStatus::NoQuorum;
-    let mut working_timelines: Vec<_> = voting.filter(has_quorum).collect();
-    working_timelines.sort_unstable();
+    let mut working_timelines = replicator.list_working_timelines();
     let mut withheld_timelines =
         [replicator.list_withheld_timelines(), replicator.list_interrupted_timelines()].concat();
     withheld_timelines.sort_unstable();
-    working_timelines.retain(|timeline| withheld_timelines.binary_search(timeline).is_err());
+    working_timelines -= &withheld_timelines.iter().copied().collect();
     StatusAnswer {
+        missing_timelines: hosting.list_missing_timelines(context, replicator, &working_timelines),
         working_timelines,
+        idle_vats: replicator.list_idle_vats(),
         lagging_timelines: replicator.list_lagging_timelines(),
         led_timelines: context.led_timelines.iter().copied().collect(),
         version: env!("CARGO_PKG_VERSION").into(),
@@ -137,7 +165,7 @@ fn describe_node(
         suspected_nodes: replicator.suspected_peers().collect(),
         has_map: context.map.version() > Version(0),
         degradation: replicator.get_degradation(),
-        missing_timelines: hosting.list_missing_timelines(context, replicator),
+
         disk: replicator.get_disk_state(),
         withheld_timelines,
         deploy: context.map.deploy_number(),
@@ -173,7 +201,13 @@ pub fn check_claims(
             } else if purpose == CheckPurpose::Reclaim || !is_abandoned {
                 claims.unclaimed.push(timeline);
             }
-        } else if purpose == CheckPurpose::Reclaim {
+        } else if purpose == CheckPurpose::Confirm {
+            replicator.activate_timeline(timeline);
+        } else if replicator.is_idle(timeline) {
+            // An outdated replica can only cause a second grant.
+            let claim = replicator.find_committed_row(timeline, &KeyRange::from_space(KeySpace::VatClaim));
+            if claim.is_some() { &mut claims.claimed } else { &mut claims.unclaimed }.push(timeline);
+        } else {
             let has_turns = replicator.get_replica_status(timeline).is_some_and(|status| status.turn_count > 0);
             claims.written.extend(has_turns.then_some(timeline));
             claims.absent.extend(replicator.is_uncreated(timeline).then_some(timeline));

@@ -2,10 +2,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use vatline_model::{NodeId, ObjectId, Reference, SupportedVersions, Token, admin::directory::Member};
+use vatline_model::{MemoryBudget, NodeId, ObjectId, Reference, SupportedVersions, Token, admin::directory::Member};
 
 /// The highest node id. It bounds the tables that are indexed by id.
 pub const MAX_NODE_ID: u32 = 1_000_000;
+
+/// The heap of an idle replica, with its share of the map and of the indexes.
+const IDLE_REPLICA_BYTES: usize = 240;
 
 pub struct Config {
     pub node_id: NodeId,
@@ -34,6 +37,8 @@ pub struct Settings {
     pub max_concurrent_moves: usize,
     /// A node that leads less than this many writes per second keeps its leaderships. Default 1,000.
     pub min_shedding_load: u32,
+    /// No vat is added once the nodes have this many replicas on average. See [`Self::set_memory_budget`].
+    pub max_replica_count: usize,
     /// Those of the binary. Only tests change them.
     pub supported_versions: SupportedVersions,
 }
@@ -45,8 +50,16 @@ impl Default for Settings {
             spare_lifetime: Duration::from_secs(30),
             max_concurrent_moves: 64,
             min_shedding_load: 1000,
+            max_replica_count: usize::MAX,
             supported_versions: SupportedVersions::THIS_RELEASE,
         }
+    }
+}
+
+impl Settings {
+    /// Idle replicas may take a quarter of `memory`.
+    pub fn set_memory_budget(&mut self, memory: &MemoryBudget) {
+        self.max_replica_count = memory.get_shard_bytes() / 4 / IDLE_REPLICA_BYTES;
     }
 }
 

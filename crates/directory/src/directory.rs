@@ -201,6 +201,7 @@ impl Directory {
                 return check_claims(context, replicator, sender, purpose, timelines);
             }
             Body::EndDryRun(id) => end_dry_run(context, id),
+            Body::KeepActive(vats) => return vats.iter().for_each(|vat| replicator.keep_active(vat)),
             Body::Update { delta, subtree } => {
                 let is_suspected = |node| replicator.get_failure_detector().is_suspected(node);
                 if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected) {
@@ -660,6 +661,10 @@ impl Placement for Directory {
 
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId> {
         self.pools[get_pool_index(replica_count)].take_spare(&mut self.context)
+    }
+
+    fn get_spare_refusal(&self, replica_count: Option<u8>) -> Option<&Failure> {
+        self.pools[get_pool_index(replica_count)].get_refusal()
     }
 
     fn return_spare_vat(&mut self, timeline: TimelineId) {

@@ -5,6 +5,7 @@
 //! timelines belong; their own leaders take them there (`hosting`). The directory tracks no leaders and receives no
 //! heartbeats: a node that needs live facts asks the nodes that have them (`exchanges`, `answers`, `operations`).
 
+mod activation;
 mod answers;
 mod config;
 mod context;

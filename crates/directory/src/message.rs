@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    ClusterVersion, Degradation, DeployNumber, Failure, LeaderStatus, NodeId, ObjectId, SupportedVersions, TimelineId,
+    ClusterVersion, Degradation, DeployNumber, Failure, IdleVats, LeaderStatus, NodeId, ObjectId, SupportedVersions,
+    TimelineId, TimelineSet,
     admin::{
         directory::{Application, Member, Progress},
         rollback::HistoryId,
@@ -80,6 +81,8 @@ pub enum Body {
     Claims(CheckPurpose, Claims),
     /// Ends the lease of the dry run with this id early.
     EndDryRun(u64),
+    /// See [`vatline_replication::Replicator::keep_active`].
+    KeepActive(TimelineSet),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -275,13 +278,14 @@ pub enum Answer {
         is_searching: bool,
     },
     /// The vats that have no object of a source generation, and can get none.
-    FinishedVats(Vec<TimelineId>),
+    FinishedVats(TimelineSet),
     Migration(Box<MigrationAnswer>),
     DryRunStarted {
         object_count: u64,
     },
     DryRun {
         led_vats: Vec<TimelineId>,
+        idle_vats: IdleVats,
         /// `None` if the sender needs [`Question::StartDryRun`].
         report: Option<Box<DryRunReport>>,
     },
@@ -290,6 +294,9 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MigrationAnswer {
     pub led_vats: Vec<TimelineId>,
+    pub idle_vats: IdleVats,
+    /// The vats in which the sender has seen the backfill end.
+    pub finished_vat_count: u64,
     /// During a backfill, the sum of each count column over `led_vats`.
     pub object_counts: BTreeMap<Vec<u8>, u64>,
     /// Those of the generations that the node's own map does not convert, in any state.
@@ -308,13 +315,14 @@ pub struct Load {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StatusAnswer {
-    /// The timelines in which the sender is a voter that can reach a majority, in ascending order.
-    pub working_timelines: Vec<TimelineId>,
+    /// The timelines in which the sender is a voter that can reach a majority.
+    pub working_timelines: TimelineSet,
+    pub idle_vats: IdleVats,
     /// See [`vatline_replication::Replicator::list_lagging_timelines`].
-    pub lagging_timelines: Vec<TimelineId>,
-    pub led_timelines: Vec<TimelineId>,
-    /// The timelines that the sender should host, and of which only another node can give it a replica. Ascending.
-    pub missing_timelines: Vec<TimelineId>,
+    pub lagging_timelines: TimelineSet,
+    pub led_timelines: TimelineSet,
+    /// The timelines that the sender should host, and of which only another node can give it a replica.
+    pub missing_timelines: TimelineSet,
     pub disk: vatline_model::admin::replication::DiskState,
     /// See [`vatline_replication::Replicator::list_withheld_timelines`].
     pub withheld_timelines: Vec<TimelineId>,

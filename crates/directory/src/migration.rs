@@ -1,9 +1,9 @@
 //! Answers the questions about dry runs and backfills, and passes their commands to the leaders of this node's vats.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use vatline_model::{
-    DeployNumber, Key, KeySpace, Row, TimelineId, Timelines,
+    DeployNumber, Key, KeySpace, Row, TimelineId, TimelineSet, Timelines,
     admin::deploy::MigrationState,
     decode_counter,
     migration::{
@@ -40,7 +40,7 @@ pub fn format_vats(vats: &[TimelineId]) -> String {
 pub struct LocalBackfill {
     deploy: DeployNumber,
     /// They have no object of a source generation, and can get none, whichever node leads them.
-    finished_vats: BTreeSet<TimelineId>,
+    pub finished_vats: TimelineSet,
     /// Both are from the last [`Self::advance_backfill`].
     pub remaining_count: u64,
     pub failed_count: u64,
@@ -57,14 +57,14 @@ impl LocalBackfill {
         deploy: DeployNumber,
     ) -> Answer {
         let Some(migration) = context.map.get_backfill().filter(|_| context.map.deploy_number() == deploy) else {
-            return Answer::FinishedVats(Vec::new());
+            return Answer::FinishedVats(TimelineSet::default());
         };
         if std::mem::replace(&mut self.deploy, deploy) != deploy {
-            self.finished_vats.clear();
+            self.finished_vats = TimelineSet::default();
         }
         (self.remaining_count, self.failed_count) = (0, reports.get_backfill_report(deploy).failed_count);
         for vat in context.list_led_vats() {
-            if !self.finished_vats.contains(&vat) {
+            if !self.finished_vats.contains(vat) {
                 let object_count = count_objects(timelines, vat, &migration.sources, u64::MAX);
                 self.remaining_count += object_count;
                 if object_count == 0 && retirement.poll_search(timelines, vat) {
@@ -76,13 +76,14 @@ impl LocalBackfill {
             MigrationState::Backfilling => MigrationCommand::RunBackfill { deploy, sources: migration.sources.clone() },
             _ => MigrationCommand::PauseBackfill,
         }));
-        Answer::FinishedVats(self.finished_vats.iter().copied().collect())
+        Answer::FinishedVats(self.finished_vats.clone())
     }
 }
 
 /// Answers [`crate::message::Question::Migration`].
 pub fn describe_migration(
     context: &mut Context,
+    backfill: &LocalBackfill,
     timelines: &mut impl Timelines,
     reports: &dyn MigrationReports,
 ) -> Answer {
@@ -92,6 +93,8 @@ pub fn describe_migration(
     }
     let mut answer = MigrationAnswer {
         led_vats: context.list_led_vats(),
+        idle_vats: timelines.list_idle_vats(),
+        finished_vat_count: backfill.finished_vats.len() as u64,
         object_counts: Default::default(),
         unconverted_counts: Default::default(),
         report: reports.get_backfill_report(context.map.deploy_number()),
@@ -118,10 +121,19 @@ pub fn start_dry_run(context: &mut Context, timelines: &mut impl Timelines, plan
 }
 
 /// Answers [`crate::message::Question::RenewDryRun`].
-pub fn renew_dry_run(context: &mut Context, reports: &dyn MigrationReports, id: u64) -> Answer {
+pub fn renew_dry_run(
+    context: &mut Context,
+    timelines: &impl Timelines,
+    reports: &dyn MigrationReports,
+    id: u64,
+) -> Answer {
     context.dry_run_expiry_time = context.now + MIGRATION_LEASE_DURATION;
     context.events.push_back(Event::Migration(MigrationCommand::RenewDryRun { id }));
-    Answer::DryRun { led_vats: context.list_led_vats(), report: reports.get_dry_run_report(id).map(Box::new) }
+    Answer::DryRun {
+        led_vats: context.list_led_vats(),
+        idle_vats: timelines.list_idle_vats(),
+        report: reports.get_dry_run_report(id).map(Box::new),
+    }
 }
 
 pub fn end_dry_run(context: &mut Context, id: u64) {

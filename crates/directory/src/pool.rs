@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use vatline_model::{NodeId, TimelineId};
+use vatline_model::{ErrorCode, Failure, NodeId, TimelineId};
 
 use crate::{
     context::Context,
@@ -31,6 +31,9 @@ const NORMAL_CHECK_DELAY: Duration = Duration::from_millis(320);
 /// Below this delay, only the preferred leader is asked.
 const FAILOVER_CHECK_DELAY: Duration = Duration::from_millis(80);
 
+/// A limit can be raised, so its refusal is repeated only for this long.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(1);
+
 struct Check {
     time: Duration,
     delay: Duration,
@@ -49,16 +52,31 @@ pub struct Pool {
     /// Whether a spare was asked for since the last tick.
     is_in_demand: bool,
     call: Option<ExchangeId>,
+    /// The limit that the latest grant has met, with the time of its expiry.
+    refusal: Option<(Failure, Duration)>,
 }
 
 impl Pool {
     pub fn new(requested_replica_count: u8) -> Self {
         let (unconfirmed, spares, expired, take_times) = Default::default();
-        Self { requested_replica_count, unconfirmed, spares, expired, take_times, is_in_demand: false, call: None }
+        Self {
+            requested_replica_count,
+            unconfirmed,
+            spares,
+            expired,
+            take_times,
+            is_in_demand: false,
+            call: None,
+            refusal: None,
+        }
     }
 
     pub fn get_spare_count(&self) -> usize {
         self.spares.len()
+    }
+
+    pub fn get_refusal(&self) -> Option<&Failure> {
+        self.refusal.as_ref().filter(|_| self.spares.is_empty()).map(|(failure, _)| failure)
     }
 
     pub fn take_spare(&mut self, context: &mut Context) -> Option<TimelineId> {
@@ -93,7 +111,10 @@ impl Pool {
             self.expired.push(timeline);
         }
         while self.take_times.pop_front_if(|time| *time + DEMAND_WINDOW < context.now).is_some() {}
+        self.refusal.take_if(|(_, expiry)| *expiry <= context.now);
         if let Some(result) = exchanges.poll_call(context, &mut self.call) {
+            let limit = result.as_ref().err().filter(|failure| failure.code == ErrorCode::LimitExceeded);
+            self.refusal = limit.map(|failure| (failure.clone(), context.now + REFUSAL_LIFETIME));
             let expired = std::mem::take(&mut self.expired);
             let timelines = if let Ok(Reply::Spares(granted)) = result { granted } else { expired };
             timelines.into_iter().for_each(|timeline| self.add_spare(context, timeline));

@@ -43,6 +43,11 @@ pub trait Placement {
     /// default). Returns `None`, and asks the directory for more, if this node has no spare; the caller polls.
     fn take_spare_vat(&mut self, replica_count: Option<u8>) -> Option<TimelineId>;
 
+    /// Returns the limit for which the directory has just refused further spares, if this node has none left.
+    fn get_spare_refusal(&self, _replica_count: Option<u8>) -> Option<&crate::Failure> {
+        None
+    }
+
     /// Gives back a timeline from [`Self::take_spare_vat`] that was not claimed.
     fn return_spare_vat(&mut self, timeline: TimelineId);
 }

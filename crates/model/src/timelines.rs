@@ -8,7 +8,8 @@ use std::{fmt, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FailureDetector, Key, KeyRange, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp, TurnRecord,
+    FailureDetector, IdleVats, Key, KeyRange, NodeId, Now, Row, RowAddress, Scan, ScanPage, TimelineId, Timestamp,
+    TurnRecord,
 };
 
 /// Why a node that is alive is so much worse than its peers that they do its work.
@@ -83,7 +84,8 @@ pub enum LeaderStatus {
     NotHosted,
     /// The leader is not suspected. If it is this node, it may not have begun to serve.
     Known(NodeId),
-    /// There is no leader, and a majority appears to be reachable.
+    /// There is no leader, and a majority appears to be reachable. An idle timeline elects one only after
+    /// [`Timelines::activate_timeline`].
     Electing,
     /// No majority is reachable from this node.
     NoQuorum,
@@ -147,6 +149,20 @@ pub trait Timelines {
     fn prefetch_rows(&self, _rows: &[RowAddress]) {}
 
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus;
+
+    /// Reports that a request waits for a leader of `timeline`. The local replica, if it is idle, starts an election. That
+    /// election precedes those for which nothing waits.
+    fn activate_timeline(&mut self, _timeline: TimelineId) {}
+
+    /// Returns true if the local replica has no leader only because nothing has needed one.
+    fn is_idle(&self, _timeline: TimelineId) -> bool {
+        false
+    }
+
+    /// It is empty until the node has checked its disk.
+    fn list_idle_vats(&self) -> IdleVats {
+        IdleVats::default()
+    }
 
     /// Returns true if no execution may start on `timeline`, because too many bytes wait for the disk or for followers,
     /// or because the node's [`crate::MemoryBudget`] is exhausted.

@@ -42,6 +42,7 @@ impl Settings {
     #[must_use]
     pub fn with_memory_budget(mut self, memory: &MemoryBudget) -> Self {
         self.replication.set_memory_budget(memory);
+        self.directory.set_memory_budget(memory);
         self.transaction.memory = memory.clone();
         self
     }

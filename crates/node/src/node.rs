@@ -1,12 +1,12 @@
 //! The composition of the layers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
     ClusterVersion, ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId,
-    Placement, ProcessorScore, SupportedVersions, TimelineEvent, TimelineId, Timelines, Timestamp,
+    Placement, ProcessorScore, SupportedVersions, TimelineEvent, TimelineId, TimelineSet, Timelines, Timestamp,
     admin::{
         backup::BackupRequest,
         directory::CLOSED_CLUSTER_MESSAGE,
@@ -26,11 +26,12 @@ use crate::{
     frame::{Message, Outbox, decode_frame},
     held_outputs::HeldOutputs,
     keys::KeyTable,
-    request::{
-        AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat, get_target_vat,
-    },
+    placement_samples::PlacementSamples,
+    request::{AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat},
 };
 
+/// Each takes a few reads of the state store.
+const MAX_DEACTIVATIONS_PER_RUN: usize = 32;
 const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A deploy that the engine is loading on another thread. Turns run on the previous code meanwhile.
@@ -63,6 +64,7 @@ pub struct Node {
     /// Virtual time would pass while another thread works, so deploys are loaded on this one.
     is_time_virtual: bool,
     has_copy_flag: bool,
+    placement_samples: RefCell<PlacementSamples>,
 }
 
 impl Node {
@@ -108,6 +110,7 @@ impl Node {
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
             pending_deploy: None,
+            placement_samples: RefCell::default(),
             has_copy_flag,
         };
         node.deliver_timeline_events(now);
@@ -187,7 +190,7 @@ impl Node {
             Ok(AuthorizedRequest::Transaction(request)) => {
                 let is_unknown =
                     |vat: &TimelineId| !self.directory.has_timeline(*vat) && self.replicator.is_replica_missing(*vat);
-                if let Some(vat) = get_target_vat(&request).filter(is_unknown) {
+                if let Some(vat) = request.get_target_vat().filter(is_unknown) {
                     let absence_response = build_absence_response(&request, vat);
                     let request = UnknownVatRequest { connection, request_id, vat, absence_response };
                     return self.directory.handle_unknown_vat(now, request);
@@ -298,8 +301,8 @@ impl Node {
 
     /// Returns true if this node and `peers` are a majority of the directory, or of a timeline that this node hosts.
     pub fn has_timeline_majority(&self, peers: &[NodeId]) -> bool {
-        let hosted_timelines = self.replicator.replicas().map(|replica| replica.timeline);
-        let live_timelines = hosted_timelines.filter(|&timeline| !self.directory.is_abandoned(timeline));
+        let mut samples = self.placement_samples.borrow_mut();
+        let live_timelines = samples.iter_timelines(&self.directory, &self.replicator);
         std::iter::once(TimelineId::DIRECTORY).chain(live_timelines).any(|timeline| {
             let hosts = self.directory.get_replicas(timeline);
             2 * hosts.iter().filter(|&host| *host == self.id || peers.contains(host)).count() > hosts.len()
@@ -414,7 +417,23 @@ impl Node {
         while let Some(peer) = self.directory.poll_silent_node() {
             self.call_transactions(now, |transactions, host| transactions.check_link(host, peer));
         }
-        self.call_transactions(now, Transactions::run)
+        let has_ready_turns = self.call_transactions(now, Transactions::run);
+        self.deactivate_unused_vats(now);
+        has_ready_turns
+    }
+
+    fn deactivate_unused_vats(&mut self, now: Now) {
+        let unused_vats = std::iter::from_fn(|| self.replicator.poll_unused_timeline());
+        let vats = TimelineSet::from_iter(unused_vats.take(MAX_DEACTIVATIONS_PER_RUN));
+        if vats.is_empty() {
+            return;
+        }
+        for (vat, due_time) in
+            self.call_transactions(now, |transactions, host| transactions.select_idle_vats(host, vats))
+        {
+            self.replicator.deactivate_timeline(vat, due_time);
+            self.deliver_timeline_events(now);
+        }
     }
 
     /// Passes the log records so far to `perform`, so that their sync overlaps with further turns.
@@ -493,6 +512,9 @@ impl Node {
     /// Returns the ends of those of `timelines`, or else of all vats, that this node leads.
     pub fn find_leader_ends(&mut self, cluster_id: String, timelines: Option<Vec<TimelineId>>) -> LeaderEnds {
         let timelines = timelines.map(BTreeSet::from_iter);
+        timelines.iter().flatten().for_each(|&timeline| self.replicator.keep_active(timeline));
+        let idle_vats = if timelines.is_none() { self.replicator.list_idle_vats() } else { Default::default() };
+        let idle_turn_counts = if timelines.is_none() { self.replicator.list_idle_turn_counts() } else { Vec::new() };
         let is_listed = |timeline: &TimelineId| timelines.as_ref().is_none_or(|listed| listed.contains(timeline));
         let leaders = self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline));
         let ends = leaders.filter_map(|(timeline, starts)| {
@@ -502,7 +524,15 @@ impl Node {
         });
         let report = self.directory.get_report();
         let (map_version, timeline_count) = (report.map_version, report.timeline_count as u32);
-        LeaderEnds { cluster_id, node: self.id, map_version, timeline_count, ends: ends.collect() }
+        LeaderEnds {
+            cluster_id,
+            node: self.id,
+            map_version,
+            timeline_count,
+            ends: ends.collect(),
+            idle_vats,
+            idle_turn_counts,
+        }
     }
 
     /// See [`Replicator::list_epoch_ends`].

@@ -149,17 +149,6 @@ pub(crate) fn get_claimed_vat(body: &RequestBody) -> Option<TimelineId> {
     }
 }
 
-/// Returns the vat of the request's token, if it has one.
-pub(crate) fn get_target_vat(request: &ClientRequest) -> Option<TimelineId> {
-    match request {
-        ClientRequest::Call { target, .. }
-        | ClientRequest::Query { target, .. }
-        | ClientRequest::Watch(WatchRequest { target, .. })
-        | ClientRequest::Outcome { target, .. } => Some(target.timeline),
-        _ => None,
-    }
-}
-
 /// Returns the final answer to `request` for the case that its `vat` does not exist.
 pub(crate) fn build_absence_response(request: &ClientRequest, vat: TimelineId) -> ResponseBody {
     if let ClientRequest::Outcome { .. } = request {

@@ -5,6 +5,9 @@ use std::time::Duration;
 use vatline_model::{MemoryBudget, NodeId};
 use vatline_storage::DiskCondition;
 
+/// The heap of an active replica, as the mean of a leader and two followers.
+const ACTIVE_REPLICA_BYTES: usize = 4 << 10;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     pub node: NodeId,
@@ -67,6 +70,15 @@ pub struct Config {
     pub snapshot_buffer_bytes: usize,
     /// The rate at which this node sends the rows of snapshots. Default 32 MiB/s.
     pub snapshot_bytes_per_second: usize,
+    /// The elections that this node runs at one time. Default 1,024.
+    pub max_campaign_count: usize,
+    /// A node with at most this many active replicas deactivates no timeline. Default 8,192.
+    pub min_active_replica_count: usize,
+    /// With this many, it deactivates timelines after a sixteenth of `deactivation_delay`, and also those whose entries an
+    /// unavailable follower lacks. Default 65,536.
+    pub max_active_replica_count: usize,
+    /// How long a timeline stays active without use, just above `min_active_replica_count`. Default 30 s.
+    pub deactivation_delay: Duration,
 }
 
 impl Config {
@@ -99,6 +111,10 @@ impl Config {
             snapshot_chunk_bytes: 512 << 10,
             snapshot_buffer_bytes: 32 << 20,
             snapshot_bytes_per_second: 32 << 20,
+            max_campaign_count: 1024,
+            min_active_replica_count: 8192,
+            max_active_replica_count: 65_536,
+            deactivation_delay: Duration::from_secs(30),
         }
     }
 
@@ -106,7 +122,7 @@ impl Config {
     /// whatever the pressure.
     pub fn set_memory_budget(&mut self, memory: &MemoryBudget) {
         self.memory = memory.clone();
-        for (byte_count, divisor) in [
+        for (size, divisor) in [
             (&mut self.cache_bytes, 4),
             (&mut self.max_pinned_bytes, 5),
             (&mut self.catch_up_bytes, 8),
@@ -116,8 +132,10 @@ impl Config {
             (&mut self.max_unsynced_bytes, 32),
             (&mut self.max_uncommitted_bytes, 64),
             (&mut self.snapshot_buffer_bytes, 32),
+            (&mut self.min_active_replica_count, 32 * ACTIVE_REPLICA_BYTES),
+            (&mut self.max_active_replica_count, 8 * ACTIVE_REPLICA_BYTES),
         ] {
-            *byte_count = (*byte_count).min(memory.get_shard_bytes() / divisor);
+            *size = (*size).min(memory.get_shard_bytes() / divisor);
         }
     }
 
@@ -135,6 +153,8 @@ impl Config {
             Some(format!(
                 "checkpoint_bytes={checkpoint_bytes} must be at most half of max_uncheckpointed_bytes={max_uncheckpointed_bytes}"
             ))
+        } else if self.max_campaign_count == 0 {
+            Some("max_campaign_count=0 must be positive".into())
         } else if self.fragment_bytes < 16 {
             Some(format!("fragment_bytes={} must be at least 16", self.fragment_bytes))
         } else if *snapshot_bytes_per_second == 0 {

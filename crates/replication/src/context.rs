@@ -23,7 +23,8 @@ use crate::{
     message::{Delivery, LogPosition},
     outbox::Outbox,
     peers::Peers,
-    replica::Leader,
+    replica::idle_index::IdleIndex,
+    replica::{CampaignPriority, Leader},
     row_cache::{CacheAccount, RowCache},
     sync_progress::SyncProgress,
 };
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     /// By new leaders, since the last flush.
     pub replayed_write_count: usize,
     pub queues: Queues,
+    pub idle: IdleIndex,
     /// Every reachable peer has had the chance to object to this node's disk.
     pub is_ready: bool,
     pub sync_progress: SyncProgress,
@@ -96,6 +98,8 @@ pub(crate) struct Queues {
     pub uncovered_leaders: Vec<TimelineId>,
     /// Deadlines of elections and of leadership transfers.
     pub timers: BinaryHeap<Reverse<(Duration, TimelineId)>>,
+    /// Replicas whose campaign is due.
+    pub campaigns: BinaryHeap<(CampaignPriority, Reverse<TimelineId>)>,
     /// Leaders whose `write_count` is not zero.
     pub written_leaders: Vec<TimelineId>,
     /// Leaders with an uncommitted batch in fragments. Only the first few send them. No item is stale.
@@ -143,6 +147,7 @@ impl Context {
             uncommitted_bytes: 0,
             replayed_write_count: 0,
             queues: Queues::default(),
+            idle: IdleIndex::default(),
             is_ready: false,
             sync_progress: SyncProgress::default(),
             is_disk_stalled: false,

@@ -246,6 +246,7 @@ impl EntryRun {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct EntryLog {
     pub applied: AppliedState,
     /// The state store holds the writes of all entries up to here.

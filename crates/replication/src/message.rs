@@ -18,6 +18,7 @@ use crate::{
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
+    replica::idle_index::ActivationTime,
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
@@ -61,6 +62,16 @@ pub(crate) enum NodeMessage {
     CopyProbe(Vec<(TimelineId, LogPosition)>),
     /// The probed timelines of which the sender has durably stored every committed entry up to that position.
     CopyReply(Vec<(TimelineId, LogPosition)>),
+    /// The logs of the sender's idle replicas end at these positions.
+    IdleProbe {
+        probe: ProbeId,
+        positions: Vec<(TimelineId, LogPosition)>,
+    },
+    /// The probed timelines of which the sender has no log that ends at that position.
+    IdleReply {
+        probe: ProbeId,
+        differing: Vec<TimelineId>,
+    },
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are
@@ -249,6 +260,12 @@ pub(crate) enum ReplicaMessage<'a> {
     /// The sender has the later `term`.
     FenceRejected {
         term: u64,
+    },
+    /// Like `Resigned`, but the timeline needs no leader before `activation_time` if it ends with the committed entry `last`.
+    Deactivated {
+        term: u64,
+        last: LogPosition,
+        activation_time: ActivationTime,
     },
 }
 

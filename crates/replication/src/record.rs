@@ -13,6 +13,7 @@ use crate::{
     GroupMember, Membership,
     entry_log::EntryRun,
     identity::{BootHistory, Witness},
+    replica::idle_index::ActivationTime,
 };
 
 /// The first byte of all metadata, and a field of the first record of every boot.
@@ -101,12 +102,15 @@ pub(crate) enum StoredReplica {
         hosted: Box<ReplicaImage>,
         previous: Box<ReplicaImage>,
     },
+    /// A hosted replica that is idle, and has no entries after its rows. Only checkpoints have it.
+    Idle(Box<ReplicaImage>, ActivationTime),
 }
 
 impl StoredReplica {
     pub fn into_image_with_rows(self) -> Option<Box<ReplicaImage>> {
         match self {
             Self::Hosted(image)
+            | Self::Idle(image, _)
             | Self::Refuted(image)
             | Self::Superseded(_, image)
             | Self::Receiving { previous: image, .. } => Some(image).filter(|image| image.has_rows()),

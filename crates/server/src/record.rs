@@ -232,7 +232,7 @@ fn copy_unstored_runs(
     replicator: &Replicator,
     start: TurnPosition,
 ) -> (Vec<(TimelineId, HistoryRun)>, Option<TurnPosition>) {
-    let timelines = replicator.iter_turn_counts().map(|(timeline, _)| timeline);
+    let timelines = replicator.iter_uncheckpointed_timelines();
     let mut timelines: Vec<_> = timelines.filter(|timeline| *timeline >= start.timeline).collect();
     timelines.sort_unstable();
     let (mut runs, mut byte_count) = (Vec::new(), 0);

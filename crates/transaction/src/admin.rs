@@ -62,10 +62,12 @@ pub(crate) fn handle_admin_request(
             answer_with_dead_letters(context, requester, timeline, after_id.as_deref(), limit, |letters| letters);
         }
         TransactionRequest::ListNodeDeadLetters { limit, after_id } => {
-            let timelines = context.leaders.keys().copied().collect();
+            let (timelines, idle_vats) =
+                (context.leaders.keys().copied().collect(), context.host.timelines.list_idle_vats());
             answer_with_dead_letters(context, requester, None, after_id.as_deref(), limit, |letters| NodeDeadLetters {
                 letters,
                 timelines,
+                idle_vats,
             });
         }
         TransactionRequest::CountDeadLetters => {

@@ -61,6 +61,18 @@ pub enum ClientRequest {
     Watch(WatchRequest),
 }
 
+impl ClientRequest {
+    pub fn get_target_vat(&self) -> Option<TimelineId> {
+        match self {
+            Self::Call { target, .. }
+            | Self::Query { target, .. }
+            | Self::Watch(WatchRequest { target, .. })
+            | Self::Outcome { target, .. } => Some(target.timeline),
+            Self::Acknowledge { .. } | Self::Admin(_) => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum Output {
     /// `node` is never this node. Messages to one node should keep their order, except that one with `is_deferrable`

@@ -17,9 +17,11 @@ pub(crate) struct Context<'a, 'host> {
 impl Context<'_, '_> {
     /// Returns the epoch if this node serves `timeline`, and otherwise answers the request.
     pub fn require_leadership(&mut self, requester: Requester, timeline: TimelineId) -> Option<Epoch> {
-        if let Some(leader) = self.leaders.get(&timeline) {
+        if let Some(leader) = self.leaders.get_mut(&timeline) {
+            leader.record_request(self.host.now.monotonic);
             return Some(leader.epoch);
         }
+        self.host.timelines.activate_timeline(timeline);
         let leader = self.find_other_leader(timeline);
         let is_vat = timeline != TimelineId::DIRECTORY;
         let is_unavailable = leader.is_none()

@@ -4,9 +4,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Key, Now, TimelineId};
+use vatline_model::{Key, KeyRange, KeySpace, Now, Scan, TimelineId};
 
-use crate::{Host, leader::Leaders, services::Services, timers::Timer};
+use crate::{
+    Host,
+    leader::{Leader, Leaders},
+    services::Services,
+    timers::Timer,
+};
 
 /// The pause after a page with expired results. It allows 50,000 deletions a second.
 const BUSY_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,13 +60,31 @@ impl Expiry {
         Self { time_limit: TimeLimit::new(now), timeline: TimelineId(0), cursors: BTreeMap::new() }
     }
 
-    pub fn expire_results(&mut self, leaders: &mut Leaders, services: &mut Services, host: &mut Host) {
-        let retention = services.settings.result_retention;
+    /// Results from before the returned time are expired.
+    fn compute_cutoff_ms(&mut self, retention: Duration, host: &Host) -> u64 {
         let wall = host.timelines.get_wall_time(host.now);
         let own_limit = self.time_limit.advance_to(Now { wall, ..host.now }, retention);
         // This node may have started with its clock behind.
         let limit = own_limit.max(host.timelines.get_steady_wall_time(host.now).unwrap_or_default());
-        let cutoff_ms = wall.min(limit).saturating_sub(retention).as_millis() as u64;
+        wall.min(limit).saturating_sub(retention).as_millis() as u64
+    }
+
+    /// Visits one page of a vat that is about to become idle. If it has results, returns the time at which all have expired.
+    pub fn expire_before_idleness(
+        &mut self,
+        leader: &mut Leader,
+        services: &mut Services,
+        host: &mut Host,
+    ) -> Option<Duration> {
+        host.timelines.scan_rows(leader.timeline, &Scan::forward(KeyRange::from_space(KeySpace::Result), 1)).first()?;
+        let retention = services.settings.result_retention;
+        leader.expire_results(services, host, Key::default(), self.compute_cutoff_ms(retention, host));
+        Some(host.timelines.get_wall_time(host.now).saturating_add(retention))
+    }
+
+    pub fn expire_results(&mut self, leaders: &mut Leaders, services: &mut Services, host: &mut Host) {
+        let retention = services.settings.result_retention;
+        let cutoff_ms = self.compute_cutoff_ms(retention, host);
         self.cursors.retain(|timeline, _| leaders.contains_key(timeline));
         let mut interval = (retention / 4).clamp(BUSY_INTERVAL, MAX_IDLE_INTERVAL);
         for _ in 0..STEP_TIMELINE_COUNT.min(leaders.len()) {

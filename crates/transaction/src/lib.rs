@@ -27,6 +27,7 @@ mod codec;
 mod context;
 mod executor;
 mod expiry;
+mod idle_vats;
 mod leader;
 mod live;
 mod migration;
@@ -103,6 +104,7 @@ pub struct Transactions {
     migrations: Migrations,
     live_queries: LiveQueries,
     inputs: Inputs,
+    held_requests: idle_vats::HeldRequests,
     /// `None` until the first call of `run`.
     expiry: Option<Expiry>,
     /// When `run` last returned with turns still ready.
@@ -131,6 +133,7 @@ impl Transactions {
             migrations: Migrations::new(&seed),
             live_queries: LiveQueries::default(),
             inputs: Inputs::default(),
+            held_requests: Default::default(),
             expiry: None,
             interrupted_at: None,
             next_bulk_step_at: Duration::ZERO,
@@ -162,6 +165,7 @@ impl Transactions {
                 self.sequencers.handle_leadership_gain(&mut leader, &mut self.services, host);
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
                 self.migrations.handle_leadership_gain(timeline);
+                self.inputs.requests.splice(..0, self.held_requests.take_requests(timeline));
                 self.services.router.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
@@ -269,6 +273,7 @@ impl Transactions {
         }
         self.services.router.advance_time(host, &self.services.settings);
         self.call_executor(host, Executor::review_queues);
+        self.poll_held_requests(host);
         self.handle_inputs(host);
         self.services.router.fire_timers(host);
         while let Some(timers) = self.services.timers.pop_due(host.now.monotonic) {
@@ -319,6 +324,7 @@ impl Transactions {
             .min(self.executor.get_review_deadline())
             .min(self.migrations.get_deadline(&self.executor))
             .min(self.live_queries.get_deadline(&self.services))
+            .min(self.held_requests.get_deadline())
             .min(self.services.router.get_deadline())
     }
 

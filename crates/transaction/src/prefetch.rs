@@ -38,20 +38,17 @@ impl Transactions {
     pub(crate) fn handle_inputs(&mut self, host: &mut Host) {
         let Inputs { mut messages, mut requests } = mem::take(&mut self.inputs);
         self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch);
-        self.drain_in_groups(
-            host,
-            &mut requests,
-            Self::prefetch_requests,
-            |transactions, host, (requester, request)| {
-                let Transactions { services, leaders, executor, live_queries, .. } = transactions;
-                let context = &mut Context { host, services, leaders };
-                match request {
-                    ClientRequest::Watch(request) => live_queries.handle_request(context, requester, request),
-                    request => executor.handle_request(context, requester, request),
-                }
-            },
-        );
+        self.drain_in_groups(host, &mut requests, Self::prefetch_requests, Self::handle_or_hold_request);
         self.inputs = Inputs { messages, requests };
+    }
+
+    pub(crate) fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {
+        let Transactions { services, leaders, executor, live_queries, .. } = self;
+        let context = &mut Context { host, services, leaders };
+        match request {
+            ClientRequest::Watch(request) => live_queries.handle_request(context, requester, request),
+            request => executor.handle_request(context, requester, request),
+        }
     }
 
     /// Like `dispatch_loopback`, for messages that commits and other inputs have caused, and whose memory is not in use.

@@ -4,7 +4,7 @@ use std::{fmt::Display, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use vatline_bench::{LoadOptions, Report, calls, contention, furlong, hot_object, long_timeline, width};
+use vatline_bench::{LoadOptions, Report, calls, contention, furlong, hot_object, idle_vats, long_timeline, width};
 use vatline_client::ClientConfig;
 use vatline_model::NodeId;
 use vatline_server::ClusterDirectory;
@@ -23,6 +23,8 @@ pub enum Command {
     HotObject(Arguments<hot_object::Options>),
     /// Send one-timeline calls of a chosen cost to some vats, beside quiet vats. It can share a cluster with hot-object.
     Calls(Arguments<calls::Options>),
+    /// Create a vat for each of many users, and call a changing fraction of them. Needs a cluster without another application.
+    IdleVats(Arguments<idle_vats::Options>),
     /// Run a contended application whose shape a seed draws, at a steady rate and in a burst. Needs a cluster without
     /// another application.
     Contention(Arguments<contention::ClientOptions>),
@@ -63,6 +65,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Calls(Arguments { cluster, options }) => {
             let report = calls::run(&cluster.load_client_config()?, &options)?;
             finish_load(&cluster, &options.load, "calls.svg", &report)
+        }
+        Command::IdleVats(Arguments { cluster, options }) => {
+            let report = idle_vats::run(&cluster.load_client_config()?, &options)?;
+            finish_load(&cluster, &options.load, "idle-vats.svg", &report)
         }
         Command::Contention(Arguments { cluster, options }) => {
             let report = contention::run_on_cluster(&cluster.load_client_config()?, &options)?;

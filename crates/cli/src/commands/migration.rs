@@ -119,6 +119,9 @@ pub fn describe_status(status: &MigrationStatus) -> String {
     if status.failed_count > 0 {
         text += &format!(", {} failed", status.failed_count);
     }
+    if status.idle_vat_count > 0 {
+        text += &format!(", not counting {} idle vats", status.idle_vat_count);
+    }
     if !status.unavailable_vats.is_empty() {
         text += &format!(", not counting {} unavailable vats", status.unavailable_vats.len());
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 use vatline_model::{
-    NodeId, TimelineId,
+    IdleVats, NodeId, TimelineId,
     admin::{
         AdminRequest,
         transaction::{DeadLetter, DeadLetterPage, DeadLetterSelection, NodeDeadLetters, TransactionRequest},
@@ -77,9 +77,11 @@ impl Client {
         uncovered_vats.remove(&TimelineId::DIRECTORY);
         let read_part = |node| async move { (node, self.read_dead_letters(Destination::Node(node), selection).await) };
         let mut parts = stream::iter(members.list_node_ids()).map(read_part).buffer_unordered(MAX_CONCURRENT_NODES);
+        let mut idle_reports = Vec::new();
         while let Some((node, part)) = parts.next().await {
             match part {
-                Ok((part, timelines)) => {
+                Ok((part, timelines, idle_vats)) => {
+                    idle_reports.push(idle_vats);
                     add_part(&mut page, part);
                     timelines.iter().for_each(|timeline| drop(uncovered_vats.remove(timeline)));
                 }
@@ -87,13 +89,15 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
+        let idle_vats = IdleVats::find_confirmed(&idle_reports);
+        uncovered_vats.retain(|&vat, _| !idle_vats.contains(vat));
         let read_vat = |(timeline, _)| async move {
             (timeline, self.read_dead_letters(Destination::Leader(timeline), selection).await)
         };
         let mut parts = stream::iter(uncovered_vats).map(read_vat).buffer_unordered(MAX_CONCURRENT_NODES);
         while let Some((timeline, part)) = parts.next().await {
             match part {
-                Ok((part, _)) => add_part(&mut page, part),
+                Ok((part, ..)) => add_part(&mut page, part),
                 Err(error) if error.is_retryable() => {
                     page.missing_timeline = Some(timeline);
                     break;
@@ -123,24 +127,25 @@ impl Client {
         Ok(timelines.filter(|(_, nodes)| !nodes.is_empty()).collect())
     }
 
-    /// Also returns the timelines that every answer of `source` has covered.
+    /// Also returns the timelines that every answer of `source` has covered, and its idle vats, which have no letters.
     async fn read_dead_letters(
         &self,
         source: Destination,
         selection: &DeadLetterSelection,
-    ) -> Result<(DeadLetterPage, BTreeSet<TimelineId>), Error> {
+    ) -> Result<(DeadLetterPage, BTreeSet<TimelineId>, IdleVats), Error> {
         let mut page = DeadLetterPage { next_after_id: selection.after_id.clone(), ..DeadLetterPage::default() };
-        let mut covered_timelines = BTreeSet::new();
+        let (mut covered_timelines, mut latest_idle_vats) = (BTreeSet::new(), IdleVats::default());
         for index in 0..MAX_REQUESTS_PER_NODE {
             let (limit, after_id) = (REQUEST_LETTER_COUNT, page.next_after_id.take());
-            let NodeDeadLetters { letters, timelines } = if let Destination::Leader(timeline) = source {
+            let NodeDeadLetters { letters, timelines, idle_vats } = if let Destination::Leader(timeline) = source {
                 let request = TransactionRequest::ListDeadLetters { timeline: Some(timeline), limit, after_id };
                 let letters = self.send_admin_request(source, &AdminRequest::Transaction(request)).await?;
-                NodeDeadLetters { letters, timelines: [timeline].into() }
+                NodeDeadLetters { letters, timelines: [timeline].into(), idle_vats: IdleVats::default() }
             } else {
                 let request = TransactionRequest::ListNodeDeadLetters { limit, after_id };
                 self.send_admin_request(source, &AdminRequest::Transaction(request)).await?
             };
+            latest_idle_vats = idle_vats;
             covered_timelines = if index == 0 { timelines } else { &covered_timelines & &timelines };
             page.next_after_id = letters.last().map(|letter| letter.id.clone());
             page.letters.extend(
@@ -152,6 +157,6 @@ impl Client {
                 break;
             }
         }
-        Ok((page, covered_timelines))
+        Ok((page, covered_timelines, latest_idle_vats))
     }
 }

@@ -2,6 +2,7 @@
 //! while its timelines have only prepared it.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use std::{
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId,
+    ErrorCode, Failure, IdleVats, NodeId, TimelineId, TimelineSet,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState},
@@ -26,6 +27,9 @@ pub(super) const RETRY_TIME: Duration = Duration::from_secs(3);
 pub(super) const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A silent node loses its leaderships, so it must not hold up the other timelines for long.
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How many idle vats a reader activates at a time.
+const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -47,6 +51,8 @@ pub(super) struct ClusterEnds {
     pub map_node: NodeId,
     pub timeline_count: u32,
     pub ends: BTreeMap<TimelineId, LeaderEnd>,
+    /// The vats that are idle on a majority, by their number of turns.
+    pub idle_turn_counts: Vec<(u64, TimelineSet)>,
     /// An active member that has not answered. It may lead a vat that is missing in the maps of the others.
     pub active_node_failure: Option<(NodeId, Error)>,
 }
@@ -75,6 +81,18 @@ impl EndWait {
         }
         self.required_index.is_some_and(|index| end.last_turn.index >= index)
     }
+}
+
+/// The highest count of a majority is that of the vat.
+fn combine_idle_turn_counts(replies: &mut [LeaderEnds]) -> Vec<(u64, TimelineSet)> {
+    let mut uncounted_vats = IdleVats::find_confirmed(replies.iter().map(|reply| &reply.idle_vats));
+    let mut groups = Vec::from_iter(replies.iter_mut().flat_map(|reply| reply.idle_turn_counts.drain(..)));
+    groups.sort_by_key(|(turn_count, _)| Reverse(*turn_count));
+    for (_, vats) in &mut groups {
+        *vats = &*vats & &uncounted_vats;
+        uncounted_vats -= vats;
+    }
+    groups
 }
 
 pub(super) fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
@@ -158,10 +176,20 @@ impl Client {
         timelines: Option<&[TimelineId]>,
         leader_timeout: Duration,
     ) -> Result<ClusterEnds, Error> {
-        let (mut ends, mut waits, mut map_node, start_time) = (BTreeMap::new(), BTreeMap::new(), None, Instant::now());
+        let (mut ends, mut waits, mut map_node, mut progress_time) =
+            (BTreeMap::new(), BTreeMap::new(), None, Instant::now());
+        let mut idle_count = 0;
         loop {
             let current = self.poll_ends(timelines, true, map_node).await?;
             map_node = Some(current.map_node);
+            let mut uncovered_vats = TimelineSet::default();
+            for (_, vats) in &current.idle_turn_counts {
+                uncovered_vats.extend(vats.iter().filter(|vat| !ends.contains_key(vat)));
+            }
+            if uncovered_vats.len() < std::mem::replace(&mut idle_count, uncovered_vats.len()) {
+                progress_time = Instant::now();
+            }
+            self.activate_vats(&uncovered_vats, current.map_node).await?;
             for (&timeline, &end) in &current.ends {
                 if waits.entry(timeline).or_insert_with(|| EndWait::new(end)).handle_end(end) {
                     ends.insert(timeline, end);
@@ -170,9 +198,9 @@ impl Client {
             let Some(timeline) = self.find_uncovered_vat(&current, timelines, |id| ends.contains_key(id)).await? else {
                 return Ok(ClusterEnds { ends, ..current });
             };
-            if !current.ends.contains_key(&timeline) && start_time.elapsed() >= leader_timeout {
+            if !current.ends.contains_key(&timeline) && progress_time.elapsed() >= leader_timeout {
                 return Err(describe_missing_leader(timeline));
-            } else if start_time.elapsed() >= DECISION_TIMEOUT {
+            } else if progress_time.elapsed() >= DECISION_TIMEOUT {
                 let cause = format!("its transactions have not finished within timeout={DECISION_TIMEOUT:?}");
                 return Err(describe_unknown_end(timeline, &cause));
             }
@@ -200,6 +228,7 @@ impl Client {
                 Err(_) => {}
             }
         }
+        let idle_turn_counts = combine_idle_turn_counts(&mut replies);
         // A leader that has not yet noticed its successor reports the timeline too.
         let mut ends: Vec<_> = replies.iter_mut().flat_map(|reply| reply.ends.drain(..)).collect();
         ends.sort_by_key(|end| end.term);
@@ -212,7 +241,16 @@ impl Client {
         if let Some(&highest) = timelines.into_iter().flatten().max() {
             self.require_timeline(highest, timeline_count).await?;
         }
-        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, active_node_failure })
+        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, idle_turn_counts, active_node_failure })
+    }
+
+    /// Gets the first of `vats` a leader, whose end a later poll reports.
+    pub(super) async fn activate_vats(&self, vats: &TimelineSet, map_node: NodeId) -> Result<(), Error> {
+        let vats = Vec::from_iter(vats.iter().take(MAX_ACTIVATED_VAT_COUNT));
+        if !vats.is_empty() {
+            self.poll_ends(Some(&vats), false, Some(map_node)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the reply of any node, without ends.

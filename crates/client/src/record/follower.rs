@@ -5,14 +5,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use futures_util::future::join_all;
 use tokio::time::{Instant, sleep};
 use vatline_model::{
-    ErrorCode, Failure, NodeId, TimelineId,
+    ErrorCode, Failure, NodeId, TimelineId, TimelineSet,
     admin::{
         AdminRequest,
         record::{EpochEnds, LeaderEnd, PageRequest, PositionCheck, RecordRequest, RecordedTurn, TurnId, Verification},
@@ -111,17 +111,24 @@ impl RecordFollower {
             return Ok(VecDeque::new());
         }
         // It accumulates, so that elections in different timelines at different times are no failure.
-        let (mut led_timelines, mut map_node, start_time) = (BTreeSet::new(), None, Instant::now());
+        let (mut covered_timelines, mut map_node, start_time) = (TimelineSet::default(), None, Instant::now());
         loop {
             let found = self.client.poll_ends(self.timelines.as_deref(), is_confirmed, map_node).await?;
             let backlogs = self.list_backlogs(&found).await?;
+            let mut unread_vats = TimelineSet::default();
+            for (turn_count, vats) in &found.idle_turn_counts {
+                covered_timelines |= vats;
+                unread_vats.extend(vats.iter().filter(|&vat| self.cursor.get_position(vat) != *turn_count));
+            }
+            covered_timelines -= &unread_vats;
+            self.client.activate_vats(&unread_vats, found.map_node).await?;
             if !backlogs.is_empty() || !is_confirmed {
                 return Ok(backlogs.into());
             }
             map_node = Some(found.map_node);
-            led_timelines.extend(found.ends.keys().copied());
-            let is_led = |timeline: &TimelineId| led_timelines.contains(timeline);
-            match self.client.find_uncovered_vat(&found, self.timelines.as_deref(), is_led).await? {
+            covered_timelines.extend(found.ends.keys().copied());
+            let is_covered = |timeline: &TimelineId| covered_timelines.contains(*timeline);
+            match self.client.find_uncovered_vat(&found, self.timelines.as_deref(), is_covered).await? {
                 None => return Ok(VecDeque::new()),
                 Some(timeline) if start_time.elapsed() >= RETRY_TIME => return Err(describe_missing_leader(timeline)),
                 Some(_) => sleep(POLL_INTERVAL).await,

@@ -14,7 +14,7 @@ pub use registration::Registration;
 use rustc_hash::FxHashSet;
 use shedding::Shedder;
 use suspects::SuspectReporter;
-use vatline_model::{TimelineId, admin::replication::DiskState};
+use vatline_model::{TimelineId, TimelineSet, admin::replication::DiskState};
 use vatline_replication::Replicator;
 
 use crate::{context::Context, exchanges::Exchanges, map::Assignment, message::Load};
@@ -75,8 +75,17 @@ impl Hosting {
     }
 
     /// See [`crate::message::StatusAnswer::missing_timelines`].
-    pub fn list_missing_timelines(&self, context: &Context, replicator: &Replicator) -> Vec<TimelineId> {
-        let assignments = context.map.assignments().filter(|_| self.is_map_verified);
+    pub fn list_missing_timelines(
+        &self,
+        context: &Context,
+        replicator: &Replicator,
+        working_timelines: &TimelineSet,
+    ) -> TimelineSet {
+        let mut candidates =
+            TimelineSet::from_range(0..if self.is_map_verified { context.map.timeline_count() } else { 0 });
+        candidates -= working_timelines;
+        let assignments =
+            candidates.iter().filter_map(|timeline| Some((timeline, context.map.get_assignment(timeline)?)));
         let assigned = assignments.filter(|(_, assignment)| assignment.hosts().contains(&context.node_id));
         assigned.map(|(timeline, _)| timeline).filter(|&timeline| replicator.is_replica_missing(timeline)).collect()
     }

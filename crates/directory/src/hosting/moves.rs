@@ -13,11 +13,11 @@ use std::{
 };
 
 use rand::seq::SliceRandom;
-use vatline_model::{NodeId, TimelineId, Timelines, admin::directory::MemberState};
+use vatline_model::{LeaderStatus, NodeId, TimelineId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use crate::{
-    context::{BUSY_TICK, Context},
+    context::{BUSY_TICK, Context, IDLE_TICK},
     exchanges::{CALL_TIMEOUT, Exchanges},
     map::{Assignment, ClusterMap, Generation},
     message::{Body, Command, ExchangeId},
@@ -31,8 +31,12 @@ const EVACUATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_STALL_TIME: Duration = Duration::from_secs(2);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A node keeps this many times `max_concurrent_moves` of its moving timelines active.
+const ACTIVE_MOVE_FACTOR: usize = 16;
+
 #[derive(Default)]
 pub struct Mover {
+    next_activation: Duration,
     /// When each unfinished move was started.
     started_moves: BTreeMap<(TimelineId, Generation), Duration>,
     next_round: Duration,
@@ -56,6 +60,9 @@ impl Mover {
         }
         if !context.poll_timer(&mut self.next_round, BUSY_TICK) {
             return context.wake_at(self.next_round);
+        }
+        if context.poll_timer(&mut self.next_activation, IDLE_TICK) {
+            activate_moving_timelines(context, replicator);
         }
         let (mut finished_moves, mut waiting_moves, mut started_moves) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &timeline in context.map.moving_timelines().intersection(&context.led_timelines) {
@@ -125,6 +132,17 @@ impl Mover {
             context.send(node, Body::Ping);
             self.pinged_nodes.insert(node, false);
         }
+    }
+}
+
+fn activate_moving_timelines(context: &Context, replicator: &mut Replicator) {
+    let can_have_leader = |timeline: &TimelineId| {
+        context.map.get_hosts(*timeline).contains(&context.node_id)
+            && matches!(replicator.get_leader_status(*timeline), LeaderStatus::Electing | LeaderStatus::Known(_))
+    };
+    let timelines = context.map.moving_timelines().iter().copied().filter(can_have_leader);
+    for timeline in Vec::from_iter(timelines.take(ACTIVE_MOVE_FACTOR * context.settings.max_concurrent_moves)) {
+        replicator.keep_active(timeline);
     }
 }
 

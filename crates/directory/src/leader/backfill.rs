@@ -7,11 +7,10 @@
 //!   object of a source generation, and has committed their retirement.
 //! - That state lasts until the next deploy.
 
-use std::collections::BTreeSet;
-
-use vatline_model::{DeployNumber, TimelineId, Timelines, admin::deploy::MigrationState};
+use vatline_model::{DeployNumber, TimelineSet, Timelines, admin::deploy::MigrationState};
 
 use crate::{
+    activation::activate_page,
     context::Context,
     exchanges::Exchanges,
     map::ClusterMap,
@@ -22,7 +21,7 @@ use crate::{
 #[derive(Default)]
 pub struct BackfillMonitor {
     deploy: DeployNumber,
-    finished_vats: BTreeSet<TimelineId>,
+    finished_vats: TimelineSet,
     survey: Option<RepeatedSurvey>,
 }
 
@@ -46,10 +45,13 @@ impl BackfillMonitor {
         let Some(answers) = survey.poll_answers(context, exchanges, timelines) else { return };
         for answer in answers.into_values() {
             if let Answer::FinishedVats(vats) = answer {
-                self.finished_vats.extend(vats);
+                self.finished_vats |= &vats;
             }
         }
-        if map.iter_vats().all(|vat| self.finished_vats.contains(&vat)) {
+        let mut unfinished_vats = TimelineSet::from_range(0..map.timeline_count());
+        unfinished_vats -= &self.finished_vats;
+        activate_page(context, timelines, map.select_vats(&unfinished_vats));
+        if map.select_vats(&unfinished_vats).next().is_none() {
             tracing::info!(%deploy, "the backfill has finished");
             map.set_migration_state(MigrationState::Stable);
         }
@@ -57,6 +59,6 @@ impl BackfillMonitor {
 
     pub fn cancel_survey(&mut self, exchanges: &mut Exchanges) {
         self.survey.take().into_iter().for_each(|mut survey| survey.cancel_round(exchanges));
-        self.finished_vats.clear();
+        self.finished_vats = TimelineSet::default();
     }
 }

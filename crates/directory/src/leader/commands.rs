@@ -27,7 +27,7 @@ use crate::{
     profile::write_profile,
 };
 
-/// Every node keeps 8 bytes per timeline in memory, and each timeline costs its hosts a few kilobytes.
+/// Every node keeps 8 bytes per timeline in memory, also for those that it does not host.
 const MAX_TIMELINE_COUNT: u32 = 10_000_000;
 /// How long a deploy that must repeat its search keeps further timelines from being added.
 const MAX_GRANT_PAUSE: Duration = Duration::from_secs(2);
@@ -161,7 +161,11 @@ impl Leader {
             let hosts = self.map.get_hosts(timeline);
             hosts.iter().all(is_healthy) && !self.map.has_recovering_majority(hosts)
         });
-        let new_count = (count - timelines.len()).min((MAX_TIMELINE_COUNT - self.map.timeline_count()) as usize);
+        let node_count = self.map.get_nodes().len();
+        let capacity = context.settings.max_replica_count.saturating_mul(node_count)
+            / node_count.clamp(1, requested_replica_count.into());
+        let max_count = capacity.min(MAX_TIMELINE_COUNT as usize);
+        let new_count = (count - timelines.len()).min(max_count.saturating_sub(self.map.timeline_count() as usize));
         if new_count > 0 {
             timelines.extend(add_timelines(&mut self.map, new_count, requested_replica_count, is_reachable));
         }
@@ -169,7 +173,10 @@ impl Leader {
             return refuse_request(format!("cannot place a new vat: {RECOVERING_MAJORITY_MESSAGE}"));
         }
         if timelines.is_empty() {
-            let message = format!("the cluster has reached max_timeline_count={MAX_TIMELINE_COUNT}");
+            let remedy =
+                if capacity == max_count { "; raise memory_limit_bytes on all nodes, or add nodes" } else { "" };
+            let message =
+                format!("cannot create a vat: the cluster has reached max_timeline_count={max_count}{remedy}");
             return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }
         timelines.iter().for_each(|&timeline| self.spares.record_grant(context, timeline));

@@ -27,7 +27,7 @@ pub use migration::Migration;
 pub use record::*;
 use rustc_hash::FxHashMap;
 use vatline_model::{
-    ClusterVersion, DeployNumber, NodeId, TimelineId,
+    ClusterVersion, DeployNumber, NodeId, TimelineId, TimelineSet,
     admin::directory::{MemberState, Membership},
 };
 
@@ -149,6 +149,13 @@ impl ClusterMap {
 
     pub fn count_hosted_timelines(&self, node: NodeId) -> u32 {
         self.live_assignments().filter(|(_, assignment)| assignment.hosts().contains(&node)).count() as u32
+    }
+
+    /// Like [`Self::iter_vats`], for those of `timelines`.
+    pub fn select_vats(&self, timelines: &TimelineSet) -> impl Iterator<Item = TimelineId> {
+        timelines
+            .iter_from(TimelineId(1))
+            .filter(|&vat| self.get_assignment(vat).is_some_and(|assignment| !assignment.is_abandoned))
     }
 
     pub fn moving_timelines(&self) -> &BTreeSet<TimelineId> {

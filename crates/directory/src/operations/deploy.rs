@@ -18,7 +18,7 @@ use rand::Rng;
 use rustc_hash::FxBuildHasher;
 use vatline_bundle::{DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
 use vatline_model::{
-    ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, Timelines, Token,
+    ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, TimelineSet, Timelines, Token,
     admin::{
         deploy::{CheckReply, DeployMode, DeployOptions, DeployProgress, DryRunSummary, MigrationState},
         directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -28,6 +28,7 @@ use vatline_model::{
 
 use super::{dry_run::DryRun, migration_status::BackfillWait, refuse_request};
 use crate::{
+    activation::activate_page,
     context::Context,
     exchanges::{Answers, CALL_TIMEOUT, Exchanges},
     map::{Deploy, Migration},
@@ -39,7 +40,7 @@ use crate::{
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 const TIMEOUT_PER_MIB: Duration = Duration::from_secs(2);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
-/// How long timelines without a leader can delay the search for objects that the new code cannot read.
+/// How long the search for objects that the new code cannot read can make no progress.
 const CLASS_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 const CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MESSAGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -54,7 +55,7 @@ enum Step {
     /// second retires the classes, so that its result stays true.
     CheckClasses {
         survey: Option<ExchangeId>,
-        unchecked: BTreeSet<TimelineId>,
+        unchecked: TimelineSet,
         next_round: Duration,
         deadline: Duration,
     },
@@ -62,7 +63,7 @@ enum Step {
     CheckMessages {
         search_id: u64,
         survey: Option<ExchangeId>,
-        unchecked: BTreeSet<TimelineId>,
+        unchecked: TimelineSet,
         next_round: Duration,
         deadline: Duration,
     },
@@ -316,8 +317,9 @@ impl Deployment {
                 }
                 Err(_) => context.wake_at(context.now + PLAN_POLL_INTERVAL),
             },
-            Step::CheckClasses { survey: survey @ None, next_round, .. } => {
+            Step::CheckClasses { survey: survey @ None, unchecked, next_round, .. } => {
                 if context.poll_timer(next_round, CLASS_CHECK_INTERVAL) {
+                    activate_page(context, timelines, unchecked.iter());
                     let classes = list_count_columns(&self.plan);
                     let question = match self.is_retiring {
                         true => Question::RetireClasses { requester: self.requester, classes },
@@ -333,7 +335,11 @@ impl Deployment {
                 };
                 *survey = None;
                 context.wake_now();
+                let unchecked_count = unchecked.len();
                 refuse_conflicts(&find_stored_generations(&self.plan, answers, unchecked))?;
+                if unchecked.len() < unchecked_count {
+                    *deadline = context.now + CLASS_CHECK_TIMEOUT;
+                }
                 match unchecked.first() {
                     None if self.plan.unreadable_messages.is_empty() => self.finish_pass(context, exchanges),
                     None => {
@@ -347,14 +353,15 @@ impl Deployment {
                             deadline,
                         };
                     }
-                    Some(&timeline) if context.now >= *deadline => {
+                    Some(timeline) if context.now >= *deadline => {
                         return Err(describe_missing_leader(&self.plan, timeline));
                     }
                     Some(_) => {}
                 }
             }
-            Step::CheckMessages { search_id, survey: survey @ None, next_round, .. } => {
+            Step::CheckMessages { search_id, survey: survey @ None, unchecked, next_round, .. } => {
                 if context.poll_timer(next_round, MESSAGE_POLL_INTERVAL) {
+                    activate_page(context, timelines, unchecked.iter());
                     let filters =
                         self.plan.unreadable_messages.iter().map(|messages| messages.filter.clone()).collect();
                     *survey = Some(start_class_survey(
@@ -371,12 +378,13 @@ impl Deployment {
                 };
                 *survey = None;
                 context.wake_now();
-                if refuse_pending_messages(&self.plan, answers, unchecked)? {
+                let unchecked_count = unchecked.len();
+                if refuse_pending_messages(&self.plan, answers, unchecked)? || unchecked.len() < unchecked_count {
                     *deadline = context.now + CLASS_CHECK_TIMEOUT;
                 }
                 match unchecked.first() {
                     None => self.finish_pass(context, exchanges),
-                    Some(&timeline) if context.now >= *deadline => {
+                    Some(timeline) if context.now >= *deadline => {
                         return Err(describe_missing_leader(&self.plan, timeline));
                     }
                     Some(_) => {}
@@ -417,7 +425,7 @@ impl Deployment {
             },
             Step::RecheckClasses { survey, unreachable_nodes } => {
                 return Ok(exchanges.take_answers(context, timelines, *survey).map(|answers| {
-                    let orphans = find_stored_generations(&self.plan, answers, &mut BTreeSet::new());
+                    let orphans = find_stored_generations(&self.plan, answers, &mut TimelineSet::default());
                     (std::mem::take(unreachable_nodes), list_class_names(orphans))
                 }));
             }
@@ -600,11 +608,7 @@ fn describe_missing_leader(plan: &DeployPlan, timeline: TimelineId) -> Failure {
 }
 
 /// Removes the timelines that were searched from `unchecked`. Returns whether a node is still searching.
-fn refuse_pending_messages(
-    plan: &DeployPlan,
-    answers: Answers,
-    unchecked: &mut BTreeSet<TimelineId>,
-) -> Result<bool, Failure> {
+fn refuse_pending_messages(plan: &DeployPlan, answers: Answers, unchecked: &mut TimelineSet) -> Result<bool, Failure> {
     let (mut conflicts, mut is_unfinished) = (BTreeSet::new(), false);
     for answer in answers.into_values() {
         if let Answer::StoredMessages { searched_timelines, matched_indexes, is_searching } = answer {
@@ -612,7 +616,7 @@ fn refuse_pending_messages(
             conflicts.extend(matched.map(|messages| messages.conflict.as_str()));
             is_unfinished |= is_searching;
             for timeline in searched_timelines {
-                unchecked.remove(&timeline);
+                unchecked.remove(timeline);
             }
         }
     }
@@ -628,14 +632,14 @@ fn list_class_names<'a>(generations: impl IntoIterator<Item = &'a UnreadableGene
 fn find_stored_generations<'a>(
     plan: &'a DeployPlan,
     answers: Answers,
-    unchecked: &mut BTreeSet<TimelineId>,
+    unchecked: &mut TimelineSet,
 ) -> Vec<&'a UnreadableGeneration> {
     let mut count_columns = BTreeSet::new();
     for answer in answers.into_values() {
         if let Answer::StoredClasses { led_timelines, classes } = answer {
             count_columns.extend(classes);
             for timeline in led_timelines {
-                unchecked.remove(&timeline);
+                unchecked.remove(timeline);
             }
         }
     }

@@ -2,19 +2,17 @@
 //!
 //! It only finds errors early. No invariant depends on it, because each upgrade validates itself.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
-    Failure, NodeId, TimelineId, Timelines,
+    Failure, IdleVats, NodeId, TimelineSet, Timelines,
     admin::deploy::{DeployProgress, DryRunSummary},
     migration::{DryRunPlan, DryRunReport},
 };
 
 use super::{deploy::get_transfer_time, refuse_request};
 use crate::{
+    activation::activate_page,
     context::Context,
     exchanges::Exchanges,
     message::{Answer, Body, ExchangeId, Question},
@@ -32,7 +30,7 @@ pub struct DryRun {
     may_omit_unavailable_vats: bool,
     progress_timeout: Duration,
     last_progress_time: Duration,
-    unchecked_vats: BTreeSet<TimelineId>,
+    unchecked_vats: TimelineSet,
     survey: RepeatedSurvey,
     start_survey: Option<ExchangeId>,
     nodes: BTreeMap<NodeId, NodeProgress>,
@@ -110,15 +108,19 @@ impl DryRun {
             }
         }
         let Some(answers) = self.survey.poll_answers(context, exchanges, timelines) else { return Ok(None) };
-        let (mut idle_nodes, mut unavailable_vats) = (Vec::new(), BTreeSet::from_iter(context.map.iter_vats()));
-        self.unchecked_vats.retain(|vat| unavailable_vats.contains(vat));
+        let (mut idle_nodes, mut unavailable_vats) = (Vec::new(), TimelineSet::from_iter(context.map.iter_vats()));
+        self.unchecked_vats = &self.unchecked_vats & &unavailable_vats;
+        let mut idle_reports = Vec::new();
         for (node, answer) in answers {
-            let Answer::DryRun { led_vats, report } = answer else { continue };
-            led_vats.iter().for_each(|vat| _ = unavailable_vats.remove(vat));
+            let Answer::DryRun { led_vats, idle_vats, report } = answer else { continue };
+            idle_reports.push(idle_vats);
+            led_vats.into_iter().for_each(|vat| _ = unavailable_vats.remove(vat));
             idle_nodes.extend(report.is_none().then_some(node));
             self.record_report(context.now, node, *report.unwrap_or_default())?;
         }
         self.refuse_failed_objects()?;
+        unavailable_vats -= &IdleVats::find_confirmed(&idle_reports);
+        activate_page(context, timelines, self.unchecked_vats.iter());
         let idle_time = context.now - self.last_progress_time;
         let omits_vats = self.may_omit_unavailable_vats
             && !unavailable_vats.is_empty()
@@ -141,7 +143,7 @@ impl DryRun {
             ));
         }
         let (progress, unchecked_count) = (self.nodes.entry(node).or_default(), self.unchecked_vats.len());
-        report.checked_vats.iter().for_each(|vat| _ = self.unchecked_vats.remove(vat));
+        report.checked_vats.iter().for_each(|&vat| _ = self.unchecked_vats.remove(vat));
         let earlier = std::mem::replace(&mut progress.report, report);
         if progress.report.checked_count < earlier.checked_count {
             progress.earlier_checked_count += earlier.checked_count;
@@ -194,17 +196,17 @@ impl DryRun {
             checked_count: self.count_checked_objects(),
             changed_count: self.nodes.values().map(|node| node.earlier_changed_count + node.report.changed_count).sum(),
             samples,
-            unchecked_vats: self.unchecked_vats.iter().copied().collect(),
+            unchecked_vats: self.unchecked_vats.iter().collect(),
         }
     }
 
-    fn describe_timeout(&self, unavailable_vats: BTreeSet<TimelineId>, idle_node: Option<&NodeId>) -> String {
+    fn describe_timeout(&self, unavailable_vats: TimelineSet, idle_node: Option<&NodeId>) -> String {
         let cause = match idle_node {
             _ if !unavailable_vats.is_empty() => {
-                format!("{} are unavailable", format_vats(&Vec::from_iter(unavailable_vats)))
+                format!("{} are unavailable", format_vats(&Vec::from_iter(unavailable_vats.iter())))
             }
             Some(node) => format!("node={node} is running the dry run of another deploy"),
-            None => format!("{} are unchecked", format_vats(&Vec::from_iter(self.unchecked_vats.clone()))),
+            None => format!("{} are unchecked", format_vats(&Vec::from_iter(self.unchecked_vats.iter()))),
         };
         format!(
             "nothing was changed, because the dry run made no progress for timeout={:?}: {cause}; repeat the command \

@@ -1,12 +1,9 @@
 //! Combines the nodes' answers into the status of the migration, and waits for the end of a backfill.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
-    Failure, Timelines,
+    Failure, IdleVats, TimelineSet, Timelines,
     admin::deploy::{ClassProgress, MigrationStatus},
     migration::MAX_REPORTED_FAILURE_COUNT,
 };
@@ -25,7 +22,10 @@ fn iter_answers(answers: &Answers) -> impl Iterator<Item = &MigrationAnswer> {
 }
 
 pub fn build_migration_status(context: &Context, answers: &Answers) -> MigrationStatus {
-    let led_vats: BTreeSet<_> = iter_answers(answers).flat_map(|answer| &answer.led_vats).collect();
+    let idle_vats = IdleVats::find_confirmed(iter_answers(answers).map(|answer| &answer.idle_vats));
+    let mut unavailable_vats = TimelineSet::from_range(0..context.map.timeline_count());
+    unavailable_vats -= &iter_answers(answers).flat_map(|answer| &answer.led_vats).copied().collect();
+    unavailable_vats -= &idle_vats;
     let mut unconverted_counts = BTreeMap::<String, u64>::new();
     // The map of a node can precede the deploy that has started a generation.
     let counts = iter_answers(answers).flat_map(|answer| &answer.unconverted_counts);
@@ -36,7 +36,8 @@ pub fn build_migration_status(context: &Context, answers: &Answers) -> Migration
         unconverted_counts,
         deploy: context.map.deploy_number(),
         state: context.get_migration_state(),
-        unavailable_vats: context.map.iter_vats().filter(|vat| !led_vats.contains(vat)).collect(),
+        unavailable_vats: context.map.select_vats(&unavailable_vats).collect(),
+        idle_vat_count: idle_vats.len() as u32,
         ..MigrationStatus::default()
     };
     let Some(migration) = context.map.get_backfill() else { return status };
@@ -66,7 +67,8 @@ pub struct BackfillWait {
     survey: RepeatedSurvey,
     progress_timeout: Duration,
     last_progress_time: Duration,
-    scanned_row_count: u64,
+    /// The rows that the nodes have scanned, plus the vats that they have finished.
+    scanned_count: u64,
     /// From the last round.
     pub status: MigrationStatus,
 }
@@ -78,7 +80,7 @@ impl BackfillWait {
             survey: RepeatedSurvey::start(context, Question::Migration),
             progress_timeout,
             last_progress_time: context.now,
-            scanned_row_count: 0,
+            scanned_count: 0,
             status: MigrationStatus { deploy, state, ..MigrationStatus::default() },
         }
     }
@@ -92,8 +94,9 @@ impl BackfillWait {
     ) -> Result<(), Failure> {
         let Some(answers) = self.survey.poll_answers(context, exchanges, timelines) else { return Ok(()) };
         let earlier_status = std::mem::replace(&mut self.status, build_migration_status(context, &answers));
-        let scanned_row_count = iter_answers(&answers).map(|answer| answer.report.scanned_row_count).sum();
-        let is_scanning = std::mem::replace(&mut self.scanned_row_count, scanned_row_count) < scanned_row_count;
+        let scanned_count =
+            iter_answers(&answers).map(|answer| answer.report.scanned_row_count + answer.finished_vat_count).sum();
+        let is_scanning = std::mem::replace(&mut self.scanned_count, scanned_count) < scanned_count;
         if is_scanning || self.status.count_remaining_objects() < earlier_status.count_remaining_objects() {
             self.last_progress_time = context.now;
         } else if context.now - self.last_progress_time >= self.progress_timeout {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use vatline_model::{
-    NodeId, TimelineId,
+    IdleVats, NodeId, TimelineId,
     admin::directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
 };
 
@@ -28,11 +28,9 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         .filter_map(|(node, answer)| if let Answer::Status(status) = answer { Some((node, status)) } else { None })
         .collect();
     let is_working = |timeline: TimelineId, node: NodeId| {
-        answers.get(&node).is_some_and(|answer| answer.working_timelines.binary_search(&timeline).is_ok())
+        answers.get(&node).is_some_and(|answer| answer.working_timelines.contains(timeline))
     };
-    let lag_reports =
-        answers.iter().flat_map(|(&node, answer)| answer.lagging_timelines.iter().map(move |&id| (node, id)));
-    let lag_reports: BTreeSet<_> = lag_reports.collect();
+    let idle_vats = IdleVats::find_confirmed(answers.values().map(|answer| &answer.idle_vats));
     let (mut unavailable_timelines, mut under_replicated_timelines) = (Vec::new(), Vec::new());
     let (mut lost_timelines, mut leaderless_timeline_count) = (Vec::new(), 0);
     // The directory exists even if no node has a map that lists it.
@@ -58,9 +56,8 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
         let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
-        let is_missing = |node: &&NodeId| {
-            answers.get(node).is_some_and(|answer| answer.missing_timelines.binary_search(&timeline).is_ok())
-        };
+        let is_missing =
+            |node: &&NodeId| answers.get(node).is_some_and(|answer| answer.missing_timelines.contains(timeline));
         let compute_tolerance = |nodes| map.compute_tolerance(nodes, |node| is_working(timeline, node));
         tolerances.extend(configurations.clone().map(compute_tolerance).max());
         for nodes in configurations {
@@ -72,11 +69,12 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         if !has_majority {
             unavailable_timelines.push(timeline);
         }
-        if !is_complete || assignment.hosts().iter().any(|&node| lag_reports.contains(&(node, timeline))) {
+        let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
+        if !is_complete || host_answers.clone().any(|answer| answer.lagging_timelines.contains(timeline)) {
             under_replicated_timelines.push(timeline);
         }
-        let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
-        if !host_answers.any(|answer| answer.led_timelines.binary_search(&timeline).is_ok()) {
+
+        if !idle_vats.contains(timeline) && !host_answers.any(|answer| answer.led_timelines.contains(timeline)) {
             leaderless_timeline_count += 1;
             lost_timelines.extend(is_lost.then_some(timeline));
         }

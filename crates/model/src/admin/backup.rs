@@ -4,10 +4,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{base64_encoding, replication::ChainPosition};
-use crate::{NodeId, TimelineId, Timestamp};
+use crate::{NodeId, TimelineId, TimelineSet, Timestamp};
 
 /// The command and the nodes must have the same. Releases up to 0.2.0 name none.
-pub const BACKUP_PROTOCOL_VERSION: u64 = 2;
+pub const BACKUP_PROTOCOL_VERSION: u64 = 3;
+
+/// The number of timeline ids that one [`BackupRequest::ListIdle`] covers.
+pub const IDLE_PAGE_SIZE: u32 = 1 << 15;
 
 /// Chosen at random for each attempt to take a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,10 +42,16 @@ pub enum BackupRequest {
     Release {
         id: BackupId,
     },
-    /// Makes some more of the led timelines commit an entry above the cut.
+    /// Answered with a list of [`IdleReplica`], for [`IDLE_PAGE_SIZE`] timelines.
+    ListIdle {
+        id: BackupId,
+        first_timeline: TimelineId,
+    },
+    /// Activates `timelines`, and makes some more of those that the node leads commit an entry above the cut.
     /// Answered with a list of [`PinnedReplica`]; repeat the request until they are sealed.
     Seal {
         id: BackupId,
+        timelines: TimelineSet,
         /// For a salvage. The node reports these as [`CutState::Uncreated`] even if no peer has confirmed its cluster map.
         /// It reports a replica from before its disk proved old as [`CutState::Open`], and only if it is listed here.
         lost_timelines: Vec<TimelineId>,
@@ -62,6 +71,9 @@ pub enum BackupRequest {
         /// Adds the rows of [`crate::KeySpace::Mirror`], which must not be restored.
         #[serde(default)]
         includes_mirror: bool,
+        /// Reads an [`IdleReplica`] with this `entry_index`, which needs no seal.
+        #[serde(default)]
+        idle_index: Option<u64>,
         /// The number of bytes of the page that earlier answers had.
         #[serde(default)]
         offset: usize,
@@ -88,6 +100,15 @@ pub struct PinnedReplica {
     pub state: CutState,
     /// `None` unless the node has led the timeline without interruption since the cut.
     pub status: Option<CutStatus>,
+}
+
+/// A replica that has been idle from [`BackupRequest::Begin`] until after [`BackupRequest::Release`]. If a majority has
+/// been idle at one index, every later entry commits after the release, so the cut can end at that index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IdleReplica {
+    pub timeline: TimelineId,
+    pub entry_index: u64,
+    pub voter_count: u8,
 }
 
 /// What has become of the attempts and batches that one timeline has prepared in the cut.

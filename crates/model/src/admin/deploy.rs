@@ -132,8 +132,10 @@ pub struct MigrationStatus {
     pub failed_count: u64,
     /// At most [`crate::migration::MAX_REPORTED_FAILURE_COUNT`] of them.
     pub failures: Vec<ObjectFailure>,
-    /// The vats that no reachable node leads.
+    /// The vats that are not idle, and that no reachable node leads.
     pub unavailable_vats: Vec<TimelineId>,
+    /// All counts omit the objects of these. A backfill activates them a page at a time.
+    pub idle_vat_count: u32,
     /// The objects of each generation that is outdated and has no backfill, after a salvage or an accepted rollback.
     pub unconverted_counts: BTreeMap<String, u64>,
 }

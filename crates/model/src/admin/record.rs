@@ -14,7 +14,7 @@ pub type JsonText = Box<RawValue>;
 pub enum RecordRequest {
     /// Answered with the [`TimelineId`] of each hosted replica that has turns.
     ListTimelines,
-    /// Answered with [`LeaderEnds`]. `None` asks for every vat that the node leads.
+    /// Answered with [`LeaderEnds`]. `None` asks for every vat that the node leads. Listed vats are activated.
     FindEnds {
         timelines: Option<Vec<TimelineId>>,
         /// The reply waits until a majority has confirmed each leadership. Otherwise its ends can be outdated.
@@ -202,6 +202,11 @@ pub struct LeaderEnds {
     pub map_version: u64,
     pub timeline_count: u32,
     pub ends: Vec<LeaderEnd>,
+    /// Both are empty unless all vats were requested.
+    #[serde(default)]
+    pub idle_vats: crate::IdleVats,
+    #[serde(default)]
+    pub idle_turn_counts: Vec<(u64, crate::TimelineSet)>,
 }
 
 /// Where a timeline ends, according to its leader.

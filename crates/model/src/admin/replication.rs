@@ -123,10 +123,16 @@ pub struct TurnDescription {
 pub struct ReplicationReport {
     pub replica_count: u64,
     pub leader_count: u64,
+    /// It omits idle replicas.
     pub leaderless_replica_count: u64,
     /// When the latest complete backup that the node knows began, in milliseconds since the Unix epoch, or else 0.
     #[serde(default)]
     pub last_backup_time_ms: u64,
+    #[serde(default)]
+    pub idle_replica_count: u64,
+    /// The timelines that this node has made idle as their leader.
+    #[serde(default)]
+    pub deactivations_total: u64,
     pub peer_count: u64,
     pub suspected_peer_count: u64,
     /// 1 while this node has a [`crate::Degradation`], and otherwise 0.

@@ -114,6 +114,8 @@ pub struct NodeDeadLetters {
     pub letters: Vec<DeadLetter>,
     /// The timelines that were searched.
     pub timelines: std::collections::BTreeSet<TimelineId>,
+    #[serde(default)]
+    pub idle_vats: crate::IdleVats,
 }
 
 #[derive(Debug, Default)]

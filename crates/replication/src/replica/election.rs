@@ -4,12 +4,15 @@
 //! `election_delay` apart, so the first usually wins at once. Retries back off exponentially, so that overload does not
 //! feed itself. A replica with a live leader ignores pre-votes, which makes a false suspicion harmless.
 //!
+//! A due campaign waits for its turn in `replicator/campaigns.rs`.
+//!
 //! A retry would cancel an election whose votes are still being synced, so it also waits for the measured sync times.
 
 use std::{cmp::Reverse, time::Duration};
 
 use raft::{StateRole, eraftpb};
 use rand::Rng;
+use vatline_model::{TimelineId, Timestamp};
 
 use super::{Replica, step_raft};
 use crate::{
@@ -23,8 +26,24 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A vote can wait for the sync in progress and then for its own, first on the candidate and then on the voter.
 const SYNCS_PER_ELECTION: u32 = 5;
 
+/// The highest campaigns first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CampaignPriority {
+    is_directory: bool,
+    is_requested: bool,
+    /// Elections that keep failing do not delay the others.
+    attempt_count: Reverse<u32>,
+    /// Each node begins with other timelines than its peers.
+    rank: Reverse<u32>,
+    last_commit_clock: Timestamp,
+}
+
 #[derive(Default)]
 pub(super) struct ElectionTimer {
+    /// The campaign is due, and in `Queues::campaigns`.
+    is_queued: bool,
+    /// See [`vatline_model::Timelines::activate_timeline`].
+    is_requested: bool,
     deadline: Option<Duration>,
     attempt_count: u32,
     /// This replica has just voted, or campaigned for the first time. The timer then is not moved forward.
@@ -62,7 +81,7 @@ impl Replica {
 
     /// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
     /// the others rotates with the timeline, which spreads the leaderships of a failed node. Degraded nodes are last.
-    fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
+    pub(super) fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
         let membership = self.membership();
         let mut voters: smallvec::SmallVec<[_; 6]> = (membership.members.iter())
             .filter(|member| {
@@ -80,7 +99,7 @@ impl Replica {
 
     fn set_election_deadline(&mut self, context: &mut Context, delay: Duration) {
         let deadline = context.now + delay;
-        self.election.deadline = Some(deadline);
+        (self.election.deadline, self.election.is_queued) = (Some(deadline), false);
         context.queues.timers.push(Reverse((deadline, self.timeline)));
     }
 
@@ -99,7 +118,8 @@ impl Replica {
         }
         if !self.election.is_running || self.election.deadline.is_none() {
             let rank = self.get_rank(context, self.member.id);
-            self.election = ElectionTimer { vote_time: self.election.vote_time, ..ElectionTimer::default() };
+            let ElectionTimer { vote_time, is_requested, .. } = self.election;
+            self.election = ElectionTimer { vote_time, is_requested, ..ElectionTimer::default() };
             self.set_election_deadline(context, context.config.election_delay * rank + extra_delay * rank.min(1));
         }
     }
@@ -158,6 +178,40 @@ impl Replica {
         if has_unsent_request || self.is_election_syncing(context) {
             return self.schedule_retry(context);
         }
+        self.queue_campaign(context);
+    }
+
+    fn queue_campaign(&mut self, context: &mut Context) {
+        let priority = CampaignPriority {
+            is_directory: self.timeline == TimelineId::DIRECTORY,
+            is_requested: self.election.is_requested,
+            attempt_count: Reverse(self.election.attempt_count),
+            rank: Reverse(self.get_rank(context, self.member.id)),
+            last_commit_clock: self.log().applied.clock,
+        };
+        self.election.is_queued = true;
+        context.queues.campaigns.push((priority, Reverse(self.timeline)));
+    }
+
+    /// Gives the campaigns of this replica precedence until it has a leader.
+    pub fn prioritize_campaign(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.election.is_requested, true) && self.election.is_queued {
+            self.queue_campaign(context);
+        }
+    }
+
+    /// Returns true from the start of a campaign until it has failed or the replica serves.
+    pub fn is_campaigning(&self) -> bool {
+        match &self.leader {
+            Some(leader) => !leader.is_serving,
+            None => self.raft.state != StateRole::Follower && self.election.deadline.is_some(),
+        }
+    }
+
+    pub fn start_queued_campaign(&mut self, context: &mut Context) {
+        if !std::mem::take(&mut self.election.is_queued) {
+            return;
+        }
         let can_campaign = self.can_campaign(context);
         self.election.attempt_count += 1;
         self.election.is_running = can_campaign && self.election.attempt_count == 1;
@@ -179,6 +233,7 @@ impl Replica {
         let inquiry = ReplicaMessage::Inquiry { term: self.raft.term, is_leaderless: leader.is_none() };
         match leader {
             Some(leader) if leader == self.member.id => {}
+            None if self.is_idle() => {}
             Some(leader) => self.send_with_delivery(context, leader, Delivery::Deferrable, &inquiry),
             None => {
                 let commit = LogPosition { term: self.log().applied.term, index: self.log().applied.index };
@@ -264,7 +319,8 @@ impl Replica {
             // The sender gets the time to finish.
             StateRole::Follower
                 if own_last <= sender_last
-                    && self.election.deadline.is_some_and(|deadline| deadline < context.now + delay) =>
+                    && (self.election.is_queued
+                        || self.election.deadline.is_some_and(|deadline| deadline < context.now + delay)) =>
             {
                 self.set_election_deadline(context, delay);
             }

@@ -78,6 +78,16 @@ impl Leader {
         self.change.prefetch_status();
     }
 
+    pub(super) fn is_quiescent(&self) -> bool {
+        self.is_serving
+            && !self.is_active
+            && !self.is_batch_held
+            && self.batch.is_none()
+            && self.queued_payloads.is_empty()
+            && self.change.is_idle()
+            && !self.confirmation.is_pending()
+    }
+
     pub(super) fn set_uncommitted_bytes(&mut self, context: &mut Context, byte_count: usize) {
         context.uncommitted_bytes += byte_count;
         context.uncommitted_bytes -= mem::replace(&mut self.uncommitted_bytes, byte_count);
@@ -345,6 +355,7 @@ impl Replica {
             && !mem::replace(&mut leader.is_active, true)
         {
             context.queues.active_leaders.push(self.timeline);
+            self.used_until = self.used_until.max(context.now);
         }
     }
 

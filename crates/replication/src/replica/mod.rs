@@ -9,6 +9,8 @@
 
 mod confirmation;
 mod election;
+pub(crate) mod idle_index;
+mod idleness;
 mod leader;
 mod proposals;
 mod raft_configuration;
@@ -18,9 +20,11 @@ mod steady_state;
 mod survey;
 mod survivor;
 
-use std::{cell::Cell, mem, sync::Arc};
+use std::{cell::Cell, mem, sync::Arc, time::Duration};
 
+pub(crate) use election::CampaignPriority;
 use election::ElectionTimer;
+pub(crate) use idleness::UnloadedReplica;
 pub(crate) use leader::Leader;
 use raft::{Raft, StateRole, eraftpb};
 pub(crate) use raft_configuration::build_conf_state;
@@ -34,6 +38,7 @@ use crate::{
     entry_log::EntryLog,
     message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{HardState, Record, ReplicaImage, RowSlot, StoredReplica},
+    replica::idle_index::ActivationTime,
 };
 
 const MAX_APPEND_BYTES: u64 = 256 << 10;
@@ -85,6 +90,10 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
+    /// Present exactly while the replica is idle.
+    activation_time: Option<ActivationTime>,
+    /// The time from which the delay of a deactivation counts. It can be in the future.
+    pub used_until: Duration,
 }
 
 impl Replica {
@@ -125,6 +134,8 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
+            activation_time: None,
+            used_until: Duration::ZERO,
         })
     }
 
@@ -145,7 +156,7 @@ impl Replica {
         &self.log().applied.membership
     }
 
-    fn get_last_position(&self) -> LogPosition {
+    pub fn get_last_position(&self) -> LogPosition {
         LogPosition { term: self.raft.raft_log.last_term(), index: self.log().last_index() }
     }
 
@@ -172,7 +183,10 @@ impl Replica {
 
     /// Describes the replica on top of the rows of its sealed entries.
     pub fn to_stored(&self) -> StoredReplica {
-        StoredReplica::Hosted(self.to_image())
+        match self.activation_time {
+            Some(time) => StoredReplica::Idle(self.to_image(), time),
+            None => StoredReplica::Hosted(self.to_image()),
+        }
     }
 
     pub fn to_image(&self) -> Box<ReplicaImage> {
@@ -214,6 +228,11 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
+        if let Some(time) = self.activation_time
+            && !self.admit_while_idle(context, sender, &message, time)
+        {
+            return;
+        }
         let is_for_raft = match &message {
             &ReplicaMessage::Append { term, commit_index, ref entries, .. } => {
                 // The leader retransmits what a backlogged follower drops. Transactions hold their memory until
@@ -253,9 +272,15 @@ impl Replica {
                 }
                 false
             }
-            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, .. } => {
-                (!is_pre_vote || self.admit_pre_vote(context, sender, term, last))
-                    && (term < self.raft.term || self.can_support_log(context, last))
+            &ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit } => {
+                if is_pre_vote && !self.admit_pre_vote(context, sender, term, last) {
+                    return;
+                }
+                let is_answerable = term < self.raft.term || self.can_support_log(context, last);
+                if is_pre_vote && !is_answerable {
+                    self.defer_pre_vote(sender, ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit });
+                }
+                is_answerable
             }
             &ReplicaMessage::VoteReply { fence, .. } => {
                 self.fence = self.fence.max(fence);
@@ -269,6 +294,9 @@ impl Replica {
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } => false,
+            &ReplicaMessage::Deactivated { term, last, activation_time } => {
+                return self.handle_deactivation(context, sender, (term, last), activation_time);
+            }
             &ReplicaMessage::SurveyRequest { boot_id, .. } => {
                 self.send_message(
                     context,
@@ -358,6 +386,7 @@ impl Replica {
 
     /// Runs `action`, and then carries out everything that it made `raft` ask for.
     pub fn drive_raft(&mut self, context: &mut Context, action: impl FnOnce(&mut Raft<EntryLog>)) {
+        self.end_idleness(context);
         self.end_stream();
         mem::swap(&mut self.raft.msgs, &mut context.spare_raft_messages);
         mem::swap(&mut self.raft.raft_log.unstable.entries, &mut context.spare_raft_entries);
@@ -514,7 +543,7 @@ impl Replica {
     pub fn handle_health_change(&mut self, context: &mut Context, node: NodeId, has_restarted: bool) {
         let leader = ReplicaId::from_raft_id(self.raft.leader_id);
         let is_affected = node == self.member.id.node || node == leader.node;
-        if !is_affected && self.membership().nodes().all(|other| other != node) {
+        if self.is_idle() || (!is_affected && self.membership().nodes().all(|other| other != node)) {
             return;
         }
         self.send_survey(context);

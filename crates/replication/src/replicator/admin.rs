@@ -1,7 +1,7 @@
 //! Operator requests and counters.
 
 use vatline_model::{
-    ErrorCode, Failure,
+    ErrorCode, Failure, Timelines,
     admin::replication::{ReplicaDescription, ReplicationReport, ReplicationRequest, TurnPage},
 };
 
@@ -16,21 +16,24 @@ impl Replicator {
         let (ReplicationRequest::DescribeReplica { timeline } | ReplicationRequest::ReadTurns { timeline, .. }) =
             *request;
         let node = self.context.config.node;
-        let Some(replica) = self.replicas.get(&timeline) else {
+        let Some((log, _)) = self.find_log(timeline) else {
             return Err(Failure::new(
                 ErrorCode::InvalidRequest,
                 format!("node={node} has no replica of timeline={timeline}"),
             ));
         };
-        let (log, membership) = (replica.log(), replica.membership());
+        let membership = &log.applied.membership;
         let answer = match *request {
             ReplicationRequest::DescribeReplica { .. } => serde_json::to_value(ReplicaDescription {
                 timeline,
                 node,
-                leader: replica.get_leader_status(&self.context),
+                leader: self.get_leader_status(timeline),
                 voters: membership.voters().collect(),
                 learners: membership.learners().collect(),
-                term: replica.raft.term,
+                term: self
+                    .replicas
+                    .get(&timeline)
+                    .map_or_else(|| self.unloaded_replicas[&timeline].term, |replica| replica.raft.term),
                 last_index: log.last_index(),
                 applied_index: log.applied.index,
                 turn_count: log.applied.turn_count,
@@ -62,9 +65,11 @@ impl Replicator {
     /// Returns the counters and gauges. It scans the replicas.
     pub fn get_report(&self) -> ReplicationReport {
         let context = &self.context;
-        let leaderless = self.replicas.values().filter(|replica| replica.get_live_leader(context).is_none());
+        let leaderless =
+            self.replicas.values().filter(|replica| !replica.is_idle() && replica.get_live_leader(context).is_none());
         ReplicationReport {
-            replica_count: self.replicas.len() as u64,
+            replica_count: self.count_replicas() as u64,
+            idle_replica_count: context.idle.replica_count as u64,
             leader_count: context.queues.eviction_order.len() as u64,
             leaderless_replica_count: leaderless.count() as u64,
             peer_count: context.peers.iter().filter(|(_, peer)| peer.is_watched).count() as u64,

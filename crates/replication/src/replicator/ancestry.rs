@@ -42,7 +42,7 @@ impl Replicator {
 
     pub fn describe_disk(&self) -> DiskDescription {
         let hosted = self.replicas.values().filter(|replica| replica.has_rows()).map(|replica| replica.timeline);
-        let timelines = hosted.chain(self.list_withheld_timelines());
+        let timelines = hosted.chain(self.unloaded_replicas.keys().copied()).chain(self.list_withheld_timelines());
         DiskDescription {
             node: self.context.config.node,
             incarnation: self.get_incarnation().0,
@@ -59,12 +59,7 @@ impl Replicator {
 
     fn get_log_end(&self, timeline: TimelineId) -> Option<LogPosition> {
         let kept_end = self.refuted_replicas.get(&timeline).map(|kept| kept.get_last_position());
-        kept_end.or_else(|| {
-            self.replicas.get(&timeline).map(|replica| LogPosition {
-                term: replica.raft.raft_log.last_term(),
-                index: replica.raft.raft_log.last_index(),
-            })
-        })
+        kept_end.or_else(|| self.find_last_position(timeline))
     }
 
     fn get_log_history(&self, timeline: TimelineId) -> HistoryId {
@@ -141,7 +136,10 @@ impl Replicator {
         let leaderless = self.replicas.values().filter(|replica| {
             replica.get_known_leader().is_none_or(|leader| self.context.peers.is_suspected(leader.node))
         });
-        let timelines = leaderless.map(|replica| replica.timeline).chain(self.list_withheld_timelines());
+        let timelines = leaderless
+            .map(|replica| replica.timeline)
+            .chain(self.unloaded_replicas.keys().copied())
+            .chain(self.list_withheld_timelines());
         self.disk.ancestry.inherited_logs = timelines
             .filter(|&timeline| !self.is_abandoned(timeline))
             .filter_map(|timeline| Some((timeline, (self.get_log_end(timeline)?, self.get_log_history(timeline)))))
@@ -150,7 +148,7 @@ impl Replicator {
 
     fn abandon_replicas(&mut self) {
         self.disk.has_unreported_revocation = true;
-        if self.replicas.is_empty() && self.refuted_replicas.is_empty() && self.tombstones.is_empty() {
+        if self.count_replicas() == 0 && self.refuted_replicas.is_empty() && self.tombstones.is_empty() {
             return;
         }
         self.abandon_history();

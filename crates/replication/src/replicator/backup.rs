@@ -16,8 +16,11 @@ use std::{
 };
 
 use vatline_model::{
-    ErrorCode, Failure, Key, NodeId, Now, TimelineId, Timelines, Timestamp, Urgency,
-    admin::backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, PinnedReplica},
+    ErrorCode, Failure, Key, NodeId, Now, TimelineId, TimelineSet, Timelines, Timestamp, Urgency,
+    admin::backup::{
+        BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, IDLE_PAGE_SIZE, IdleReplica,
+        PinnedReplica,
+    },
 };
 use vatline_storage::StateReader;
 
@@ -27,6 +30,7 @@ use crate::{
     entry::Payload,
     entry_log::{AppliedState, EntryLog, EntryRun},
     export::{ExportContent, Overlay, payloads_in_cut},
+    replica::Replica,
 };
 
 const PIN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,6 +55,10 @@ pub(crate) struct Pin {
     hold: Option<Hold>,
     cut: Option<Timestamp>,
     timelines: BTreeMap<TimelineId, PinnedTimeline>,
+    /// The replicas that have been unloaded since before `view`. Loading one moves it to `timelines`.
+    pub(super) unloaded_timelines: TimelineSet,
+    /// The timelines that this node led at the cut. Only those leaders know what has become of the attempts in it.
+    led_timelines: TimelineSet,
     /// Those whose rows are in `view`, unless `timelines` has a later replica.
     refuted_replicas: BTreeMap<TimelineId, Arc<RefutedReplica>>,
     /// The replicas that had no entry above the cut at the last `Seal`.
@@ -103,6 +111,23 @@ impl PinnedTimeline {
 }
 
 impl Pin {
+    pub(super) fn needs_leader(&self, timeline: TimelineId) -> bool {
+        self.led_timelines.contains(timeline)
+    }
+
+    pub(super) fn handle_load(&mut self, replica: &Replica) {
+        if self.unloaded_timelines.remove(replica.timeline) {
+            self.add_timeline(replica.timeline, replica.log(), Some(replica.get_store_id()));
+        }
+    }
+
+    /// Adds a replica that was created after the view, if it still has all its entries.
+    pub(super) fn add_if_new(&mut self, replica: &Replica) {
+        if !self.timelines.contains_key(&replica.timeline) && replica.has_rows() && replica.log().first_index() == 1 {
+            self.add_timeline(replica.timeline, replica.log(), None);
+        }
+    }
+
     fn add_timeline(&mut self, timeline: TimelineId, log: &EntryLog, store_id: Option<TimelineId>) {
         let base_index = if store_id.is_some() { log.checkpointed_index } else { 0 };
         let runs: Vec<_> = log.sealed_runs().filter(|run| run.base.index >= base_index).cloned().collect();
@@ -153,14 +178,21 @@ impl Replicator {
             }
             BackupRequest::SetCut { id, cut } => self.set_cut(id, cut).map(|()| encode_document(&()))?,
             BackupRequest::Release { id } => self.release_hold(id).map(|()| encode_document(&()))?,
-            BackupRequest::Seal { id, lost_timelines } => {
-                let mut replicas = self.seal_pin(id, clock, check_cut)?;
+            BackupRequest::ListIdle { id, first_timeline } => {
+                encode_document(&self.list_idle_replicas(id, first_timeline)?)
+            }
+            BackupRequest::Seal { id, timelines, lost_timelines } => {
+                let mut replicas = self.seal_pin(id, &timelines, clock, check_cut)?;
                 replicas.extend(lost_timelines.iter().filter_map(|&timeline| {
                     let state = self.pins[&id].refuted_replicas.get(&timeline)?.get_cut_state();
                     Some(PinnedReplica { timeline, state, status: None })
                 }));
-                let uncreated =
-                    self.creations.timelines().chain(lost_timelines).filter(|timeline| self.is_uncreated(*timeline));
+                let uncreated = self
+                    .creations
+                    .timelines()
+                    .filter(|&timeline| timelines.contains(timeline))
+                    .chain(lost_timelines)
+                    .filter(|timeline| self.is_uncreated(*timeline));
                 replicas.extend(uncreated.map(|timeline| PinnedReplica {
                     timeline,
                     state: CutState::Uncreated,
@@ -169,9 +201,13 @@ impl Replicator {
                 encode_document(&replicas)
             }
             BackupRequest::Renew { id } => self.renew_pin(id).map(|_| encode_document(&()))?,
-            BackupRequest::ReadRows { id, timeline, start, is_salvage, includes_mirror, offset } => {
+            BackupRequest::ReadRows { id, timeline, start, is_salvage, includes_mirror, idle_index, offset } => {
                 let content = ExportContent::Rows { start: Key::from(&*start), includes_mirror };
-                return self.create_export_job(id, timeline, content, offset, is_salvage).map(BackupReply::Export);
+                let job = match idle_index {
+                    Some(index) => self.create_idle_export_job(id, timeline, content, offset, index),
+                    None => self.create_export_job(id, timeline, content, offset, is_salvage),
+                };
+                return job.map(BackupReply::Export);
             }
             BackupRequest::ReadHistory { id, timeline, offset } => {
                 return self
@@ -203,7 +239,8 @@ impl Replicator {
     /// An acknowledged entry is in the logs of a majority, which may not know that it is committed.
     fn find_highest_clock(&self, clock: Timestamp) -> Timestamp {
         let refuted_clocks = self.refuted_replicas.values().map(|replica| replica.get_highest_clock());
-        let mut clock = refuted_clocks.fold(clock.max(self.context.logged_fence), Timestamp::max);
+        let mut clock = refuted_clocks
+            .fold(clock.max(self.context.logged_fence).max(self.context.idle.highest_clock), Timestamp::max);
         for log in self.replicas.values().map(|replica| replica.log()) {
             clock = clock.max(log.applied.clock);
             for payload in log.unapplied_payloads() {
@@ -224,12 +261,16 @@ impl Replicator {
             return Err(Failure::new(ErrorCode::Overloaded, message));
         }
         let (view, expiry_time) = (self.context.store.open_view().into(), self.context.now + PIN_TIMEOUT);
+        let mut unloaded_timelines = self.context.idle.select_timelines(|_| true);
+        unloaded_timelines -= &self.context.idle.loaded;
         let mut pin = Pin {
             view,
             clock: self.find_highest_clock(clock),
             hold: None,
             cut: None,
             timelines: BTreeMap::new(),
+            unloaded_timelines,
+            led_timelines: TimelineSet::default(),
             refuted_replicas: self.refuted_replicas.clone(),
             open_count: usize::MAX,
             run_bytes: 0,
@@ -276,6 +317,7 @@ impl Replicator {
             return refuse_request(format!("a timeline has begun to move, and has logged a clock above cut={}", cut.0));
         }
         pin.cut = Some(cut);
+        pin.led_timelines = self.context.queues.eviction_order.iter().copied().collect();
         for (timeline, pinned) in &mut pin.timelines {
             let Some(replica) = self.replicas.get(timeline) else { continue };
             let last_index = replica.log().last_index();
@@ -311,9 +353,24 @@ impl Replicator {
         Ok(pin)
     }
 
+    fn list_idle_replicas(&mut self, id: BackupId, first_timeline: TimelineId) -> Result<Vec<IdleReplica>, Failure> {
+        self.renew_pin(id)?;
+        let timelines = self.pins[&id].unloaded_timelines.iter_from(first_timeline);
+        let page = timelines.take_while(|timeline| timeline.0 - first_timeline.0 < IDLE_PAGE_SIZE);
+        let describe_replica = |timeline| {
+            let applied = &self.unloaded_replicas[&timeline].applied;
+            IdleReplica { timeline, entry_index: applied.index, voter_count: applied.membership.voters().count() as u8 }
+        };
+        Ok(page
+            .filter(|&timeline| self.context.is_ready && !self.context.idle.unexamined.contains(timeline))
+            .map(describe_replica)
+            .collect())
+    }
+
     fn seal_pin(
         &mut self,
         id: BackupId,
+        timelines: &TimelineSet,
         clock: Timestamp,
         check_cut: impl Fn(TimelineId, Timestamp) -> Option<CutStatus>,
     ) -> Result<Vec<PinnedReplica>, Failure> {
@@ -321,13 +378,12 @@ impl Replicator {
             return refuse_request(format!("backup id={} has no cut", id.0));
         };
         assert!(clock > cut, "clock={clock:?} has not observed cut={cut:?}");
+        timelines.iter().for_each(|timeline| self.keep_active(timeline));
         let pin = self.pins.get_mut(&id).expect("the pin was just renewed");
         let (mut unsealed_leaders, mut open_count, mut needs_checkpoint) = (Vec::new(), 0, false);
-        for (&timeline, replica) in &self.replicas {
-            let log = replica.log();
-            if !pin.timelines.contains_key(&timeline) && replica.has_rows() && log.first_index() == 1 {
-                pin.add_timeline(timeline, log, None);
-            }
+        for replica in timelines.iter().filter_map(|timeline| self.replicas.get(&timeline)) {
+            let (timeline, log) = (replica.timeline, replica.log());
+            pin.add_if_new(replica);
             if log.applied.clock <= cut {
                 open_count += 1;
                 unsealed_leaders.extend(replica.get_status().is_leader.then_some(timeline));
@@ -338,7 +394,8 @@ impl Replicator {
         // One checkpoint serves all replicas, so it waits for as long as further ones pass the cut.
         let is_advancing = (1..mem::replace(&mut pin.open_count, open_count)).contains(&open_count);
         self.checkpoints.is_requested |= needs_checkpoint && !is_advancing;
-        let describe_replica = |(&timeline, pinned): (&TimelineId, &PinnedTimeline)| {
+        let describe_replica = |timeline| {
+            let pinned = pin.timelines.get(&timeline)?;
             let state = if pinned.is_sealed(Some(cut)) {
                 pinned.describe_sealed(cut)
             } else {
@@ -352,13 +409,37 @@ impl Replicator {
             let status = check_cut(timeline, cut).map(|status| if is_past_cut { status } else { CutStatus::Undecided });
             Some(PinnedReplica { timeline, state, status })
         };
-        let replicas = pin.timelines.iter().filter_map(describe_replica).collect();
+        let replicas = timelines.iter().filter_map(describe_replica).collect();
         let leader_count = self.context.queues.eviction_order.len();
         unsealed_leaders.truncate(MIN_SEALS_PER_REQUEST.max(leader_count / MAX_SEAL_REQUEST_COUNT));
         for timeline in unsealed_leaders {
             self.request_commit(timeline, clock, Urgency::Immediate);
         }
         Ok(replicas)
+    }
+
+    fn create_idle_export_job(
+        &mut self,
+        id: BackupId,
+        timeline: TimelineId,
+        content: ExportContent,
+        offset: usize,
+        index: u64,
+    ) -> Result<ExportJob, Failure> {
+        self.renew_pin(id)?;
+        let pin = &self.pins[&id];
+        let viewed = match pin.timelines.get(&timeline) {
+            Some(pinned) => pinned.store_id.zip(Some(pinned.runs.first().map_or(&pinned.end, |run| &run.base))),
+            None => (self.unloaded_replicas.get(&timeline))
+                .filter(|_| pin.unloaded_timelines.contains(timeline))
+                .map(|replica| (replica.row_slot.get_store_id(timeline), &replica.applied)),
+        };
+        let (Some(cut), Some((store_id, state))) = (pin.cut, viewed.filter(|(_, state)| state.index == index)) else {
+            let node = self.context.config.node;
+            return refuse_request(format!("node={node} has not pinned timeline={timeline} at idle_index={index}"));
+        };
+        let (view, runs) = (Some((pin.view.clone(), store_id)), vec![Arc::new(EntryRun::new(state.clone()))]);
+        Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), content, offset })
     }
 
     fn create_export_job(
@@ -370,6 +451,7 @@ impl Replicator {
         is_salvage: bool,
     ) -> Result<ExportJob, Failure> {
         self.renew_pin(id)?;
+        self.load_replica(timeline);
         let (node, pin) = (self.context.config.node, self.pins.get_mut(&id).expect("the pin was just renewed"));
         if let (Some(cut), Some(replica)) = (pin.cut, pin.refuted_replicas.get(&timeline).filter(|_| is_salvage)) {
             let (view, runs) =

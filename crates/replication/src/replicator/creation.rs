@@ -153,7 +153,7 @@ impl Replicator {
     pub fn has_stored_replica(&self) -> bool {
         match self.creations.first_install_sequence {
             Some(sequence) => sequence <= self.context.outbox.durable_sequence,
-            None => !self.replicas.is_empty() || !self.tombstones.is_empty() || !self.refuted_replicas.is_empty(),
+            None => self.count_replicas() > 0 || !self.tombstones.is_empty() || !self.refuted_replicas.is_empty(),
         }
     }
 
@@ -209,7 +209,7 @@ impl Replicator {
     }
 
     fn has_hosted(&self, timeline: TimelineId) -> bool {
-        self.replicas.contains_key(&timeline)
+        self.find_replica_id(timeline).is_some()
             || self.tombstones.contains_key(&timeline)
             || (!self.disk.accepted_incarnations().is_empty() && self.disk.has_removed(timeline, 0))
     }
@@ -256,12 +256,11 @@ impl Replicator {
 
     pub(super) fn handle_creation_probe(&mut self, sender: NodeId, probe: ProbeId, timelines: Vec<TimelineId>) {
         let (existing, unhosted): (Vec<_>, _) = timelines.into_iter().partition(|timeline| self.has_hosted(*timeline));
-        for replica in existing.iter().filter_map(|timeline| self.replicas.get(timeline)) {
-            let membership = replica.membership();
+        for &timeline in &existing {
+            let Some(membership) = self.get_replica_status(timeline).map(|status| status.membership) else { continue };
             let member = membership.find_member(sender).filter(|_| membership.version == 0);
             if member.is_some_and(|member| !self.context.peers.is_lost(member)) {
-                let message =
-                    NodeMessage::InitialMembership { timeline: replica.timeline, membership: membership.clone() };
+                let message = NodeMessage::InitialMembership { timeline, membership: membership.clone().into() };
                 self.context.outbox.send_message(sender, message);
             }
         }
@@ -346,7 +345,7 @@ impl Replicator {
         member.id.node == self.context.config.node
             && self.is_trusted_as(timeline, member)
             && self.tombstones.get(&timeline).is_none_or(|tombstone| tombstone.serial < member.id.serial)
-            && self.replicas.get(&timeline).is_none_or(|replica| replica.member.id.serial <= member.id.serial)
+            && self.find_replica_id(timeline).is_none_or(|id| id.serial <= member.id.serial)
     }
 
     /// Logs and hosts `image`, instead of any earlier replica of `timeline`.

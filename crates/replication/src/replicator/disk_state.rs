@@ -156,10 +156,13 @@ impl Replicator {
     pub(super) fn distrust_disk(&mut self, state: DiskState) {
         let removed = self.tombstones.iter().map(|(&timeline, tombstone)| (timeline, tombstone.serial));
         let replaced = self.replicas.values().filter(|replica| !replica.has_rows() && replica.member.id.serial > 0);
-        self.disk.removed_serials.retain(|timeline, _| !self.replicas.contains_key(timeline));
+        self.disk.removed_serials.retain(|timeline, _| {
+            !self.replicas.contains_key(timeline) && !self.unloaded_replicas.contains_key(timeline)
+        });
         self.disk
             .removed_serials
             .extend(removed.chain(replaced.map(|replica| (replica.timeline, replica.member.id.serial - 1))));
+        self.refute_unloaded_replicas();
         let timelines: Vec<_> = self.replicas.keys().chain(self.tombstones.keys()).copied().collect();
         for timeline in timelines {
             self.keep_for_salvage(timeline);

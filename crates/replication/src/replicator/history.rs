@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use vatline_model::{
-    Key, TimelineId, Timestamp,
+    Key, TimelineId, TimelineSet, Timestamp,
     admin::record::{EpochEnds, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
@@ -116,6 +116,7 @@ impl Replicator {
 
     /// The result holds only once a majority has confirmed the leadership.
     pub fn verify_position(&mut self, check: PositionCheck) -> Verification {
+        self.keep_active(check.timeline);
         let Some(end) = self.find_leader_end(check.timeline) else { return Verification::Unknown };
         self.with_leader(check.timeline, |leader, context| {
             let mut has_turn = |id: TurnId| leader.find_turn_id(context, id.index) == Some(id);
@@ -134,14 +135,26 @@ impl Replicator {
 
     /// Returns `None` unless the node leads `timeline`. The result holds only once a majority has confirmed that.
     pub fn list_epoch_ends(&mut self, timeline: TimelineId, from_index: u64) -> Option<EpochEnds> {
+        self.keep_active(timeline);
         let last_index = self.find_leader_end(timeline)?.last_turn.index;
         Some(self.with_leader(timeline, |leader, context| leader.list_epoch_ends(context, from_index, last_index)))
     }
 
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
     pub fn iter_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
-        let counts = self.replicas.iter().map(|(timeline, replica)| (*timeline, replica.log().applied.turn_count));
+        let counts = self.replicas().map(|status| (status.timeline, status.turn_count));
         counts.filter(|(_, turn_count)| *turn_count > 0)
+    }
+
+    /// Groups the idle replicas by their number of turns.
+    pub fn list_idle_turn_counts(&self) -> Vec<(u64, TimelineSet)> {
+        self.context.idle.turn_counts.iter().map(|(&turn_count, timelines)| (turn_count, timelines.clone())).collect()
+    }
+
+    /// Iterates over the hosted timelines that can have turns that no finished checkpoint covers, in no particular order.
+    pub fn iter_uncheckpointed_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        let has_turns = |log: &EntryLog| log.applied.turn_count > 0 && log.applied.index > log.checkpointed_index;
+        self.replicas.values().filter(move |replica| has_turns(replica.log())).map(|replica| replica.timeline)
     }
 
     /// Returns `None` unless the node hosts `timeline`. It copies about `max_bytes`, and omits entries that have only
@@ -153,8 +166,7 @@ impl Replicator {
         since: Timestamp,
         max_bytes: usize,
     ) -> Option<RecentHistory> {
-        let replica = self.replicas.get(&timeline)?;
-        let log = replica.log();
+        let (log, _) = self.find_log(timeline)?;
         let sealed = log.sealed_runs().rev().scan(log.open_run().base.turn_count, |last_turn_index, run| {
             (std::mem::replace(last_turn_index, run.base.turn_count) >= from_turn_index).then_some(run)
         });
@@ -163,7 +175,7 @@ impl Replicator {
         Some(RecentHistory {
             progress: ReplicaProgress {
                 turn_count: log.applied.turn_count,
-                pending_turn_count: count_pending_turns(replica),
+                pending_turn_count: self.replicas.get(&timeline).map_or(0, |replica| count_pending_turns(replica)),
             },
             checkpointed_index: log.checkpointed_index,
             sealed_runs,

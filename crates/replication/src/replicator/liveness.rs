@@ -1,6 +1,6 @@
 //! Heartbeats, the periodic tick, and what follows when the health of a node changes.
 //!
-//! A change of health is the only event that visits every replica.
+//! A change of health is the only event that visits every loaded replica.
 
 use std::{borrow::Cow, collections::BTreeSet, mem, time::Duration};
 
@@ -167,6 +167,8 @@ impl Replicator {
 
     pub(super) fn notify_replicas(&mut self, node: NodeId, has_restarted: bool) {
         self.creations.request_probes();
+        self.retry_activations();
+        self.restart_comparisons(node);
         for replica in self.replicas.values_mut() {
             replica.handle_health_change(&mut self.context, node, has_restarted);
         }
@@ -248,6 +250,9 @@ impl Replicator {
         if self.context.is_ready {
             self.send_inquiries();
             self.send_copy_probes();
+            self.tick_comparisons();
+            self.schedule_activations();
+            self.tick_deactivations();
             self.review_pending_return();
         }
         self.creations.handle_tick();
@@ -268,7 +273,7 @@ impl Replicator {
     }
 
     fn unwatch_unrelated_peers(&mut self) {
-        let hosted = self.replicas.values().flat_map(|replica| replica.membership().nodes());
+        let hosted = self.iter_memberships().flat_map(|membership| membership.nodes());
         // The membership of a snapshot can predate the leader, and a replica with a live leader refuses its vote.
         let leaders = self.replicas.values().filter_map(|replica| replica.get_known_leader());
         let hosted = hosted.chain(leaders.map(|leader| leader.node));

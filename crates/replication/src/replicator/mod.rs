@@ -1,12 +1,17 @@
 //! The inputs and outputs of replication. Each submodule adds one concern to [`Replicator`].
 
+mod activation;
 mod admin;
 mod ancestry;
 mod backup;
+mod campaigns;
 mod checkpoint;
+mod comparison;
 mod creation;
+mod deactivation;
 mod disk_state;
 mod history;
+mod hosted;
 mod liveness;
 mod readiness;
 mod recovery;
@@ -38,12 +43,12 @@ use vatline_model::{
 use vatline_storage::{LogBatch, LogHandle, LogSequence};
 
 use crate::{
-    Incarnation, Message, ReplicaId, ReplicaStatus,
+    Incarnation, Message, ReplicaId,
     context::Context,
     identity::BootHistory,
     message::{Bundle, Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{Record, Tombstone},
-    replica::{Access, Replica},
+    replica::{Access, Replica, UnloadedReplica},
 };
 
 /// All replicas of one node.
@@ -52,7 +57,10 @@ use crate::{
 /// checkpoint job. It drains the events after every input, including `flush`.
 pub struct Replicator {
     context: Context,
+    /// The loaded replicas.
     replicas: FxHashMap<TimelineId, Box<Replica>>,
+    /// The other hosted replicas.
+    unloaded_replicas: BTreeMap<TimelineId, Box<UnloadedReplica>>,
     /// The last removed replica of each timeline that is not hosted.
     tombstones: FxHashMap<TimelineId, Tombstone>,
     /// The removed replicas that are in `refuted_replicas`, each with the nodes that should have the timeline now.
@@ -72,6 +80,10 @@ pub struct Replicator {
     liveness: liveness::Liveness,
     measurements: self_assessment::Measurements,
     creations: creation::Creations,
+    campaigns: campaigns::Campaigns,
+    activations: activation::Activations,
+    deactivations: deactivation::Deactivations,
+    comparisons: comparison::Comparisons,
     checkpoints: checkpoint::Checkpoints,
     snapshots: snapshot::Snapshots,
     pins: BTreeMap<BackupId, Pin>,
@@ -126,6 +138,8 @@ impl Replicator {
             }
             NodeMessage::CopyProbe(positions) => self.handle_copy_probe(sender, positions),
             NodeMessage::CopyReply(positions) => self.handle_copy_reply(positions),
+            NodeMessage::IdleProbe { probe, positions } => self.handle_idle_probe(sender, probe, positions),
+            NodeMessage::IdleReply { probe, differing } => self.handle_idle_reply(sender, probe, differing),
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
         }
@@ -203,7 +217,11 @@ impl Replicator {
         {
             self.context.followers.record_reply(self.context.now, sender, number);
         }
-        let replica = self.replicas.get_mut(&route.timeline);
+        let mut replica = self.replicas.get_mut(&route.timeline);
+        if replica.is_none() {
+            self.load_replica(route.timeline);
+            replica = self.replicas.get_mut(&route.timeline);
+        }
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
             (Some(replica), ReplicaMessage::Removed(membership)) if membership.has_removed(replica.member.id) => {
                 let successors: Vec<_> = membership.nodes().collect();
@@ -296,11 +314,13 @@ impl Replicator {
         self.handle_queued_messages(now);
         self.flush_liveness();
         self.flush_creations();
+        self.flush_activations();
         let now = now.monotonic;
         while let Some(&Reverse((_, timeline))) = self.context.queues.timers.peek().filter(|timer| timer.0.0 <= now) {
             self.context.queues.timers.pop();
             self.with_replica(timeline, Replica::handle_timer);
         }
+        self.start_campaigns();
         for (timeline, node) in self.context.followers.take_late_requests(now) {
             self.with_replica(timeline, |replica, context| replica.hedge_requests(context, Some(node)));
         }
@@ -319,6 +339,7 @@ impl Replicator {
         }
         self.flush_deferred_messages();
         self.flush_snapshots();
+        self.unload_replicas();
         self.flush_checkpoints();
         self.evict_rows();
     }
@@ -360,6 +381,8 @@ impl Replicator {
             has_work.then_some(self.context.now),
             queues.replaying_leaders.front().map(|_| self.context.now + vatline_model::MIN_STEP_TIME),
             self.get_eviction_timeout(),
+            self.activations.next_step_time,
+            self.deactivations.has_work().then(|| self.context.now + vatline_model::MIN_STEP_TIME),
             self.liveness.deferral_deadline,
             self.context.followers.get_hedge_deadline(),
             queues.deferred_batches.front().map(|batch| batch.0),
@@ -416,6 +439,7 @@ impl Replicator {
         self.creations.cancel(timeline);
         self.successors.entry(timeline).and_modify(|successors| *successors = hosts.to_vec());
         self.remove_withheld_replica(timeline, generation, hosts);
+        self.load_replica(timeline);
         let replica = self.replicas.get(&timeline).filter(|replica| replica.member.generation < generation);
         if let Some(replica) = replica.filter(|replica| replica.leader.is_none()) {
             self.delete_replica(timeline, replica.membership().clone(), hosts);
@@ -427,6 +451,7 @@ impl Replicator {
         self.retain_history(timeline);
         let mut replica = self.replicas.remove(&timeline)?;
         replica.drop_leader(&mut self.context);
+        replica.end_idleness(&mut self.context);
         self.snapshots.incoming.cancel_session(timeline);
         self.context.peers.is_watch_set_stale = true;
         Some(replica)
@@ -461,21 +486,6 @@ impl Replicator {
     /// Returns true once the node has checked its disk with its peers. The copy flag can then be cleared.
     pub fn is_ready(&self) -> bool {
         self.context.is_ready
-    }
-
-    pub fn get_replica_status(&self, timeline: TimelineId) -> Option<ReplicaStatus<'_>> {
-        self.replicas.get(&timeline).map(|replica| replica.get_status())
-    }
-
-    /// Returns the timelines in which the local replica has not caught up since its start, or leads a voter that is behind.
-    pub fn list_lagging_timelines(&self) -> Vec<TimelineId> {
-        let lagging = self.replicas.values().filter(|replica| replica.is_surveying() || replica.has_lagging_voter());
-        lagging.map(|replica| replica.timeline).collect()
-    }
-
-    /// Iterates over all hosted replicas.
-    pub fn replicas(&self) -> impl Iterator<Item = ReplicaStatus<'_>> {
-        self.replicas.values().map(|replica| replica.get_status())
     }
 
     pub fn suspected_peers(&self) -> impl Iterator<Item = NodeId> {

@@ -30,7 +30,7 @@ impl Replicator {
             return;
         }
         let withheld = self.list_withheld_timelines();
-        let hosted = self.replicas.values().map(|replica| replica.membership().clone());
+        let hosted = self.iter_memberships().cloned();
         let kept = withheld.iter().map(|timeline| self.refuted_replicas[timeline].get_committed_membership());
         let memberships: Vec<_> = hosted.chain(kept).collect();
         if memberships.is_empty() {

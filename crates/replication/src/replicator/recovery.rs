@@ -23,7 +23,8 @@ use crate::{
     outbox::Outbox,
     peers::Peers,
     record::{FORMAT_VERSION, NODE_VALUE_TIMELINE, Record, ReplicaImage, StoredNode, StoredPeer, StoredReplica},
-    replica::Replica,
+    replica::idle_index::{ActivationTime, IdleIndex},
+    replica::{Replica, UnloadedReplica},
 };
 
 /// Nothing was changed.
@@ -55,6 +56,14 @@ pub(crate) fn decode_metadata<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, 
     Ok(postcard::from_bytes(remaining)?)
 }
 
+fn can_stay_unloaded(image: &ReplicaImage) -> bool {
+    let base = &image.run.base;
+    image.has_rows()
+        && image.run.last_index() == base.index
+        && base.membership.is_at_target()
+        && base.membership.is_voter(image.member.id)
+}
+
 #[derive(Default)]
 struct Recovered {
     history: Option<BootHistory>,
@@ -62,6 +71,9 @@ struct Recovered {
     peers: BTreeMap<NodeId, StoredPeer>,
     /// Each replica, and whether the log has changed it.
     replicas: FxHashMap<TimelineId, (StoredReplica, bool)>,
+    /// The log has changed none of these.
+    unloaded_replicas: BTreeMap<TimelineId, Box<UnloadedReplica>>,
+    idle: IdleIndex,
     /// The tombstones and rowless replicas of earlier incarnations, whose metadata must be deleted.
     discarded: BTreeSet<TimelineId>,
     replaced_timelines: BTreeSet<TimelineId>,
@@ -74,14 +86,28 @@ struct Recovered {
 }
 
 impl Recovered {
-    fn load(store: &dyn StateStore, log: &LogHandle) -> Result<Self, StartError> {
+    fn load(config: &Config, store: &dyn StateStore, log: &LogHandle) -> Result<Self, StartError> {
         let mut recovered = Self { log_bytes: log.get_retained_bytes() as usize, ..Self::default() };
         if let Some(encoded) = store.get_node_metadata()? {
             let StoredNode { history, record_count, peers, is_disk_copied } = decode_metadata(&encoded)?;
             recovered = Self { history: Some(history), record_count, peers, is_disk_copied, ..recovered };
         }
         for (timeline, encoded) in store.list_replica_metadata()? {
-            recovered.replicas.insert(timeline, (decode_metadata(&encoded)?, false));
+            let is_surplus = recovered.replicas.len() > config.max_active_replica_count;
+            let (image, activation_time) = match decode_metadata(&encoded)? {
+                StoredReplica::Idle(image, activation_time) => (image, activation_time),
+                // A restore, and releases up to 0.3.0, store every replica as active.
+                StoredReplica::Hosted(image) if is_surplus && can_stay_unloaded(&image) => {
+                    (image, ActivationTime::UNKNOWN)
+                }
+                stored => {
+                    recovered.replicas.insert(timeline, (stored, false));
+                    continue;
+                }
+            };
+            recovered
+                .unloaded_replicas
+                .insert(timeline, UnloadedReplica::new(&mut recovered.idle, timeline, *image, activation_time));
         }
         let mut result = Ok(());
         log.read_records(store.get_log_start()?, |sequence, encoded| {
@@ -143,7 +169,7 @@ impl Recovered {
     /// Repeats the effect of [`Replicator::distrust_disk`].
     fn refute_replicas(&mut self) {
         self.is_disk_copied = false;
-        for timeline in Vec::from_iter(self.replicas.keys().copied()) {
+        for timeline in Vec::from_iter(self.replicas.keys().chain(self.unloaded_replicas.keys()).copied()) {
             match self.detach_replica(timeline) {
                 Some(image) => drop(self.replicas.insert(timeline, (StoredReplica::Refuted(image), true))),
                 None => drop(self.discarded.insert(timeline)),
@@ -151,8 +177,16 @@ impl Recovered {
         }
     }
 
+    fn load_replica(&mut self, timeline: TimelineId) {
+        if let Some(unloaded) = self.unloaded_replicas.remove(&timeline) {
+            self.idle.remove(timeline, &unloaded.applied, unloaded.activation_time);
+            self.replicas.insert(timeline, (StoredReplica::Hosted(unloaded.to_image().into()), false));
+        }
+    }
+
     /// Removes what is stored of `timeline`, and returns the image that has rows.
     fn detach_replica(&mut self, timeline: TimelineId) -> Option<Box<ReplicaImage>> {
+        self.load_replica(timeline);
         let (stored, _) = self.replicas.remove(&timeline)?;
         if let StoredReplica::Hosted(image) = &stored {
             self.detached_runs.add_image(timeline, (**image).clone());
@@ -161,6 +195,7 @@ impl Recovered {
     }
 
     fn modify_image(&mut self, sequence: LogSequence, timeline: TimelineId) -> Result<&mut ReplicaImage, StartError> {
+        self.load_replica(timeline);
         let Some((StoredReplica::Hosted(image) | StoredReplica::Receiving { hosted: image, .. }, is_changed)) =
             self.replicas.get_mut(&timeline)
         else {
@@ -182,6 +217,8 @@ impl Replicator {
             record_count,
             peers,
             replicas,
+            unloaded_replicas,
+            idle,
             discarded,
             replaced_timelines,
             detached_runs,
@@ -189,7 +226,7 @@ impl Replicator {
             is_disk_copied,
             replayed_bytes,
             ..
-        } = Recovered::load(&*store, log)?;
+        } = Recovered::load(&config, &*store, log)?;
         let stored_values = store.scan_rows(NODE_VALUE_TIMELINE, &Scan::forward(get_full_range(), u32::MAX))?;
         let mut all_values: BTreeMap<_, _> = stored_values.into_iter().chain(node_values.clone()).collect();
         let fence_ceiling = FenceCeiling::from_row(&all_values.remove(&FenceCeiling::get_key()).unwrap_or_default())?;
@@ -207,6 +244,8 @@ impl Replicator {
         context.queues.dirty_replicas.extend(discarded);
         let backup_time = all_values.remove(&Key::from(super::backup::BACKUP_TIME_KEY)).unwrap_or_default();
         context.counters.last_backup_time_ms = backup_time.get_value().map_or(Ok(0), postcard::from_bytes)?;
+        idle.groups.keys().for_each(|membership| context.peers.watch_membership(membership));
+        context.idle = idle;
         let mut replicator = Self {
             boot_history: match history {
                 Some(history) => history.with_next_boot(&mut context.rng, record_count, now.wall),
@@ -217,6 +256,11 @@ impl Replicator {
             log: log.clone(),
             context,
             replicas: FxHashMap::default(),
+            unloaded_replicas,
+            campaigns: Default::default(),
+            activations: Default::default(),
+            deactivations: Default::default(),
+            comparisons: Default::default(),
             tombstones: FxHashMap::default(),
             successors: BTreeMap::new(),
             refuted_replicas: BTreeMap::new(),
@@ -240,7 +284,7 @@ impl Replicator {
         for (timeline, (stored, is_changed)) in replicas {
             context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
             let (hosted, kept, tombstone) = match stored {
-                StoredReplica::Hosted(image) => (Some(image), None, None),
+                StoredReplica::Hosted(image) | StoredReplica::Idle(image, _) => (Some(image), None, None),
                 StoredReplica::Receiving { hosted, previous } => (Some(hosted), Some(previous), None),
                 StoredReplica::Refuted(image) => (None, Some(image), None),
                 StoredReplica::Removed(tombstone) => (None, None, Some(tombstone)),
@@ -253,13 +297,16 @@ impl Replicator {
             replicator.refuted_replicas.extend(kept.map(|image| (timeline, RefutedReplica::from_image(image).into())));
             if let Some(image) = hosted {
                 let mut replica = Replica::new(context, timeline, *image);
-                if replicator.disk.reinstated_timelines.contains(&timeline) {
-                    replica.begin_rollback_survey();
-                } else {
-                    replica.begin_survey();
-                }
+                replica.begin_survey();
                 replicator.replicas.insert(timeline, replica);
             }
+        }
+        for timeline in replicator.disk.reinstated_timelines.clone() {
+            replicator.load_replica(timeline);
+            replicator.with_replica(timeline, |replica, context| {
+                replica.end_idleness(context);
+                replica.begin_rollback_survey();
+            });
         }
         obsolete_keys.into_iter().for_each(|key| replicator.put_node_value(key, None));
         replicator.liveness.next_tick_time = now.monotonic + replicator.context.config.tick_interval;

@@ -98,6 +98,16 @@ impl Replicator {
             || self.refuted_replicas.get(&timeline).is_some_and(|kept| kept.end.index > index)
     }
 
+    /// Detaches every unloaded replica, and keeps it for a salvage.
+    pub(super) fn refute_unloaded_replicas(&mut self) {
+        for (timeline, unloaded) in std::mem::take(&mut self.unloaded_replicas) {
+            self.context.idle.remove(timeline, &unloaded.applied, unloaded.activation_time);
+            self.refuted_replicas.insert(timeline, RefutedReplica::from_image(unloaded.to_image().into()).into());
+            self.context.queues.dirty_replicas.push(timeline);
+        }
+        self.pins.values_mut().for_each(|pin| pin.unloaded_timelines = Default::default());
+    }
+
     /// Precedes the detachment of the replica of `timeline`, unless a complete replica is known to succeed it.
     pub(super) fn keep_for_salvage(&mut self, timeline: TimelineId) {
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.has_rows()) {

@@ -71,8 +71,7 @@ impl Replicator {
 
     pub(super) fn handle_copy_probe(&mut self, sender: NodeId, mut positions: Vec<(TimelineId, LogPosition)>) {
         positions.retain(|(timeline, position)| {
-            let replica = self.replicas.get(timeline).filter(|replica| replica.has_rows());
-            let applied = replica.map(|replica| &replica.log().applied);
+            let applied = self.find_applied_state(*timeline);
             applied.is_some_and(|applied| LogPosition { term: applied.term, index: applied.index } >= *position)
         });
         if !positions.is_empty() {

@@ -43,7 +43,8 @@ impl Replicator {
             return;
         }
         self.boot_history.start_lineage(&mut self.context.rng, self.context.outbox.record_count);
-        let replicas = self.replicas.values().map(|replica| (replica.timeline, replica.member.id));
+        let replicas =
+            self.replicas().filter_map(|status| Some((status.timeline, self.find_replica_id(status.timeline)?)));
         self.returned_disk.pending_return = Some((self.boot_history.get_current_boot().number, replicas.collect()));
         // Heartbeats wait for the boot's record, so no peer forgets the other disk before the return is durable.
         self.store_returned_disk();
@@ -52,11 +53,9 @@ impl Replicator {
     }
 
     pub(super) fn review_pending_return(&mut self) {
-        let is_hosted = |(timeline, id): &(TimelineId, ReplicaId)| {
-            self.replicas.get(timeline).is_some_and(|replica| replica.member.id == *id)
-        };
-        let ended = self.returned_disk.pending_return.take_if(|(_, replicas)| !replicas.iter().any(is_hosted));
-        if let Some((boot_number, _)) = ended {
+        let is_hosted = |(timeline, id): &(TimelineId, ReplicaId)| self.find_replica_id(*timeline) == Some(*id);
+        let is_pending = self.returned_disk.pending_return.iter().flat_map(|(_, replicas)| replicas).any(is_hosted);
+        if let Some((boot_number, _)) = self.returned_disk.pending_return.take_if(|_| !is_pending) {
             self.returned_disk.first_relevant_boot_number = boot_number;
             self.store_returned_disk();
         }

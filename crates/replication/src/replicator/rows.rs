@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    FailureDetector, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage, TimelineId,
-    Timelines, Timestamp, TurnRecord, Urgency,
+    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage,
+    TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -13,7 +13,8 @@ use super::Replicator;
 use crate::{
     context::Context,
     entry::{decode_writes, fold_write},
-    replica::Leader,
+    record::RowSlot,
+    replica::{Leader, Replica},
     row_cache::visit_overlaid_rows,
 };
 
@@ -88,8 +89,8 @@ impl Timelines for Replicator {
     }
 
     fn find_committed_row(&self, timeline: TimelineId, range: &KeyRange) -> Option<Row> {
-        let replica = self.replicas.get(&timeline).filter(|replica| replica.has_rows())?;
-        let (log, mut updates, mut first_row) = (replica.log(), BTreeMap::new(), None);
+        let (log, row_slot) = self.find_log(timeline).filter(|(_, row_slot)| *row_slot != RowSlot::None)?;
+        let (mut updates, mut first_row) = (BTreeMap::new(), None);
         let (mut index, mut remaining_bytes) = (log.checkpointed_index, MAX_SEARCHED_ENTRY_BYTES);
         while index < log.applied.index {
             let payload = log.get_applied_payload(index + 1);
@@ -102,7 +103,7 @@ impl Timelines for Replicator {
             }
         }
         _ = visit_overlaid_rows(
-            (&*self.context.store, replica.get_store_id()),
+            (&*self.context.store, row_slot.get_store_id(timeline)),
             range,
             false,
             updates.iter(),
@@ -178,7 +179,27 @@ impl Timelines for Replicator {
     fn get_leader_status(&self, timeline: TimelineId) -> LeaderStatus {
         match self.replicas.get(&timeline) {
             Some(replica) => replica.get_leader_status(&self.context),
-            None => LeaderStatus::NotHosted,
+            None => match self.unloaded_replicas.get(&timeline) {
+                Some(replica) if self.context.has_quorum(&replica.applied.membership) => LeaderStatus::Electing,
+                Some(_) => LeaderStatus::NoQuorum,
+                None => LeaderStatus::NotHosted,
+            },
+        }
+    }
+
+    fn is_idle(&self, timeline: TimelineId) -> bool {
+        self.replicas
+            .get(&timeline)
+            .map_or_else(|| self.unloaded_replicas.contains_key(&timeline), |replica| replica.is_idle())
+    }
+
+    fn list_idle_vats(&self) -> IdleVats {
+        if self.context.is_ready { self.context.idle.list_examined() } else { IdleVats::default() }
+    }
+
+    fn activate_timeline(&mut self, timeline: TimelineId) {
+        if self.try_activate(timeline) {
+            self.with_replica(timeline, Replica::prioritize_campaign);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use vatline_model::{
-    Timestamp,
+    TimelineSet, Timestamp,
     admin::backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, PinnedReplica, RowPage},
 };
 use vatline_replication::BackupReply;
@@ -19,9 +19,11 @@ fn send_request(cluster: &mut Cluster, node: NodeId, request: BackupRequest) -> 
 
 /// Returns true if all replicas of `node` are sealed.
 fn request_seal(cluster: &mut Cluster, node: NodeId) -> bool {
-    let BackupReply::Document(document) =
-        send_request(cluster, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })
-    else {
+    let BackupReply::Document(document) = send_request(
+        cluster,
+        node,
+        BackupRequest::Seal { id: ID, timelines: TimelineSet::from_range(0..4096), lost_timelines: Vec::new() },
+    ) else {
         panic!("a seal is answered with a document");
     };
     let replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
@@ -35,6 +37,7 @@ fn read_page(cluster: &mut Cluster, node: NodeId) -> RowPage {
         start: Bytes::new(),
         is_salvage: false,
         includes_mirror: false,
+        idle_index: None,
         offset: 0,
     };
     let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
@@ -102,9 +105,11 @@ fn cut_below_a_fence_that_was_logged_during_the_hold_is_refused() {
 #[test]
 fn lost_timeline_is_reported_as_uncreated_without_a_pending_creation() {
     let (mut cluster, lost_timelines) = (begin_backup(2), vec![TimelineId(1), TimelineId(2)]);
-    let BackupReply::Document(document) =
-        send_request(&mut cluster, NODE_1, BackupRequest::Seal { id: ID, lost_timelines })
-    else {
+    let BackupReply::Document(document) = send_request(
+        &mut cluster,
+        NODE_1,
+        BackupRequest::Seal { id: ID, timelines: TimelineSet::from_range(0..4096), lost_timelines },
+    ) else {
         panic!("a seal is answered with a document");
     };
     let mut replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
@@ -121,6 +126,7 @@ fn salvage_rows(cluster: &mut Cluster, node: NodeId) -> (u64, Bytes) {
         start: Bytes::new(),
         is_salvage: true,
         includes_mirror: false,
+        idle_index: None,
         offset: 0,
     };
     let BackupReply::Export(job) = send_request(cluster, node, request) else { panic!("rows are read by a job") };
@@ -185,6 +191,7 @@ fn removed_replica_is_kept_until_a_successor_confirms_its_copy() {
         start: Bytes::new(),
         is_salvage: true,
         includes_mirror: false,
+        idle_index: None,
         offset: 0,
     };
     let now = cluster.get_now();

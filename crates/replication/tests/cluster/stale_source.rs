@@ -111,7 +111,11 @@ fn former_copy_needs_no_voter_that_a_later_move_has_added() {
         cluster.run_for(ms(3_000));
         cluster.start_node(NODE_3);
         cluster.run_for(ms(3_000));
-        assert_eq!(cluster.get_replicator(NODE_3).list_lagging_timelines(), [], "has_leader={has_leader}");
+        assert_eq!(
+            cluster.get_replicator(NODE_3).list_lagging_timelines(),
+            Default::default(),
+            "has_leader={has_leader}"
+        );
         cluster.crash_node(NODE_4);
         cluster.run_for(ms(2_000));
         cluster.wait_for_commits(ms(3_000));

@@ -78,5 +78,11 @@ fn draw_settings(rng: &mut SmallRng) -> Settings {
     vary!(settings.transaction.max_step_cost, [4, 12]);
     vary!(settings.transaction.max_shipped_bytes, [100, 1000]);
     vary!(settings.transaction.max_inbox_bytes, [200, 1000]);
+    vary!(settings.replication.max_campaign_count, [4, 16]);
+    if rng.random() {
+        settings.replication.min_active_replica_count = 0;
+        settings.replication.deactivation_delay = Duration::from_millis(100);
+        settings.replication.max_active_replica_count = *[0, 4, 64].choose(rng).expect("the list is not empty");
+    }
     settings
 }

@@ -11,7 +11,7 @@ use rand::Rng;
 use serde::de::DeserializeOwned;
 use vatline_directory::RestoredMap;
 use vatline_model::{
-    Key, KeySpace, NodeId, Row, TimelineId, Timestamp,
+    Key, KeySpace, NodeId, Row, TimelineId, TimelineSet, Timestamp,
     admin::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, PinnedReplica, RowPage},
@@ -134,8 +134,11 @@ fn take_disturbed_backup(
         assert!(simulation.time() < deadline, "only sealed_count={} timelines", sealed_timelines.len());
         let mut is_late = BTreeMap::new();
         for &node in &nodes {
-            let replicas: Option<Vec<_>> =
-                ask_node(simulation, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })?;
+            let replicas: Option<Vec<_>> = ask_node(
+                simulation,
+                node,
+                BackupRequest::Seal { id: ID, timelines: TimelineSet::from_range(0..4096), lost_timelines: Vec::new() },
+            )?;
             for PinnedReplica { timeline, state, .. } in replicas.unwrap_or_default() {
                 *is_late.entry(timeline).or_insert(true) &= state == CutState::Late;
                 if matches!(state, CutState::Sealed | CutState::Empty | CutState::Late) {
@@ -145,6 +148,7 @@ fn take_disturbed_backup(
                         start: Bytes::new(),
                         is_salvage: false,
                         includes_mirror: false,
+                        idle_index: None,
                         offset: 0,
                     };
                     let page: RowPage = ask_node(simulation, node, request)?.expect("a sealed replica answers");
@@ -281,8 +285,11 @@ fn read_statuses(
 ) -> Result<BTreeMap<TimelineId, Option<CutStatus>>, Violation> {
     let mut statuses = BTreeMap::new();
     for node in simulation.cluster.list_nodes() {
-        let replicas: Option<Vec<PinnedReplica>> =
-            ask_node(simulation, node, BackupRequest::Seal { id: ID, lost_timelines: Vec::new() })?;
+        let replicas: Option<Vec<PinnedReplica>> = ask_node(
+            simulation,
+            node,
+            BackupRequest::Seal { id: ID, timelines: TimelineSet::from_range(0..4096), lost_timelines: Vec::new() },
+        )?;
         statuses.extend(replicas.into_iter().flatten().filter_map(|replica| Some((replica.timeline, replica.status?))));
     }
     let is_prepared = |page: &RowPage| decode_rows(page).iter().any(|(key, _)| key.is_in(KeySpace::Prepared));
@@ -608,8 +615,15 @@ fn check_lost_batches(delay: Duration) -> Result<bool, Violation> {
     let mut rows = Vec::new();
     for (&timeline, entry) in backup.pages.keys().zip(&backup.catalog.timelines) {
         let (start, offset) = (Bytes::new(), 0);
-        let request =
-            BackupRequest::ReadRows { id: ID, timeline, start, is_salvage: true, includes_mirror: true, offset };
+        let request = BackupRequest::ReadRows {
+            id: ID,
+            timeline,
+            start,
+            is_salvage: true,
+            includes_mirror: true,
+            idle_index: None,
+            offset,
+        };
         rows.push(decode_rows(&ask_node(&mut simulation, entry.replicas[0], request)?.unwrap()));
     }
     rows[HOT.0 as usize].retain(|(key, _)| !key.is_in(KeySpace::Stream) && !key.is_in(KeySpace::Prepared));
@@ -650,8 +664,15 @@ fn take_salvage(
     for (timeline, entry) in (0..).map(TimelineId).zip(&catalog.timelines) {
         let node = *entry.replicas.iter().find(|node| nodes.contains(node)).unwrap();
         let (start, offset) = (Bytes::new(), 0);
-        let request =
-            BackupRequest::ReadRows { id: ID, timeline, start, is_salvage: true, includes_mirror: true, offset };
+        let request = BackupRequest::ReadRows {
+            id: ID,
+            timeline,
+            start,
+            is_salvage: true,
+            includes_mirror: true,
+            idle_index: None,
+            offset,
+        };
         let page: RowPage = ask_node(simulation, node, request)?.unwrap();
         assert!(page.is_last);
         rows.push(decode_rows(&page));
@@ -780,4 +801,38 @@ fn known_issue_a_backfill_ends_despite_an_excessive_class_count() {
     cluster.simulation = restore_backup_into(empty, 1, backup).unwrap();
     cluster.deploy_code(Code::new(2), Default::default()).unwrap();
     cluster.verify().unwrap();
+}
+
+#[test]
+fn idle_vats_are_read_without_a_seal_and_without_later_transactions() -> TestResult {
+    let mut simulation = crate::idle_vats::start_idle_cluster()?;
+    let (node, nodes) = (NodeId(1), Vec::from_iter(simulation.cluster.list_nodes()));
+    ask_node::<u64>(&mut simulation, node, BackupRequest::Begin { id: ID, protocol_version: BACKUP_PROTOCOL_VERSION })?;
+    let cut = ask_node(&mut simulation, node, BackupRequest::Hold { id: ID, nodes, timeout_ms: 400 })?.unwrap();
+    for request in [BackupRequest::SetCut { id: ID, cut }, BackupRequest::Release { id: ID }] {
+        ask_node::<()>(&mut simulation, node, request)?.unwrap();
+    }
+    let request = BackupRequest::ListIdle { id: ID, first_timeline: A };
+    let replicas: Vec<vatline_model::admin::backup::IdleReplica> = ask_node(&mut simulation, node, request)?.unwrap();
+    let read_page = |simulation: &mut Simulation, index| {
+        let request = BackupRequest::ReadRows {
+            id: ID,
+            timeline: A,
+            start: Bytes::new(),
+            is_salvage: false,
+            includes_mirror: false,
+            idle_index: Some(index),
+            offset: 0,
+        };
+        ask_node::<RowPage>(simulation, node, request)
+    };
+    let index = replicas[0].entry_index;
+    let page = read_page(&mut simulation, index)?.unwrap();
+    assert!(decode_rows(&page).iter().any(|(key, _)| key.is_in(KeySpace::Object)));
+    let (_, task) = submit_transfer(&mut simulation);
+    expect_commit(&mut simulation, task)?;
+    crate::idle_vats::wait_until_idle(&mut simulation)?;
+    assert_eq!(read_page(&mut simulation, index)?, Some(page));
+    assert_eq!(read_page(&mut simulation, index + 1)?, None);
+    Ok(())
 }

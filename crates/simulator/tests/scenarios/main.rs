@@ -18,6 +18,7 @@ mod expiry;
 mod failures;
 mod founding;
 mod group_commit;
+mod idle_vats;
 mod large_commits;
 mod live_queries;
 mod messages;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    NodeId, TimelineId,
+    NodeId, TimelineId, TimelineSet,
     admin::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutStatus, PinnedReplica},
@@ -214,7 +214,10 @@ fn cut_is_undecided_until_the_entry_that_chooses_its_batches_is_committed() -> T
         simulation.request_admin::<serde_json::Value>(Route::Node(leader), &AdminRequest::Backup(request))
     };
     let read_status = |simulation: &mut Simulation| {
-        let reply = ask_leader(simulation, BackupRequest::Seal { id, lost_timelines: Vec::new() })?;
+        let reply = ask_leader(
+            simulation,
+            BackupRequest::Seal { id, timelines: TimelineSet::from_range(0..4096), lost_timelines: Vec::new() },
+        )?;
         let replicas: Vec<PinnedReplica> = serde_json::from_value(reply).unwrap();
         Ok::<_, Violation>(replicas.iter().find(|replica| replica.timeline == HOT).unwrap().status)
     };

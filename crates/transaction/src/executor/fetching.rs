@@ -187,7 +187,10 @@ impl Executor {
         take_spare_vats(context.host, &mut transaction, &mut round);
         let is_late =
             transaction.reads.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;
-        if !round.missing_vats.is_empty() {
+        if let Some(&replica_count) = round.missing_vats.first() {
+            if let Some(failure) = context.host.placement.get_spare_refusal(replica_count).cloned() {
+                return self.fail(context, transaction, failure);
+            }
             if is_late {
                 transaction.reads.has_vat_timeout = true;
                 return self.fail(context, transaction, describe_unavailable(TimelineId::DIRECTORY));

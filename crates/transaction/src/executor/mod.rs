@@ -172,6 +172,10 @@ impl Executor {
         })
     }
 
+    pub fn iter_waiting_roots(&self) -> impl Iterator<Item = TimelineId> {
+        self.waiting.values().map(|transaction| transaction.get_root())
+    }
+
     pub fn has_resumed_turn(&self) -> bool {
         !self.resumed.is_empty()
     }

@@ -71,6 +71,9 @@ use crate::{
     wire::{MirrorRequest, Priority, Reply, Request, SequencerRequest},
 };
 
+/// A request can wait this long for its first turn, before which it leaves no other trace in its vat.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
+
 /// The timelines that this node serves.
 pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
 
@@ -94,6 +97,8 @@ struct CommitRequest {
 pub(crate) struct Leader {
     pub timeline: TimelineId,
     pub epoch: Epoch,
+    /// The monotonic time before which a transaction may return to this leader.
+    needed_until: Duration,
     /// No entry of an earlier epoch has a higher timestamp.
     election_clock: Timestamp,
     /// The node's clock when this leader started, which can be far above `election_clock`.
@@ -156,6 +161,7 @@ impl Leader {
         let mut leader = Self {
             timeline,
             epoch,
+            needed_until: host.now.monotonic + MIN_IDLE_TIME,
             election_clock: clock,
             start_clock: services.clock.tick(host.now),
             manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),
@@ -223,6 +229,23 @@ impl Leader {
         // A deferred message only lets a timeline delete a record, and that timeline inquires if it is lost.
         let is_awaited = |(_, gated): &(_, Gated)| !matches!(gated, Gated::Send { is_deferrable: true, .. });
         !self.locks.is_empty() || self.snapshot_reads.has_pending_reply() || self.gated.iter().any(is_awaited)
+    }
+
+    pub fn record_request(&mut self, now: Duration) {
+        self.needed_until = self.needed_until.max(now + MIN_IDLE_TIME);
+    }
+
+    /// Returns true if nothing depends on this leader, and a successor would have no work but timers and results.
+    pub fn is_idle(&mut self, host: &mut Host) -> bool {
+        host.now.monotonic >= self.needed_until
+            && !self.is_busy()
+            && self.gated.is_empty()
+            && self.get_acceptor_record_count() == 0
+            && self.branches.iter_attempts().next().is_none()
+            && self.channels.is_empty()
+            && self.inboxes.is_empty()
+            && self.purge_cursor.is_none()
+            && self.count_dead_letters(host).count == 0
     }
 
     pub fn handle_commit(&mut self, services: &mut Services, host: &mut Host, entry: LogEntryNumber) {

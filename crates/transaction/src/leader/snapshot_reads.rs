@@ -34,6 +34,9 @@ use crate::{
 /// confirmation. Any value is safe: a leader that is elected sooner advances its clock by the remainder.
 const FENCE_MARGIN: Duration = Duration::from_millis(25);
 
+/// How long a vat stays active after the read of a long query.
+const LONG_QUERY_TIME: Duration = Duration::from_secs(30);
+
 pub(super) fn compute_fence(clock: Timestamp) -> Timestamp {
     Timestamp(clock.0 + FENCE_MARGIN.as_nanos() as u64)
 }
@@ -103,6 +106,9 @@ impl Leader {
             services.history.extend_retention(host.now);
         }
         let clock = services.clock.tick(host.now);
+        // A query that returns to a later leader starts again.
+        let duration = if request.is_long { LONG_QUERY_TIME } else { services.settings.history_retention };
+        self.needed_until = self.needed_until.max(host.now.monotonic + duration);
         request.first_contact.take_if(|(node, _)| *node != services.node);
         let (_, first_contact) = *request.first_contact.get_or_insert((services.node, clock));
         request.horizon.take_if(|(epoch, _)| *epoch != self.epoch);

@@ -123,6 +123,16 @@ impl LiveQueries {
         }
     }
 
+    /// Returns true if a subscription depends on this node's leadership of `timeline`.
+    pub fn has_work(&self, services: &Services, timeline: TimelineId) -> bool {
+        services.read_registry.has_timeline(timeline)
+            || self
+                .subscriptions
+                .range(QueryKey::get_first(timeline)..)
+                .next()
+                .is_some_and(|(key, _)| key.root == timeline)
+    }
+
     /// Takes the executions that have ended, starts some that are due, and sends some answers.
     pub fn run_step(&mut self, executor: &mut Executor, context: &mut Context) {
         if self.get_deadline(context.services) == Duration::MAX {

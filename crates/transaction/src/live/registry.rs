@@ -148,6 +148,10 @@ impl ReadRegistry {
         }
     }
 
+    pub fn has_timeline(&self, timeline: TimelineId) -> bool {
+        self.term_counts.contains_key(&timeline)
+    }
+
     /// Returns the answer to [`LiveMessage::Renew`].
     pub fn renew_session(
         &mut self,

@@ -135,8 +135,9 @@ impl Router {
         nodes.into_iter().for_each(|node| self.report_leader(host, timeline, node, true));
     }
 
-    pub fn handle_probe(&mut self, host: &Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
+    pub fn handle_probe(&mut self, host: &mut Host, timeline: TimelineId, origin: NodeId, is_serving: bool) {
         if !is_serving && host.timelines.get_leader_status(timeline) != LeaderStatus::NotHosted {
+            host.timelines.activate_timeline(timeline);
             let (nodes, probed_at) = self.watchers.entry(timeline).or_default();
             if host.now.monotonic > std::mem::replace(probed_at, host.now.monotonic) + self.timeouts.unavailability {
                 nodes.clear();

@@ -63,6 +63,7 @@ impl Router {
 
     /// Handles a request for a timeline that this node does not serve.
     pub fn redirect_request(&mut self, host: &mut Host, mut routed: Routed) {
+        host.timelines.activate_timeline(routed.timeline);
         match host.timelines.get_leader_status(routed.timeline) {
             LeaderStatus::Known(leader) if leader != self.node && routed.forward_count < MAX_FORWARD_COUNT => {
                 self.report_leader(host, routed.timeline, routed.origin, false);

@@ -94,6 +94,10 @@ impl MirroringTimeline {
 pub(crate) struct StreamMirrors(BTreeMap<TimelineId, MirroringTimeline>);
 
 impl StreamMirrors {
+    pub fn has_work(&self, timeline: TimelineId) -> bool {
+        self.0.get(&timeline).is_some_and(|mirroring| mirroring.mirror.iter_streams().next().is_some())
+    }
+
     pub fn handle_timeline_event(&mut self, services: &mut Services, host: &mut Host, event: TimelineEvent) {
         match event {
             TimelineEvent::LeadershipGained { timeline, epoch, clock } => {

@@ -139,6 +139,7 @@ impl Replicator {
         if !self.can_host(timeline, &member) {
             return Err(SnapshotReply::Refused);
         }
+        self.load_replica(timeline);
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);

@@ -71,6 +71,10 @@ impl Sequencers {
         }
     }
 
+    pub fn has_timeline(&self, timeline: TimelineId) -> bool {
+        self.timelines.contains_key(&timeline)
+    }
+
     pub fn has_ready_work(&self) -> bool {
         !self.ready.is_empty()
     }

@@ -1,0 +1,108 @@
+//! Finds idle replicas without visiting them. See `replica/idleness.rs`.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::Hash,
+    sync::Arc,
+};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use vatline_model::{Electorate, IdleVats, TimelineId, TimelineSet, Timestamp};
+
+use crate::{Membership, entry_log::AppliedState};
+
+/// When an idle timeline needs a leader again, in milliseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ActivationTime(pub u64);
+
+impl ActivationTime {
+    /// The replica was active before a restart, and waits for its turn to be loaded. It can have any work.
+    pub const UNKNOWN: Self = Self(0);
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+#[derive(Default)]
+pub(crate) struct IdleIndex {
+    pub replica_count: usize,
+    /// No entry of an idle replica has a higher clock.
+    pub highest_clock: Timestamp,
+    /// All idle replicas. The unloaded ones share these memberships.
+    pub groups: FxHashMap<Arc<Membership>, TimelineSet>,
+    /// The same by their number of turns.
+    pub turn_counts: FxHashMap<u64, TimelineSet>,
+    /// Those with [`ActivationTime::UNKNOWN`].
+    pub unexamined: TimelineSet,
+    /// Those whose log differs from that of a peer.
+    pub outdated: TimelineSet,
+    /// Those that are still a [`crate::replica::Replica`].
+    pub loaded: TimelineSet,
+    /// Those whose activation time has not been handled yet.
+    pub scheduled: BTreeSet<(ActivationTime, TimelineId)>,
+    /// Those whose activation an operation waits for.
+    pub awaited: TimelineSet,
+    /// Those that are activated when no other is due.
+    pub queued: TimelineSet,
+    /// Those that are queued again when the health of a node changes.
+    pub without_quorum: TimelineSet,
+}
+
+impl IdleIndex {
+    /// Returns the shared copy of the membership.
+    pub fn insert(&mut self, timeline: TimelineId, applied: &AppliedState, time: ActivationTime) -> Arc<Membership> {
+        match time {
+            ActivationTime::NEVER => {}
+            ActivationTime::UNKNOWN => _ = (self.unexamined.insert(timeline), self.queued.insert(timeline)),
+            time => _ = self.scheduled.insert((time, timeline)),
+        }
+        self.replica_count += 1;
+        self.turn_counts.entry(applied.turn_count).or_default().insert(timeline);
+        self.highest_clock = self.highest_clock.max(applied.clock);
+        let group = self.groups.entry(applied.membership.clone());
+        let shared = group.key().clone();
+        group.or_default().insert(timeline);
+        shared
+    }
+
+    pub fn remove(&mut self, timeline: TimelineId, applied: &AppliedState, time: ActivationTime) {
+        remove_from_group(&mut self.groups, &applied.membership, timeline);
+        remove_from_group(&mut self.turn_counts, &applied.turn_count, timeline);
+        self.replica_count -= 1;
+        self.scheduled.remove(&(time, timeline));
+        for set in [
+            &mut self.unexamined,
+            &mut self.outdated,
+            &mut self.loaded,
+            &mut self.awaited,
+            &mut self.queued,
+            &mut self.without_quorum,
+        ] {
+            set.remove(timeline);
+        }
+    }
+
+    pub fn list_examined(&self) -> IdleVats {
+        let mut groups = BTreeMap::<_, TimelineSet>::new();
+        for (membership, timelines) in &self.groups {
+            let electorate =
+                Electorate { membership_version: membership.version, voter_count: membership.voters().count() as u8 };
+            *groups.entry(electorate).or_default() |= timelines;
+        }
+        groups.values_mut().for_each(|timelines| *timelines -= &self.unexamined);
+        IdleVats(groups.into_iter().collect())
+    }
+
+    pub fn select_timelines(&self, is_selected: impl Fn(&Membership) -> bool) -> TimelineSet {
+        let mut timelines = TimelineSet::default();
+        self.groups.iter().filter(|(membership, _)| is_selected(membership)).for_each(|(_, group)| timelines |= group);
+        timelines
+    }
+}
+
+fn remove_from_group<K: Eq + Hash>(groups: &mut FxHashMap<K, TimelineSet>, key: &K, timeline: TimelineId) {
+    let group = groups.get_mut(key).expect("an idle replica applies no entry");
+    group.remove(timeline);
+    if group.is_empty() {
+        groups.remove(key);
+    }
+}

@@ -1,0 +1,111 @@
+//! Chooses the timelines that become idle, and unloads their replicas. See `replica/idleness.rs`.
+//!
+//! Active replicas are a cache: the more of them a node has, the sooner it deactivates a timeline that is not in use.
+
+use std::time::Duration;
+
+use vatline_model::{TimelineId, Timelines};
+
+use super::{Replicator, activation::ACTIVATION_LEAD};
+use crate::{Config, replica::Replica, replica::idle_index::ActivationTime};
+
+const MAX_EXAMINED_LEADERS_PER_TICK: usize = 8192;
+const MAX_UNLOADS_PER_FLUSH: usize = 256;
+/// The ratio of the longest delay of a deactivation to the shortest.
+const DELAY_RANGE: u32 = 16;
+
+#[derive(Default)]
+pub(super) struct Deactivations {
+    /// An index in `Queues::eviction_order`.
+    leader_index: usize,
+    candidates: Vec<TimelineId>,
+    /// Where the current pass over `IdleIndex::loaded` continues.
+    unload_cursor: Option<TimelineId>,
+}
+
+impl Deactivations {
+    pub fn has_work(&self) -> bool {
+        !self.candidates.is_empty() || self.unload_cursor.is_some()
+    }
+}
+
+impl Replicator {
+    /// Returns a led vat that [`Self::deactivate_timeline`] should get, unless an upper layer has work in it.
+    pub fn poll_unused_timeline(&mut self) -> Option<TimelineId> {
+        loop {
+            let timeline = self.deactivations.candidates.pop()?;
+            if self.replicas.get(&timeline).is_some_and(|replica| self.is_unused(replica)) {
+                self.with_replica(timeline, |replica, context| replica.used_until = context.now);
+                return Some(timeline);
+            }
+        }
+    }
+
+    /// Ends the leadership of `timeline`, and elects no leader until one is needed. `due_time` is the time since the Unix
+    /// epoch at which it has work again. It is an input: it can raise events.
+    pub fn deactivate_timeline(&mut self, timeline: TimelineId, due_time: Option<Duration>) {
+        let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
+        let activation_time = due_time.map_or(ActivationTime::NEVER, |time| ActivationTime(time.as_millis() as u64));
+        self.with_replica(timeline, |replica, context| {
+            if replica.is_quiescent_leader() && due_time.is_none_or(|time| time > earliest_time) {
+                replica.deactivate(context, activation_time);
+            }
+        });
+    }
+
+    fn count_active_replicas(&self) -> usize {
+        self.replicas.len() + self.unloaded_replicas.len() - self.context.idle.replica_count
+    }
+
+    fn is_unused(&self, replica: &Replica) -> bool {
+        let Config {
+            min_active_replica_count: min_count, max_active_replica_count: max_count, deactivation_delay, ..
+        } = self.context.config;
+        let (context, free_count) = (&self.context, max_count.saturating_sub(self.count_active_replicas()));
+        let free_share = (DELAY_RANGE as usize * free_count / max_count.saturating_sub(min_count).max(1)) as u32;
+        context.now >= replica.used_until + deactivation_delay * free_share.clamp(1, DELAY_RANGE) / DELAY_RANGE
+            && replica.timeline != TimelineId::DIRECTORY
+            && replica.is_quiescent_leader()
+            // Unloading drops the entries, so such a follower will need a snapshot.
+            && (free_count == 0 || replica.members_lacking(context, replica.log().last_index()).next().is_none())
+            && !self.pins.values().any(|pin| pin.needs_leader(replica.timeline))
+    }
+
+    pub(super) fn tick_deactivations(&mut self) {
+        let (config, idle, leaders) = (&self.context.config, &self.context.idle, &self.context.queues.eviction_order);
+        self.deactivations.unload_cursor = self.deactivations.unload_cursor.or(idle.loaded.first());
+        if self.count_active_replicas() <= config.min_active_replica_count || !self.deactivations.candidates.is_empty()
+        {
+            return;
+        }
+        for _ in 0..leaders.len().min(MAX_EXAMINED_LEADERS_PER_TICK) {
+            self.deactivations.leader_index = (self.deactivations.leader_index + 1) % leaders.len();
+            let timeline = leaders[self.deactivations.leader_index];
+            if self.is_unused(&self.replicas[&timeline]) {
+                self.deactivations.candidates.push(timeline);
+            }
+        }
+    }
+
+    pub(super) fn unload_replicas(&mut self) {
+        let Some(first) = self.deactivations.unload_cursor else { return };
+        let mut timelines = Vec::from_iter(self.context.idle.loaded.iter_from(first).take(MAX_UNLOADS_PER_FLUSH + 1));
+        self.deactivations.unload_cursor = timelines.get(MAX_UNLOADS_PER_FLUSH).copied();
+        timelines.truncate(MAX_UNLOADS_PER_FLUSH);
+        for timeline in timelines {
+            let replica = &self.replicas[&timeline];
+            // The replies of a reloaded replica wait for no record.
+            if replica.last_sequence <= self.context.outbox.durable_sequence
+                && let Some(unloaded) = replica.to_unloaded(&self.context.idle)
+            {
+                self.pins.values_mut().for_each(|pin| pin.add_if_new(replica));
+                self.replicas.remove(&timeline);
+                self.context.idle.loaded.remove(timeline);
+                self.unloaded_replicas.insert(timeline, unloaded);
+            }
+        }
+        self.checkpoints.is_requested |= self.deactivations.unload_cursor.is_none()
+            && !self.checkpoints.is_busy()
+            && self.context.idle.loaded.len() > self.context.config.max_active_replica_count / 4;
+    }
+}

@@ -1,0 +1,85 @@
+//! Tells which vats can do without a leader, and holds the requests to such a vat during its election.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
+
+use crate::{ClientRequest, Host, Requester, Transactions};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A request that has waited this long gets the answer for a vat that has lost its leader.
+const MAX_WAIT_TIME: Duration = Duration::from_millis(250);
+const MAX_HELD_VAT_COUNT: usize = 4096;
+const MAX_REQUESTS_PER_VAT: usize = 16;
+
+type Requests = Vec<(Requester, ClientRequest)>;
+
+#[derive(Default)]
+pub(crate) struct HeldRequests {
+    /// Each with the end of its wait.
+    vats: BTreeMap<TimelineId, (Duration, Requests)>,
+    next_poll_at: Duration,
+}
+
+impl HeldRequests {
+    pub fn get_deadline(&self) -> Duration {
+        if self.vats.is_empty() { Duration::MAX } else { self.next_poll_at }
+    }
+
+    pub fn take_requests(&mut self, vat: TimelineId) -> Requests {
+        self.vats.remove(&vat).unwrap_or_default().1
+    }
+}
+
+impl Transactions {
+    /// Returns those of the led `vats` in which this layer has no work, each with the time since the Unix epoch at which
+    /// it will have some.
+    pub fn select_idle_vats(&mut self, host: &mut Host, mut vats: TimelineSet) -> Vec<(TimelineId, Option<Duration>)> {
+        self.executor.iter_waiting_roots().for_each(|root| _ = vats.remove(root));
+        let find_due_time = |vat| {
+            let has_role = self.sequencers.has_timeline(vat)
+                || self.mirrors.has_work(vat)
+                || self.live_queries.has_work(&self.services, vat);
+            let leader = self.leaders.get_mut(&vat).filter(|_| !has_role)?;
+            leader.is_idle(host).then_some(())?;
+            let expiry_time = self.expiry.as_mut()?.expire_before_idleness(leader, &mut self.services, host);
+            Some((vat, leader.next_timer_ms.map(Duration::from_millis).into_iter().chain(expiry_time).min()))
+        };
+        vats.iter().filter_map(find_due_time).collect()
+    }
+
+    pub(crate) fn handle_or_hold_request(&mut self, host: &mut Host, (requester, request): (Requester, ClientRequest)) {
+        let held = &mut self.held_requests.vats;
+        if let Some(vat) = request.get_target_vat().filter(|vat| !self.leaders.contains_key(vat))
+            && !self.services.settings.memory.is_exhausted()
+        {
+            if held.len() < MAX_HELD_VAT_COUNT && host.timelines.is_idle(vat) {
+                host.timelines.activate_timeline(vat);
+                held.entry(vat).or_insert((host.now.monotonic + MAX_WAIT_TIME, Vec::new()));
+            }
+            if let Some((_, requests)) =
+                held.get_mut(&vat).filter(|(_, requests)| requests.len() < MAX_REQUESTS_PER_VAT)
+            {
+                return requests.push((requester, request));
+            }
+        }
+        self.handle_request(host, requester, request);
+    }
+
+    /// Ends the waits for the elections that this node has not won in time.
+    pub(crate) fn poll_held_requests(&mut self, host: &mut Host) {
+        let (now, own_node) = (host.now.monotonic, self.services.node);
+        if now < self.held_requests.get_deadline() {
+            return;
+        }
+        self.held_requests.next_poll_at = now + POLL_INTERVAL;
+        let ended = self.held_requests.vats.extract_if(.., |&vat, (deadline, _)| {
+            now >= *deadline
+                || ![LeaderStatus::Electing, LeaderStatus::Known(own_node)]
+                    .contains(&host.timelines.get_leader_status(vat))
+        });
+        for (requester, request) in Vec::from_iter(ended.flat_map(|(_, (_, requests))| requests)) {
+            self.handle_request(host, requester, request);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+# Idle vats
+
+## The problem
+
+An operator's review ran three nodes with a vat for each user. A replica took 3.9 KB of heap whether or not it was used.
+
+| Vats | Result in 0.3.0 |
+|---|---|
+| 46,100, with a budget of 256 MiB | Every call got `overloaded`, also after a restart |
+| 150,000 | No backup: each `Seal` listed every replica, and all rounds had to fit in 20 s |
+| 250,000 | No leader 189 s after a restart of all nodes. All replicas campaigned at once, and retries cancelled the votes |
+
+## Options
+
+Only the last was built. The sizes of the others are estimates from reading the code.
+
+| Option | For | Against |
+|---|---|---|
+| One Raft group for each copyset and leading shard, with vats as key ranges | No Raft state for an idle vat. A profile put one group per vat at 15 to 22% of the CPU time | Only 12 points of that are Raft, and the rest is the locality of per-vat state. A vat's log index is also its epoch, its place in the record and the archive, its digest chain and its cut in a backup. Moving one vat or its leadership needs a new handover protocol between two groups, and stored data needs an online migration. About 6,000 lines in the code that has had the most wrong answers |
+| The leader keeps its role while it is unloaded | No election at the first call | A failure still leaves a third of all vats without a leader, so the leaderless state is needed anyway. Every loop over the led vats would load all of them in one step. The transaction layer would restart within an epoch, which nothing tests |
+| An idle vat has no leader | To Raft it is a late election, and to the upper layers a change of leader. A restart and a failure need no further state. The led vats stay few, so existing loops stay bounded | One election for each activation. Work that needs every leader must activate pages |
+
+So the CPU time of one group per vat remains.
+
+## Decisions
+
+- **A cache, not a timeout.** A node with few replicas deactivates none, so small clusters keep their latency. The price is that ordinary tests never see an
+  idle vat, so half of the simulator's random scenarios deactivate after 200 ms.
+- **Idleness is a fact about a log position,** so it needs no entry and no sync. The leader sends it with its resignation, and the next checkpoint stores it.
+  A replica that misses it campaigns, which is harmless.
+- **A majority of idle replicas answers for the leader.** It has every committed entry, so the vat has no prepared attempt or dead letter. `status`, the list
+  of dead letters, the record's followers and backups use that.
+- **A backup needs no fence.** The first design logged a clock for each node above which idle vats would resume. But if a majority is still idle after the
+  hold's release, the next entry commits after it. Whatever depends on that entry is above the cut or already counts as late.
+- **Peers compare idle logs** after each start and each return. Waiting for all followers before a deactivation is simpler, but then a node that is down
+  keeps every used vat in memory. A check only at the next activation would leave a lost disk unrepaired.
+- **Campaigns are bounded too,** because tens of thousands of vats can be active at a failure.
+
+## What went wrong
+
+- The simulator found that a query over several vats never ended in 10 of about 350 seeds. It took longer than the delay, its first vats became idle, and
+  their next leaders had no row history for its snapshot. A read now keeps its vat active for the retention of that history, or for 30 s if the query is long.
+- By reading: after a restart, a voter dropped a pre-vote that overtook the answers to its own survey, which would add a backoff of 240 ms to first calls.
+  It now answers when the survey ends.
