@@ -44,6 +44,19 @@ all watches is stateless, passes proxies, and needs only `fetch`.
 Numbered ids cost a vat no row for each call, but a gateway treats any numbered id as possibly sent before, and so would repeat a call with a forged token until its timeout. `is_first_copy`
 lets the owner of the id say otherwise. HTTP also gives `null` for `undefined`, which a typed client cannot accept, hence `?undefined=tagged`.
 
+## Measurements
+
+`bench furlong --scale 0.05 --rate 2000 --duration 8`, alternately without and with 10,000 watchers of the hot catalog and 100,000 of rights, through 9 Rust clients. Three nodes, the generator and
+all watchers shared 4 cores of a machine with a load average near 90, so these are only indications.
+
+| p99 in ms | Without | With |
+|---|---|---|
+| Purchase | 40; 52 | 114; 116 |
+| From a sale to the hot catalog's update | | 43; 69 |
+| From a sale to its right's update | | 37; 37 |
+
+The purchases miss the goal of 1.2 times. This setup cannot separate the nodes' work from that of 110,000 watcher tasks on the same cores.
+
 ## A mistake
 
 Removing stacks widened a branch of `send_response` that had been only for clients of protocol 1. That branch also turned the refusal of a replaced token into a timeout, and
