@@ -3,7 +3,11 @@
 //! It is the cross-timeline part of `vatline bench furlong`. By default its one-timeline writes are left out except in
 //! the hot timeline, because they spread over all nodes and would only make the run slower.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use rand::{Rng, seq::IndexedRandom};
 use vatline_model::{NodeId, TimelineId, client::ResponseBody};
@@ -65,10 +69,23 @@ pub struct PeakOptions {
     /// Clients repeat no refused request.
     #[arg(long)]
     pub abandon_refused: bool,
+    /// The mean round trip between any two nodes, instead of that of one data centre.
+    #[arg(long)]
+    pub round_trip_ms: Option<u64>,
+    /// Multiplies all rates in a burst that begins after 2 s.
+    #[arg(long, requires = "burst_seconds")]
+    pub burst_factor: Option<u32>,
+    #[arg(long, default_value_t = 0)]
+    pub burst_seconds: u32,
 }
 
 impl PeakOptions {
     pub const FAULT_OFFSET: Duration = Duration::from_secs(2);
+
+    fn get_rate_factor(&self, offset: Duration) -> u32 {
+        let burst = Self::FAULT_OFFSET..Self::FAULT_OFFSET + Duration::from_secs(self.burst_seconds.into());
+        self.burst_factor.filter(|_| burst.contains(&offset)).unwrap_or(1)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,7 +116,11 @@ pub struct PeakRun {
 }
 
 pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Violation> {
-    let mut simulation = Simulation::new(seed, ClusterOptions::new(options.node_count));
+    let mut cluster_options = ClusterOptions::new(options.node_count);
+    options
+        .round_trip_ms
+        .inspect(|&round_trip_ms| cluster_options.network_latency = Duration::from_millis(round_trip_ms) / 2);
+    let mut simulation = Simulation::new(seed, cluster_options);
     simulation.deploy(options.node_count)?;
     simulation.run_for(Duration::from_secs(1))?;
     let timelines = simulation.generator.list_all_timelines();
@@ -133,7 +154,8 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
             let injector = injector.get_or_insert_with(|| FaultInjector::new(&mut simulation, fault, hot, max_delay));
             injector.update_cluster(&mut simulation, age, options.fault_seconds.map(from_seconds));
         }
-        submit_traffic(&mut simulation, options, &timelines, &mut tasks);
+        let rate_factor = options.get_rate_factor(simulation.time() - start);
+        submit_traffic(&mut simulation, options, rate_factor, &timelines, &mut tasks);
         simulation.run_for(INTERVAL)?;
         busiest_nodes.push(take_highest_usage(&mut simulation));
     }
@@ -156,11 +178,12 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
 fn submit_traffic(
     simulation: &mut Simulation,
     options: &PeakOptions,
+    rate_factor: u32,
     timelines: &[TimelineId],
     tasks: &mut Vec<(RequestKind, TaskId)>,
 ) {
     let purchase_rate = options.hot_rate + options.cold_rate;
-    let count_requests = |rate: u32| (INTERVAL * rate).as_secs();
+    let count_requests = |rate: u32| (INTERVAL * rate * rate_factor).as_secs();
     let Simulation { rng, generator, clients, cluster, .. } = simulation;
     for index in 0..count_requests(purchase_rate) {
         let is_hot = rng.random_ratio(options.hot_rate, purchase_rate);
@@ -216,6 +239,15 @@ impl PeakRun {
         latencies.get((latencies.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
     }
 
+    /// Returns how many of the requests of `kind` have succeeded, by the second of their submission.
+    pub fn count_successes(&self, kind: RequestKind) -> Vec<usize> {
+        let mut counts = vec![0; (INTERVAL * self.busiest_nodes.len() as u32).as_secs() as usize];
+        for sample in self.samples.iter().filter(|sample| sample.kind == kind && sample.is_successful) {
+            counts.get_mut(sample.offset.as_secs() as usize).into_iter().for_each(|count| *count += 1);
+        }
+        counts
+    }
+
     fn write_latencies(&self, formatter: &mut fmt::Formatter<'_>, offsets: std::ops::Range<Duration>) -> fmt::Result {
         let mut failure_counts = BTreeMap::new();
         for sample in self.samples.iter().filter(|sample| offsets.contains(&sample.offset)) {
@@ -265,6 +297,10 @@ impl fmt::Display for PeakRun {
                 packets.data_packet_count, packets.transport_packet_count
             )?;
         }
-        writeln!(formatter)
+        writeln!(formatter)?;
+        for kind in BTreeSet::from_iter(self.samples.iter().map(|sample| sample.kind)) {
+            writeln!(formatter, "{kind:?} successes by second: {:?}", self.count_successes(kind))?;
+        }
+        Ok(())
     }
 }
