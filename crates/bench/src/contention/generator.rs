@@ -96,6 +96,9 @@ impl<'a> Generator<'a> {
     fn draw_order(&mut self, hot_products: &Range<usize>) -> Order {
         let shape = self.shape;
         let mut products: Vec<_> = hot_products.clone().collect();
+        if shape.has_skewed_popularity {
+            products.retain(|product| self.random.random_ratio(1, 2 << (2 * (product - hot_products.start))));
+        }
         if shape.mixes_hot_objects {
             products.shuffle(&mut self.random);
             products.truncate(self.random.random_range(1..=shape.hot_objects.len()));

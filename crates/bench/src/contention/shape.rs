@@ -47,6 +47,8 @@ pub struct Shape {
     pub hot_objects: Vec<Storage>,
     /// Whether a call uses a random subset of the hot objects in a random order, instead of all in one order.
     pub mixes_hot_objects: bool,
+    /// Whether half of the calls use the first hot object, and a quarter as many use each next one.
+    pub has_skewed_popularity: bool,
     /// Whether the call's target is its first hot object, instead of the buyer.
     pub is_target_hot: bool,
     pub serial_use: SerialUse,
@@ -96,6 +98,8 @@ pub enum ShapeName {
     PopularQuery,
     /// The hot object sells out repeatedly.
     SellOut,
+    /// Calls over 16 vats share four hot objects of very different popularity, beside audits and 20 resets per second.
+    WidePayments,
 }
 
 impl ShapeName {
@@ -104,7 +108,7 @@ impl ShapeName {
         match self {
             Self::SkewedCallers | Self::RetryBurst | Self::PopularQuery => Some(24),
             Self::NodeOutage => Some(5),
-            Self::Plain | Self::CounterReset | Self::StaleReads | Self::SellOut => None,
+            Self::Plain | Self::CounterReset | Self::StaleReads | Self::SellOut | Self::WidePayments => None,
         }
     }
 }
@@ -116,6 +120,7 @@ impl Shape {
             timeline_count: 2,
             hot_objects: vec![Storage::Field],
             mixes_hot_objects: false,
+            has_skewed_popularity: false,
             is_target_hot: false,
             serial_use: SerialUse::Returned,
             forwards_serials: false,
@@ -157,6 +162,16 @@ impl Shape {
                 ..plain
             },
             ShapeName::SellOut => Self { timeline_count: 4, sell_out_rate: 0.4, accounts_per_vat: 100, ..plain },
+            ShapeName::WidePayments => Self {
+                rate: 200.0,
+                timeline_count: 16,
+                hot_objects: vec![Storage::Field; MAX_HOT_OBJECT_COUNT],
+                has_skewed_popularity: true,
+                reset_rate: 20.0,
+                retry_seconds: 10.0,
+                accounts_per_vat: 30,
+                ..plain
+            },
         }
     }
 
@@ -254,6 +269,7 @@ impl fmt::Display for Shape {
             (self.read_count > 0, &*format!("reads={}", self.read_count)),
             (self.is_target_hot, "target"),
             (self.mixes_hot_objects, "mixed"),
+            (self.has_skewed_popularity, "popularity"),
             (self.serial_use != SerialUse::Returned, &get_variant_name(self.serial_use)),
             (self.forwards_serials, "forwarded"),
             (self.reads_shared_account, "shared"),
