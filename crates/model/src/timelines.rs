@@ -177,6 +177,11 @@ pub trait Timelines {
 
     fn get_failure_detector_mut(&mut self) -> &mut FailureDetector;
 
+    /// Returns the recent time until the median node has synced a log record.
+    fn get_sync_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns the recent round trip of the median peer, to its own median peer. No minority of slow nodes changes it.
     fn get_round_trip(&self) -> Duration {
         Duration::ZERO

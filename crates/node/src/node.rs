@@ -373,6 +373,11 @@ impl Node {
         self.deliver_timeline_events(now);
     }
 
+    /// See [`Transactions::record_step_time`].
+    pub fn record_step_time(&mut self, duration: Duration) {
+        self.transactions.record_step_time(duration);
+    }
+
     /// See [`Replicator::set_processor_score`].
     pub fn set_processor_score(&mut self, score: ProcessorScore) {
         self.replicator.set_processor_score(score);

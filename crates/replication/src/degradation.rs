@@ -68,6 +68,8 @@ pub(crate) struct DegradationDetector {
     pub is_serving_cluster: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,
+    /// The median [`Scores::sync_time`] of this node and its peers.
+    pub typical_sync_time: Duration,
     /// The median [`Scores::slow_sync_time`] of this node and its peers.
     pub median_sync_time: Duration,
     /// One bit for each tick of the window, the latest lowest.
@@ -101,6 +103,7 @@ impl DegradationDetector {
             ..sample
         };
         let reports = [peers, &[self.report]].concat();
+        self.typical_sync_time = compute_median(&reports, |scores| scores.sync_time).unwrap_or_default();
         self.median_sync_time = compute_median(&reports, |scores| scores.slow_sync_time).unwrap_or_default();
         let outlier = self.find_outlier(sample, peers);
         self.outlier_bits = (self.outlier_bits << 1 | u32::from(outlier.is_some())) % (1 << WINDOW_TICK_COUNT);

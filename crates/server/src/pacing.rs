@@ -64,6 +64,10 @@ impl Pacer {
         self.iteration_start = now;
     }
 
+    pub fn get_iteration_time(&self, now: Instant) -> Duration {
+        now - self.iteration_start
+    }
+
     /// `has_backlog` says that turns are still queued.
     pub fn choose_flush(&mut self, now: Instant, has_backlog: bool) -> Flush {
         self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(self.iteration_start));

@@ -220,7 +220,9 @@ fn wide_queries_on_slow_links_are_not_refused_after_a_pause() -> Result<(), Viol
 }
 
 /// Each write is prepared in a timeline of the queries, and holds its lock there until a root with slow disks has voted.
-fn check_queries_beside_slow_writers(sync_delay: Duration) -> Result<(), Violation> {
+///
+/// Returns the number of writes that have committed within 1 s, and that of query results.
+fn run_queries_beside_slow_writers(sync_delay: Duration) -> Result<(usize, usize), Violation> {
     let (mut simulation, timelines) = start_cluster(1, 24)?;
     simulation.clients.are_refused_queries_abandoned = true;
     let placement = simulation.clients.placement.clone();
@@ -243,19 +245,24 @@ fn check_queries_beside_slow_writers(sync_delay: Duration) -> Result<(), Violati
         simulation.run_for(SECOND / 25)?;
     }
     simulation.run_for(SECOND)?;
-    assert_eq!((count_commits(&simulation, &calls, SECOND), count_query_results(&simulation, &queries)), (200, 1600));
-    simulation.verify()
+    let counts = (count_commits(&simulation, &calls, SECOND), count_query_results(&simulation, &queries));
+    simulation.verify().map(|()| counts)
 }
 
 #[test]
-fn wide_queries_that_wait_for_short_locks_are_not_refused() -> Result<(), Violation> {
-    check_queries_beside_slow_writers(Duration::from_millis(30))
+fn wide_queries_that_wait_for_short_locks_are_not_refused() {
+    assert_eq!(run_queries_beside_slow_writers(Duration::from_millis(30)).unwrap(), (200, 1600));
+}
+
+#[test]
+fn wide_queries_that_wait_for_longer_locks_are_not_refused() {
+    assert_eq!(run_queries_beside_slow_writers(Duration::from_millis(40)).unwrap().1, 1600);
 }
 
 #[test]
 #[should_panic(expected = "right: (200, 1600)")]
-fn known_issue_wide_queries_that_wait_for_longer_locks_are_not_refused() {
-    check_queries_beside_slow_writers(Duration::from_millis(40)).unwrap();
+fn known_issue_slow_writers_beside_wide_queries_commit_within_1_s() {
+    assert_eq!(run_queries_beside_slow_writers(Duration::from_millis(40)).unwrap(), (200, 1600));
 }
 
 /// For one second, sends 400 calls. One in five reads all `accounts`, and the others write two.

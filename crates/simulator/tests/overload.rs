@@ -1,4 +1,4 @@
-//! Loads under which purchases collapse, on nodes that pay for each execution.
+//! Overload, slow disks and distance, on nodes that pay for each execution.
 
 use std::time::Duration;
 
@@ -38,8 +38,7 @@ fn count_successes(run: &PeakRun, kind: RequestKind) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "kind=HotPurchase")]
-fn known_issue_each_kind_keeps_80_percent_of_its_commits_at_twice_the_capacity() {
+fn each_kind_keeps_80_percent_of_its_commits_at_twice_the_capacity() {
     let runs = [7000, 14_000].map(|rate| run_peak_scenario(1, &create_furlong_mix(9, 20, rate)).unwrap());
     for kind in [RequestKind::Single, RequestKind::HotPurchase, RequestKind::ColdPurchase, RequestKind::Query] {
         let [capacity_count, overload_count] = runs.each_ref().map(|run| count_successes(run, kind));
@@ -50,21 +49,47 @@ fn known_issue_each_kind_keeps_80_percent_of_its_commits_at_twice_the_capacity()
     }
 }
 
-fn assert_no_refusal(sync_delay_ms: u64) {
-    let run = run_peak_scenario(1, &PeakOptions { sync_delay_ms, ..create_furlong_mix(3, 1, 5000) }).unwrap();
-    let refused_count = run.samples.iter().filter(|sample| !sample.is_successful).count();
-    assert!(refused_count == 0, "refused_count={refused_count} of {}", run.samples.len());
+#[test]
+fn each_kind_keeps_80_percent_at_five_times_the_capacity_and_its_p99_is_back_within_2_s() {
+    // The load before and after the burst is half of the capacity.
+    let options =
+        PeakOptions { burst_factor: Some(10), burst_seconds: 5, seconds: 11, ..create_furlong_mix(9, 20, 3000) };
+    let run = run_peak_scenario(1, &options).unwrap();
+    for kind in [RequestKind::Single, RequestKind::HotPurchase, RequestKind::ColdPurchase, RequestKind::Query] {
+        let counts = run.count_successes(kind);
+        let (capacity_rate, burst_rate) = (counts[0] + counts[1], counts[3..7].iter().sum::<usize>() / 4);
+        assert!(burst_rate * 10 >= capacity_rate * 8, "kind={kind:?} counts={counts:?}");
+    }
+    let [before, after] = [0, 9].map(|second| {
+        let offsets = SECOND * second..SECOND * (second + 2);
+        run.get_latency(99, |sample| offsets.contains(&sample.offset))
+    });
+    assert!(after <= before * 3 / 2, "before={before:?} after={after:?}");
+}
+
+fn assert_no_refusal(options: PeakOptions) {
+    // The clients repeat a request whose leader has moved, so the nodes count the refusals.
+    let run = run_peak_scenario(1, &PeakOptions { abandon_refused: false, ..options }).unwrap();
+    let cluster = &run.simulation.cluster;
+    let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
+    let refused_count: u64 = reports.map(|report| report.transactions.overloaded_total).sum();
+    let failure_count = run.samples.iter().filter(|sample| !sample.is_successful).count();
+    assert_eq!((refused_count, failure_count), (0, 0));
 }
 
 #[test]
 fn nothing_is_refused_below_the_capacity_with_syncs_of_10_ms() {
-    assert_no_refusal(10);
+    assert_no_refusal(PeakOptions { sync_delay_ms: 10, ..create_furlong_mix(3, 1, 5000) });
 }
 
 #[test]
-#[should_panic(expected = "refused_count=")]
-fn known_issue_nothing_is_refused_below_the_capacity_with_syncs_of_60_ms() {
-    assert_no_refusal(60);
+fn nothing_is_refused_below_the_capacity_with_syncs_of_60_ms() {
+    assert_no_refusal(PeakOptions { sync_delay_ms: 60, ..create_furlong_mix(3, 1, 5000) });
+}
+
+#[test]
+fn nothing_is_refused_below_the_capacity_with_round_trips_of_70_ms() {
+    assert_no_refusal(PeakOptions { round_trip_ms: Some(70), seconds: 4, ..create_furlong_mix(9, 1, 20_000) });
 }
 
 /// For one second, sends `rate` payments to 10 to 20 accounts. Hot account `n` is in one of `2^n` payments, and one request
@@ -92,8 +117,7 @@ fn submit_wide_payments(simulation: &mut Simulation, timelines: &[TimelineId], r
 }
 
 #[test]
-#[should_panic(expected = "commit_counts=")]
-fn known_issue_wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers() {
+fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers() {
     let mut simulation = Simulation::new(1, ClusterOptions::new(9));
     simulation.deploy(u32::MAX).unwrap();
     simulation.run_for(SECOND).unwrap();

@@ -113,8 +113,7 @@ pub struct Settings {
     pub result_retention: Duration,
     /// The longest expected wait for a first execution under lasting overload. Other requests are refused.
     pub max_queue_delay: Duration,
-    /// How long the oldest calls of a timeline may wait because of conflicts before newer ones with a conflict are
-    /// refused as `overloaded`.
+    /// The longest expected wait of a conflicting call for a timeline whose lock queues are long. Others are refused.
     pub max_contention_delay: Duration,
     /// The number of started transactions at which further ones wait.
     pub max_running_transactions: usize,

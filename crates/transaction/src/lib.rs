@@ -148,6 +148,11 @@ impl Transactions {
         counters.aggregated_requests_total += router.handle_message(host, sender, message, &mut self.inputs.messages);
     }
 
+    /// Takes the wall time of the driver's last step: from reading its inputs to the departure of its outputs.
+    pub fn record_step_time(&mut self, duration: Duration) {
+        self.services.thread_load.record_step(duration);
+    }
+
     /// Queues `request` for the next [`Self::run`].
     pub fn queue_request(&mut self, requester: Requester, request: ClientRequest) {
         self.inputs.requests.push((requester, request));
@@ -432,6 +437,7 @@ impl Transactions {
             return services.router.redirect_request(host, routed);
         };
         services.router.learn_sender(host, &routed);
+        services.record_request(host, &routed);
 
         match routed.request {
             Request::Fetch(fetch) => leader.handle_fetch(services, host, routed.origin, fetch),

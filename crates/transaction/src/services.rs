@@ -10,7 +10,7 @@ use vatline_model::{
 
 use crate::{
     Host, Output, Requester, Settings,
-    admission::{Backpressure, ChannelMemory, UploadMemory},
+    admission::{Backpressure, ChannelMemory, ThreadLoad, UploadMemory},
     call_times::CallTimes,
     clock::Clock,
     leader::{Gated, HistoryAccount},
@@ -39,6 +39,7 @@ pub(crate) struct Services {
     pub backpressure: Backpressure,
     pub channel_memory: ChannelMemory,
     pub upload_memory: UploadMemory,
+    pub thread_load: ThreadLoad,
     /// The leaders that may have a part of a large footprint to handle. They take turns, one in each run.
     pub stepping_leaders: VecDeque<TimelineId>,
     /// The code of the current dry run.
@@ -68,6 +69,7 @@ impl Services {
             backpressure: Backpressure::default(),
             channel_memory: ChannelMemory::default(),
             upload_memory: UploadMemory::default(),
+            thread_load: ThreadLoad::default(),
             stepping_leaders: VecDeque::new(),
             candidate: None,
             read_registry: ReadRegistry::default(),

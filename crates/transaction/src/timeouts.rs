@@ -18,8 +18,6 @@ pub(crate) struct Timeouts {
     round_trip: Duration,
     sync_time: Duration,
     node_count: usize,
-    /// The part of [`Self::get_round_latency`] that is for queues.
-    round_queue_delay: Duration,
     /// Between the checks of a transaction that waits.
     pub poll_interval: Duration,
     /// Until the leader of a timeline that has not answered is probed.
@@ -40,10 +38,6 @@ pub(crate) struct Timeouts {
     pub submission_interval: Duration,
     /// Between the inquiries of a root to the witness.
     pub witness_interval: Duration,
-    /// The latency of a streamed attempt at which the windows stop growing.
-    pub stream_latency: Duration,
-    /// The same for a transaction outside a stream, with its fetches and retries.
-    pub attempt_latency: Duration,
     pub reservation: Duration,
     /// Until a prepared participant recovers its attempt.
     pub recovery: Duration,
@@ -76,9 +70,6 @@ impl Timeouts {
             unavailability: cover(settings.unavailability_timeout, 10),
             delivery_interval: probe_delay * 3,
             submission_interval: repeat_interval.max(recovery / 2),
-            stream_latency: probe_delay * 7 / 4,
-            attempt_latency: recovery * 2 / 3,
-            round_queue_delay: settings.probe_delay / 2,
             witness_interval: recovery / 2,
             reservation: cover(settings.reservation_timeout, 8) + sync_time * 4,
             recovery,
@@ -94,15 +85,6 @@ impl Timeouts {
         if (round_trip, sync_time, node_count) != (self.round_trip, self.sync_time, self.node_count) {
             *self = Self::new(settings, round_trip, sync_time, node_count);
         }
-    }
-
-    /// Returns the latency of a query's round at which the windows stop growing, given its `base_latency` without a queue.
-    ///
-    /// It is below `stream_latency`, so that an excess of queries shrinks their own windows before those of calls.
-    pub fn get_round_latency(&self, base_latency: Duration) -> Duration {
-        // A round that waits for a commit takes three round trips.
-        let link_latency = base_latency.max(self.round_trip * 3).min(MAX_ROUND_TRIP * 3);
-        self.round_queue_delay + link_latency + self.sync_time * 4
     }
 
     /// Returns the time until a fetch is repeated, after `repeat_count` earlier repetitions.

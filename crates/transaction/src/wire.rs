@@ -10,6 +10,7 @@ use vatline_commit::{
 use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
 
 use crate::{
+    admission::{Load, Resource},
     cells::Footprint,
     channel::ChannelId,
     live::{LiveMessage, Registration},
@@ -226,6 +227,11 @@ pub(crate) enum Reply {
     },
     /// Answers a submission that names an earlier stream.
     CurrentStream(Arc<Stream>),
+    /// Accompanies the replies of a leader with long queues.
+    Load {
+        resource: Resource,
+        load: Load,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -226,6 +226,10 @@ impl Timelines for Replicator {
         self.context.peers.own_health.peer_round_trip
     }
 
+    fn get_sync_time(&self) -> std::time::Duration {
+        self.context.peers.own_health.typical_sync_time
+    }
+
     fn set_serving_cluster(&mut self, is_serving_cluster: bool) {
         self.context.peers.own_health.is_serving_cluster = is_serving_cluster;
     }

@@ -152,6 +152,7 @@ impl Shard {
             outlet.flush(Instant::now(), Duration::ZERO);
         }
         let now = Instant::now();
+        self.node.record_step_time(pacer.get_iteration_time(now));
         self.step_meter.end_iteration(now, &mut self.report);
         if let Some(score) = self.processor_meter.poll_score(now) {
             self.node.set_processor_score(score);

@@ -422,6 +422,8 @@ impl Cluster {
             }
         });
         charge_executions(&mut machine.processor);
+        let busy_until = machine.processor.as_ref().map_or(self.time, Processor::busy_until);
+        process.node.record_step_time(busy_until.saturating_sub(self.time));
 
         if process.remaining_effect_count == Some(0) || (process.is_stopping && process.node.is_shutdown_complete()) {
             let crash = if self.rng.random() { Crash::Process } else { Crash::PowerLoss };

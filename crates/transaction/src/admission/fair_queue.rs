@@ -43,11 +43,23 @@ const MIN_SLOW_COST: f64 = 250e-6;
 /// From this part of the service on, limiting one flow relieves the others.
 const MIN_HEAVY_SHARE: f64 = 1.0 / 8.0;
 
-/// A vat's messages and its requests are separate flows, so that neither waits behind the other.
+/// Each class has a share of its own, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum WorkClass {
+    Call,
+    Query,
+    /// The executions of live queries.
+    Subscription,
+    /// The handlers of messages and timers. They have no client, so they wait instead of being refused.
+    Message,
+    /// Outcome requests, upgrades and the tasks of scans. Their owners bound them, so they need no permit.
+    Internal,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct FlowId {
     pub timeline: TimelineId,
-    pub is_message: bool,
+    pub class: WorkClass,
 }
 
 struct Entry<T> {
@@ -172,6 +184,11 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// The queued entries become subject to `rule` too.
+    pub fn set_rule(&mut self, rule: AdmissionRule) {
+        self.rule = rule;
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }
@@ -207,6 +224,10 @@ impl<T> FairQueue<T> {
 
     /// Queues `item`, or returns it if the rule refuses it.
     pub fn offer(&mut self, id: FlowId, item: T) -> Result<(), (T, Overload)> {
+        if id.class == WorkClass::Message {
+            self.push_required(id, item);
+            return Ok(());
+        }
         let queued_at = self.backlog_age;
         if let Some(flow) = self.flows.get(&id).filter(|flow| flow.len() > 0)
             && let Err(overload) = self.check_delay(self.estimate_delay(flow, flow.len()), self.length, queued_at)
@@ -240,14 +261,24 @@ impl<T> FairQueue<T> {
         if self.has_ready_entry() {
             self.rule.record_service(step, 0.0);
         }
+        self.resume_flows(step);
+        let interval = REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_FLOW * (self.fresh.len() + self.served.len()) as u32);
+        if self.backlog_age < self.reviewed_at + interval { Vec::new() } else { self.review_entries() }
+    }
+
+    /// Records that no entry can start.
+    pub fn pause_flows(&mut self) {
+        self.pop(|_, _| false);
+    }
+
+    /// Lets the flows try again that have been paused for `paused_time`.
+    pub fn resume_flows(&mut self, paused_time: Duration) {
         for id in self.paused.drain(..) {
             let flow = self.flows.get_mut(&id).expect("a paused flow exists");
-            flow.paused_time += step;
+            flow.paused_time += paused_time;
             flow.virtual_time = flow.virtual_time.max(self.virtual_time);
             self.served.push(Reverse((flow.virtual_time, id)));
         }
-        let interval = REVIEW_INTERVAL.max(REVIEW_INTERVAL_PER_FLOW * (self.fresh.len() + self.served.len()) as u32);
-        if self.backlog_age < self.reviewed_at + interval { Vec::new() } else { self.review_entries() }
     }
 
     /// Removes the next entry for which `can_start` holds. The caller reports its cost to [`Self::record_service`].

@@ -5,11 +5,12 @@
 //!
 //! | Queue | Work ahead | Owner |
 //! |---|---|---|
-//! | Turns for the protocol thread | Execution time, shared fairly between vats | [`FairQueue`] |
+//! | Turns for the protocol thread | Execution time, shared fairly between each vat and [`WorkClass`] | [`FairQueue`] |
 //! | Turns for the background threads | The same | [`FairQueue`] |
+//! | Transactions that need a [`Permit`] | Those of the same class that wait for the same [`Resource`] | [`FairQueue`] |
 //! | Messages for one vat | Undelivered messages | [`Backpressure`] |
-//! | Transactions over several timelines | Those that wait for the same window | [`CongestionWindow`] |
-//! | Calls that wait for locks | Older calls of the vat | `executor::backlog` |
+//!
+//! Started transactions are never shed. The queues in which they wait are reported as a [`Load`], and [`Limits`] keep them short.
 //!
 //! A shortage of anything else, such as replication bandwidth or memory, pauses a queue and so becomes delay. Work that
 //! has no client to refuse, such as a message, waits instead. What waits in memory counts against a bound in bytes, and
@@ -19,16 +20,20 @@ mod backpressure;
 mod byte_share;
 mod channel_memory;
 mod fair_queue;
+mod limits;
+#[cfg(test)]
+mod limits_tests;
+mod load;
 mod rule;
 #[cfg(test)]
 mod tests;
 mod upload_memory;
-mod window;
 
 pub(crate) use backpressure::{Backpressure, MessageOrigin, PROGRESS_INTERVAL};
 pub(crate) use byte_share::ByteShare;
 pub(crate) use channel_memory::{ChannelMemory, MAX_SMALL_SHIPMENT_BYTES};
-pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL};
-pub(crate) use rule::{AdmissionRule, Overload};
+pub(crate) use fair_queue::{FairQueue, FlowId, REVIEW_INTERVAL, WorkClass};
+pub(crate) use limits::{Limits, Permit, Resource};
+pub(crate) use load::{Load, ThreadLoad};
+pub(crate) use rule::{AdmissionRule, BURST_ALLOWANCE, Overload};
 pub(crate) use upload_memory::{UploadMemory, UploadShare};
-pub(crate) use window::CongestionWindow;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+/// See [`AdmissionRule::with_burst_allowance`].
+pub(crate) const BURST_ALLOWANCE: Duration = Duration::from_secs(1);
 /// The service rate is averaged over about this time.
 const RATE_WINDOW: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -38,6 +40,10 @@ impl AdmissionRule {
     /// Work with fewer than `min_length` entries ahead of it is never refused.
     pub fn new(max_delay: Duration, min_length: usize) -> Self {
         Self { max_delay, min_length, burst_allowance: Duration::ZERO, service_time: Duration::ZERO, served_work: 0.0 }
+    }
+
+    pub fn admit_all() -> Self {
+        Self::new(Duration::MAX, usize::MAX)
     }
 
     /// Also admits the work that starts within `burst_allowance` of when the queue was last empty. A burst or a stall

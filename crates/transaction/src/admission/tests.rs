@@ -55,13 +55,14 @@ fn run_loads(loads: &[Load], can_start: impl Fn(Duration, FlowId) -> bool) -> Ve
                     break;
                 }
                 let timeline = TimelineId(load.timelines.start + sent_counts[index] % load.timelines.len() as u32);
-                refused.extend(queue.offer(FlowId { timeline, is_message: false }, (index, arrival, timeline)).err());
+                refused
+                    .extend(queue.offer(FlowId { timeline, class: WorkClass::Call }, (index, arrival, timeline)).err());
                 sent_counts[index] += 1;
             }
         }
         for ((index, arrival, timeline), overload) in refused {
             tallies[index].refusal_delays.push(now - arrival);
-            let flow = FlowId { timeline, is_message: false };
+            let flow = FlowId { timeline, class: WorkClass::Call };
             tallies[index].refusal_scopes.insert(queue.get_overload_scope(flow, overload));
         }
         let run_end = now + RUN_TIME;

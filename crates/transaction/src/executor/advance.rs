@@ -1,14 +1,11 @@
 //! One step of a transaction: find its outcome or execute it, and act on the result.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row, RowAddress, client::ResponseBody};
 
-use super::{
-    Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource,
-    windows::WindowShare,
-};
+use super::{Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource};
 use crate::{
     Output,
     cells::{Footprint, Footprints, Needs, RowBase, RowFootprint, Workspace},
@@ -129,18 +126,11 @@ impl Executor {
             self.pin_hot_rows(context, &mut transaction, &workspace);
         }
         // A call that its stream would refuse must not cost a round of fetches first.
-        if let Some((sequencer, is_sequencer_read)) =
-            sequencer.filter(|_| execution == Execution::Incomplete && transaction.admission.stream_share.is_none())
-            // The hint may name a lost sequencer that the call does not use.
-            && context.services.router.get_health(sequencer) == Health::Healthy
+        if let Some(sequencer) = sequencer.filter(|_| execution == Execution::Incomplete)
             && self.hot_hints.is_method_streamed(context.host.now, &transaction.invocation.method)
             && transaction.can_join_stream()
         {
-            let mut timelines = BTreeSet::from_iter(workspace.list_timelines());
-            timelines.extend(workspace.needs.rows.keys().map(|address| address.timeline));
-            let uses_sequencer = !timelines.insert(sequencer) || is_sequencer_read;
-            let share = WindowShare { sequencer, width: timelines.len() as u32 };
-            let Some(admitted) = self.enter_window(context, transaction, share, uses_sequencer) else { return };
+            let Some(admitted) = self.acquire_leaders(context, transaction, [sequencer].into_iter()) else { return };
             transaction = admitted;
         }
         self.handle_execution(context, transaction, execution, workspace, freshness);
@@ -193,7 +183,6 @@ impl Executor {
                 if let Err(failure) = self.admit_commit(context, &mut transaction, written_bytes) {
                     return self.refuse(context, transaction, failure);
                 }
-                self.attempt_windows.record_used_timelines(&transaction, &workspace);
                 self.submit(context, transaction, workspace, Ok(result), freshness);
             }
             Execution::MethodMissing(_) if !transaction.has_checked_deploy => {
@@ -209,16 +198,7 @@ impl Executor {
                 if let Some(timeline) = transaction.find_suspected_timeline(context, &workspace.needs) {
                     return self.suspend(context, transaction, Phase::AwaitingTimeline(timeline));
                 }
-                // A call that its windows would refuse must not cost a round of fetches first. One with hot rows will join a stream.
-                let is_streamed = !transaction.reads.pinned_rows.is_empty();
-                let rows = workspace.needs.rows.iter();
-                let rows = rows.filter(|(address, is_needed)| {
-                    **is_needed || self.attempt_windows.is_prefetch_counted(&transaction, address.timeline)
-                });
-                let mut timelines = workspace.list_timelines();
-                timelines.extend(rows.map(|(address, _)| address.timeline));
-                let timelines = timelines.into_iter().filter(|_| !is_streamed);
-                let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
+                let Some(mut transaction) = self.acquire_fetches(context, transaction, &mut workspace) else { return };
                 transaction.reads.incomplete_count += 1;
                 // Repeating the execution after each round costs the square of the number of rounds.
                 if transaction.reads.incomplete_count > context.services.settings.max_inline_rounds {
@@ -251,9 +231,7 @@ impl Executor {
         if transaction.as_call_mut().is_some_and(|call| std::mem::take(&mut call.is_confirming_limit)) {
             transaction.check_deadline(context.host)?;
         }
-        let (memory, is_running) = (&context.services.settings.memory, |task: &_| self.waiting.contains_key(task));
-        let is_admitted = self.large_commits.admit_commit(memory, transaction.id, written_bytes, is_running);
-        if is_admitted { Ok(()) } else { Err(memory.describe_shortage()) }
+        self.acquire_commit_bytes(&context.services.settings.memory, &mut transaction.admission, written_bytes)
     }
 
     /// Commits the result of a complete execution.
@@ -354,7 +332,7 @@ impl Executor {
             Some(destination) => self.join_stream(context, transaction, destination, footprints, inputs),
             None => {
                 let timelines = footprints.keys().copied();
-                let Some(mut transaction) = self.enter_attempt_windows(context, transaction, timelines) else { return };
+                let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
                 transaction.expect_call().stream_history.last_submission = None;
                 match self.start_attempt(context, &transaction, &footprints) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),

@@ -114,7 +114,7 @@ impl Executor {
                 | ResponseBody::Done
                 | ResponseBody::QueryResult(_)
         );
-        self.leave_attempt_windows(context, &mut transaction, is_decided);
+        self.release_permit(&mut transaction, is_decided);
         if self.is_message_unconsumed(context, &transaction) {
             transaction.invalidate_reads();
             return self.resume(context, transaction);
@@ -122,9 +122,7 @@ impl Executor {
         self.slow_calls.record_end(context.host, &transaction);
         let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
-        self.leave_window(context, &mut transaction, false);
         self.resume_repeats(&transaction);
-        self.backlog.remove_call(&transaction);
         if !transaction.is_in_doubt() {
             transaction
                 .reads

@@ -85,10 +85,6 @@ pub(super) struct StreamHistory {
 }
 
 impl StreamHistory {
-    pub fn is_empty(&self) -> bool {
-        self.refusal_score == 0
-    }
-
     pub fn is_excluded(&self) -> bool {
         self.refusal_score >= MAX_REFUSAL_SCORE
     }

@@ -136,10 +136,6 @@ impl Executor {
                     pending.store_reply(timeline, rows, scans, &mut transaction.reads.cache);
                 }
                 if let Some(validity) = validity {
-                    if round_number == 1 {
-                        let now = context.host.now.monotonic;
-                        self.attempt_windows.base_latencies.record_reply(now, timeline, now - round.started_at);
-                    }
                     transaction.record_snapshot_read(context, timeline, &pending.fetch, *validity);
                 }
                 if !transaction.is_query() {
@@ -169,11 +165,8 @@ impl Executor {
     }
 
     pub(super) fn poll_fetches(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut round: Round) {
-        if !transaction.reservations.is_empty()
-            && !transaction.job.is_running()
-            && let Err(failure) = self.enter_backlog(context, &mut transaction)
-        {
-            return self.refuse(context, transaction, failure);
+        if round.is_reserving() && !transaction.is_query() {
+            self.record_lock_delay(context, &round);
         }
         if let Some(read) = transaction.reads.snapshot_read.as_ref().filter(|read| read.is_reserving())
             && context.host.now.monotonic > round.started_at + read.get_reservation_timeout(context.services.timeouts())
@@ -183,7 +176,6 @@ impl Executor {
         if let Some(timeline) = round.poll(context.services, context.host) {
             return self.wait_for_timeline(context, transaction, timeline);
         }
-        self.check_round_latency(context, &mut transaction, &round);
         take_spare_vats(context.host, &mut transaction, &mut round);
         let is_late =
             transaction.reads.has_vat_timeout || context.host.now.monotonic > round.started_at + SPARE_VAT_TIMEOUT;
@@ -223,7 +215,6 @@ impl Executor {
         if !round.is_complete() {
             return self.suspend(context, transaction, Phase::Fetching(round));
         }
-        transaction.record_round_latency(context.host.now.monotonic - round.started_at);
         if transaction.reads.is_inconsistent() {
             return self.resume(context, transaction);
         }

@@ -54,7 +54,7 @@ impl Executor {
         is_repeated: bool,
     ) {
         let share = self.jobs.queued_bytes.create_share(job.get_byte_count());
-        if flow.is_message || is_repeated {
+        if is_repeated {
             self.jobs.queued.push_required(flow, (job, share));
         } else if let Err(((job, _), overload)) = self.jobs.queued.offer(flow, (job, share)) {
             self.refuse_job(context, *job, overload);

@@ -6,24 +6,20 @@
 
 mod advance;
 mod answers;
-mod attempt_windows;
 mod attempts;
 mod background;
-mod backlog;
-mod base_latencies;
 mod call;
 mod fetch_window;
 mod fetching;
 mod guesses;
 mod job_queue;
 mod large_attempts;
-mod large_commits;
 mod live_queries;
 mod long_queries;
+mod permits;
 mod phase_times;
 mod query_order;
 mod reads;
-mod refused_queries;
 mod repeats;
 mod requests;
 mod reservations;
@@ -39,7 +35,6 @@ mod streaming;
 mod transaction;
 mod upgrades;
 mod waiting;
-mod windows;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -56,17 +51,15 @@ use vatline_model::{ByteReserve, Reference, TimelineId, client::ResponseBody, pr
 
 use self::{
     attempts::Attempt,
-    backlog::Backlog,
     call::{Call, Origin},
     guesses::{Guesses, Guessing},
     job_queue::JobQueue,
-    large_commits::LargeCommits,
     scheduling::{QueuedTurn, create_turn_queue},
     transaction::{Kind, Phase, Transaction},
 };
 use crate::{
     Settings,
-    admission::{ByteShare, CongestionWindow, FairQueue},
+    admission::{ByteShare, FairQueue, Limits},
     claim::Claim,
     outcomes::OutcomeId,
     stream::HotHints,
@@ -99,11 +92,9 @@ pub(crate) struct Executor {
     streamed_attempts: FxHashMap<AttemptId, TaskId>,
     pub hot_hints: HotHints,
     guesses: Guesses,
-    /// By sequencer.
-    windows: BTreeMap<TimelineId, CongestionWindow>,
-    attempt_windows: attempt_windows::AttemptWindows,
-    large_commits: LargeCommits,
-    backlog: Backlog,
+    limits: Limits,
+    /// The writes of the large transactions that may still be committing.
+    large_commit_bytes: ByteShare,
     /// For small turns while the log is backlogged, so that large writers do not starve quiet vats.
     log_reserve: ByteReserve,
     long_queries: long_queries::LongQueries,
@@ -131,10 +122,8 @@ impl Executor {
             streamed_attempts: FxHashMap::default(),
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
-            windows: BTreeMap::new(),
-            attempt_windows: attempt_windows::AttemptWindows::new(),
-            large_commits: LargeCommits::default(),
-            backlog: Backlog::default(),
+            limits: Limits::default(),
+            large_commit_bytes: ByteShare::default(),
             log_reserve: ByteReserve::new(scheduling::LOG_RESERVE_BYTES),
             long_queries: Default::default(),
             scan_results: Vec::new(),
@@ -152,15 +141,15 @@ impl Executor {
     }
 
     pub fn has_ready_work(&self) -> bool {
-        self.turns.has_ready_entry() || !self.resumed.is_empty()
+        self.turns.has_ready_entry() || self.has_resumed_turn()
     }
 
-    /// Returns when the turns and jobs that cannot start, or else the transactions in flight, must be looked at again.
+    /// Returns when the work that cannot start must be looked at again.
     pub fn get_review_deadline(&self) -> Duration {
-        if self.turns.len() > 0 || self.jobs.has_queued_job() {
+        if self.turns.len() > 0 || self.jobs.has_queued_job() || self.limits.has_queued_task() {
             self.next_review_at
         } else {
-            self.attempt_windows.timers.get_deadline().unwrap_or(Duration::MAX)
+            Duration::MAX
         }
     }
 
@@ -177,7 +166,7 @@ impl Executor {
     }
 
     pub fn has_resumed_turn(&self) -> bool {
-        !self.resumed.is_empty()
+        !self.resumed.is_empty() || self.limits.find_ready_resource(|_| false).is_some()
     }
 
     pub fn get_running_count(&self) -> usize {

@@ -23,7 +23,7 @@ impl Kind {
 impl Transaction {
     pub(super) fn set_phase(&mut self, now: Duration, phase: Phase) {
         let counted_phase = match &phase {
-            Phase::Ready | Phase::AwaitingWindow { .. } => CallPhase::Queue,
+            Phase::Ready | Phase::AwaitingPermit(_) => CallPhase::Queue,
             Phase::InBackground => CallPhase::Execution,
             Phase::Fetching(round) if round.is_reserving() => CallPhase::Locks,
             Phase::Fetching(_) => CallPhase::Fetch,

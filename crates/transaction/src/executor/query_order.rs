@@ -96,13 +96,7 @@ impl Executor {
             SnapshotStep::Validating(verdict) if read.is_ordered() => {
                 self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
             }
-            step @ SnapshotStep::Validating(_) => {
-                // A query that waits for a window continues here.
-                read.step = step;
-                let timelines = read.order.create_range_reads().into_keys();
-                let transaction = self.enter_attempt_windows(context, transaction, timelines)?;
-                self.restart_query(context, transaction);
-            }
+            SnapshotStep::Validating(_) => self.restart_query(context, transaction),
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
             step @ SnapshotStep::Restarting(_) if has_reserved_once => {
                 read.step = step;

@@ -122,10 +122,6 @@ impl Executor {
         timeline: TimelineId,
     ) {
         self.release_reservations(context, &mut transaction);
-        if transaction.admission.stream_share.is_some_and(|share| share.sequencer != timeline) {
-            self.update_window(&transaction, |window, _| window.record_failure(context.host.now.monotonic));
-            self.leave_window(context, &mut transaction, false);
-        }
         let vat_count = transaction.reads.cache.vats.len();
         transaction.reads.cache.vats.retain(|(_, vat)| *vat != timeline);
         if transaction.reads.cache.vats.len() < vat_count {

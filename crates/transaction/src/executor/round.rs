@@ -124,14 +124,11 @@ impl Round {
         self.pending.keys().copied()
     }
 
-    /// Returns true if the round waits for a vat, or has waited long for another timeline than `sequencer`.
-    pub fn is_stalled_outside(&self, sequencer: TimelineId, services: &Services, host: &Host) -> bool {
-        // A healthy timeline that has not answered by then has a lock in doubt.
-        let is_overdue = host.now.monotonic > self.started_at + services.timeouts().recovery;
-        let is_stalled = |&timeline: &TimelineId| {
-            timeline != sequencer && (is_overdue || services.router.get_health(timeline) != Health::Healthy)
-        };
-        !self.missing_vats.is_empty() || self.pending.keys().any(is_stalled)
+    /// Returns true if the round waits for a vat, a failed timeline or a lock in doubt, and so causes no load.
+    pub fn is_stalled(&self, services: &Services, host: &Host) -> bool {
+        !self.missing_vats.is_empty()
+            || host.now.monotonic > self.started_at + services.timeouts().branch
+            || self.pending.keys().any(|&timeline| services.router.get_health(timeline) != Health::Healthy)
     }
 
     pub fn send(

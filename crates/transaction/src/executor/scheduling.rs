@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use vatline_model::{ErrorCode, Failure, Lane, OverloadScope};
 
-use super::{Executor, Origin, Transaction};
+use super::{Executor, Kind, Origin, Transaction};
 use crate::{
     Host, Settings,
-    admission::{AdmissionRule, FairQueue, FlowId, Overload, REVIEW_INTERVAL},
+    admission::{AdmissionRule, BURST_ALLOWANCE, FairQueue, FlowId, Overload, REVIEW_INTERVAL, Resource, WorkClass},
     claim::Claim,
     context::Context,
     wire::TaskId,
 };
 
-/// See [`AdmissionRule::with_burst_allowance`].
-const BURST_ALLOWANCE: Duration = Duration::from_secs(1);
 /// Added to the execution time of each turn, for its validation and its messages.
 const TURN_OVERHEAD: Duration = Duration::from_micros(10);
 /// The resumed turns of a vat that has exceeded its share by this much no longer go before the turns of other vats.
@@ -35,7 +33,20 @@ pub(super) fn create_turn_queue(settings: &Settings) -> FairQueue<QueuedTurn> {
 
 impl Transaction {
     pub(super) fn get_flow(&self) -> FlowId {
-        FlowId { timeline: self.get_root(), is_message: self.is_delivery() }
+        FlowId { timeline: self.get_root(), class: self.get_class() }
+    }
+
+    pub(super) fn get_class(&self) -> WorkClass {
+        match &self.kind {
+            Kind::Call(call) => match call.origin {
+                Origin::Client(_) => WorkClass::Call,
+                Origin::Delivery => WorkClass::Message,
+                Origin::Outcome(_) | Origin::Upgrade { .. } | Origin::Scan => WorkClass::Internal,
+            },
+            Kind::Query { .. } => WorkClass::Query,
+            Kind::LiveQuery { .. } => WorkClass::Subscription,
+            Kind::ScanQuery => WorkClass::Internal,
+        }
     }
 
     /// Returns what it takes from the log's reserve at its start, which also bounds the turns in progress.
@@ -60,9 +71,7 @@ impl Executor {
         let is_short_of_memory =
             transaction.invocation.arguments.len() > MAX_SMALL_ARGUMENT_BYTES && memory.is_exhausted();
         let turn = QueuedTurn::New(transaction);
-        if flow.is_message {
-            self.turns.push_required(flow, turn);
-        } else if is_short_of_memory {
+        if is_short_of_memory && flow.class != WorkClass::Message {
             self.refuse_turn(context, turn, Overload::default());
             return false;
         } else if let Err((turn, overload)) = self.turns.offer(flow, turn) {
@@ -80,8 +89,7 @@ impl Executor {
         }
         self.log_reserve.refill_shares(|timeline| !context.host.timelines.is_log_backlogged(timeline));
         self.review_jobs(context);
-        self.review_attempt_windows(context);
-        self.review_stream_windows(context);
+        self.review_limits(context);
     }
 
     fn refuse_turn(&mut self, context: &mut Context, turn: QueuedTurn, overload: Overload) {
@@ -110,6 +118,7 @@ impl Executor {
 
     /// Runs the next transaction that is ready. Returns false if there is none.
     pub(crate) fn run_transaction(&mut self, context: &mut Context) -> bool {
+        self.grant_permits(context);
         if let Some(id) = self.resumed.pop_front() {
             let Some(transaction) = self.waiting.remove(&id) else { return true };
             let flow = transaction.get_flow();
@@ -122,12 +131,15 @@ impl Executor {
             }
             return true;
         }
+        if !self.limits.has_room(Resource::Turns) {
+            return false;
+        }
         let has_room = self.waiting.len() < context.services.settings.max_running_transactions;
         let Context { host, services, .. } = &*context;
         let can_drain = services.channel_memory.inboxes.must_drain(&services.settings.memory)
             && self.draining_handler.is_none_or(|task| !self.waiting.contains_key(&task));
-        let is_paused = |FlowId { timeline, is_message }| {
-            if is_message && can_drain {
+        let is_paused = |FlowId { timeline, class }| {
+            if class == WorkClass::Message && can_drain {
                 host.timelines.is_log_backlogged(timeline)
             } else {
                 host.timelines.is_backlogged(timeline)
@@ -159,10 +171,11 @@ impl Executor {
             self.draining_handler = Some(handler.id);
         }
         let transaction = match turn {
-            QueuedTurn::New(transaction) => self.admit_repeated_query(context, transaction),
+            QueuedTurn::New(transaction) => Some(transaction),
             QueuedTurn::Resumed(id) => self.waiting.remove(&id),
         };
         let cost = transaction.map_or(TURN_OVERHEAD, |transaction| self.run_turn(context, transaction));
+        self.limits.record_turn();
         self.turns.record_service(flow, cost);
         true
     }

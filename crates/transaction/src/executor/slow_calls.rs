@@ -39,7 +39,7 @@ impl SlowCallLog {
             phases_ms = %transaction.phase_timer.format_times(now),
             lane = ?transaction.lane,
             round_count = transaction.reads.round,
-            has_conflicted = transaction.admission.first_conflict_at.is_some(),
+            has_conflicted = transaction.admission.has_conflicted,
             omitted_count,
             "slow call"
         );

@@ -63,9 +63,9 @@ pub(super) struct SnapshotRead {
 }
 
 impl Transaction {
-    /// Returns a suspected timeline that a query needs, and for which it must wait before it enters its windows.
+    /// Returns a suspected timeline that a query needs, and for which it must wait before it takes a permit.
     ///
-    /// Inside them, it would keep out the queries of healthy timelines. With fetches outside them, it would add to an
+    /// With one, it would keep out the queries of healthy timelines. With fetches and no permit, it would add to an
     /// overload that has caused the suspicion.
     pub(super) fn find_suspected_timeline(&self, context: &mut Context, needs: &Needs) -> Option<TimelineId> {
         (self.is_query() && self.lane == Lane::Inline && self.reservations.is_empty()).then_some(())?;

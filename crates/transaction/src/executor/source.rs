@@ -20,8 +20,8 @@ pub(super) struct LocalSource<'a> {
     pub fetched: &'a mut Fetched,
     pub read_bytes: usize,
     pub hot_hints: &'a HotHints,
-    /// That of a hot row of another node that the execution has asked for, and whether it has asked for a row of that sequencer.
-    pub sequencer: &'a mut Option<(TimelineId, bool)>,
+    /// That of a hot row of another node that the execution has asked for.
+    pub sequencer: &'a mut Option<TimelineId>,
     pub now: Now,
     /// With the invoked method. `None` if the execution must not guess.
     pub guesses: Option<(&'a Guesses, &'a str)>,
@@ -36,10 +36,7 @@ impl RowSource for LocalSource<'_> {
             let row = (!self.is_over_budget()).then(|| self.timelines.read_row(address.timeline, &address.key));
             return row.inspect(|row| self.read_bytes += row.get_byte_count());
         }
-        *self.sequencer = self.sequencer.or_else(|| Some((self.hot_hints.get_sequencer(self.now, address)?, false)));
-        if let Some((sequencer, is_used)) = self.sequencer {
-            *is_used |= *sequencer == address.timeline;
-        }
+        *self.sequencer = self.sequencer.or_else(|| self.hot_hints.get_sequencer(self.now, address));
         self.fetched.get_row(address).or_else(|| self.hot_hints.get_copy(self.now, address))
     }
 

@@ -9,7 +9,7 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
-use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, windows::WindowShare};
+use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability};
 use crate::{
     Host,
     cells::{Footprint, Footprints, RowFootprint, Workspace},
@@ -44,8 +44,6 @@ pub(super) struct StreamedAttempt {
     verdict: Option<Verdict>,
     started_at: Duration,
     sent_at: Duration,
-    /// The number of target latencies that it has lasted.
-    late_count: u32,
 }
 
 impl Transaction {
@@ -146,11 +144,8 @@ impl Executor {
             return self.retry(context, transaction, &footprints, vec![(sequencer, Refusal::Unready)]);
         }
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
-        let share = WindowShare { sequencer, width: footprints.len() as u32 };
-        let Some(mut transaction) = self.enter_window(context, transaction, share, footprints.contains_key(&sequencer))
-        else {
-            return;
-        };
+        let timelines = footprints.keys().copied().chain([sequencer]);
+        let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
         self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
@@ -213,7 +208,6 @@ impl Executor {
             hot_rows,
             routes,
             verdict: None,
-            late_count: 0,
             started_at: context.host.now.monotonic,
             sent_at: context.host.now.monotonic,
         });
@@ -352,11 +346,9 @@ impl Executor {
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
-        StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, late_count, .. }: StreamedAttempt,
+        StreamedAttempt { submission, mut footprints, hot_rows, mut verdict, .. }: StreamedAttempt,
         commit: &Commit,
     ) {
-        self.update_window(&transaction, |window, _| window.record_commit(context.host.now.monotonic));
-        self.leave_window(context, &mut transaction, late_count == 0);
         for address in hot_rows.iter().filter(|address| address.timeline == submission.stream.sequencer) {
             if commit.is_contended {
                 self.hot_hints.renew_hint(context.host.now, address);
@@ -412,15 +404,7 @@ impl Executor {
         mut streamed: Box<StreamedAttempt>,
     ) {
         let (attempt, services) = (streamed.submission.attempt, &mut *context.services);
-        let age = context.host.now.monotonic - streamed.started_at;
-        if age >= services.timeouts().stream_latency * (streamed.late_count + 1) {
-            streamed.late_count += 1;
-            self.update_window(&transaction, |window, width| window.record_late_attempt(width));
-        }
         let is_submitted = streamed.is_submitted();
-        if !is_submitted && streamed.late_count > 0 {
-            self.update_window(&transaction, |window, _| window.allow_stall());
-        }
         let has_failed = context.host.now.monotonic >= streamed.sent_at + services.timeouts().poll_interval
             && if is_submitted {
                 // A deposed leader that is cut off must not keep the client from its successor.

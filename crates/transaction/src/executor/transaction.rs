@@ -5,15 +5,14 @@ use std::time::Duration;
 use vatline_model::{ConsoleLine, Epoch, Failure, Invocation, Lane, TimelineId};
 
 use super::{
-    attempt_windows::AttemptShare,
     background::JobState,
     call::{Call, Origin},
+    permits::{Admission, PermitRequest},
     reads::Reads,
     reservations::Reservations,
     round::Round,
     streaming::StreamedAttempt,
     upgrades::Upgrades,
-    windows::WindowShare,
 };
 use crate::{
     Host, Requester,
@@ -43,11 +42,7 @@ pub(super) enum Phase {
     /// Until its next timer.
     Sleeping,
     Fetching(Round),
-    /// Until a congestion window has room.
-    AwaitingWindow {
-        /// It is the window of a sequencer whose timeline the transaction does not use.
-        has_foreign_sequencer: bool,
-    },
+    AwaitingPermit(Box<PermitRequest>),
     CheckingDeploy,
     InBackground,
     /// A call has an attempt outside a stream.
@@ -63,17 +58,6 @@ pub(super) enum Phase {
     AwaitingTimeline(TimelineId),
     /// A query waits for the upgrades of outdated objects.
     Upgrading(Box<Upgrades>),
-}
-
-/// What a transaction holds of the limits on admission.
-#[derive(Debug, Default)]
-pub(super) struct Admission {
-    pub stream_share: Option<WindowShare>,
-    pub attempt_share: Option<AttemptShare>,
-    /// Set if it is in the [`super::backlog::Backlog`].
-    pub first_conflict_at: Option<Duration>,
-    /// It has started on [`super::Executor::log_reserve`].
-    pub is_on_log_reserve: bool,
 }
 
 #[derive(Debug)]

@@ -9,6 +9,16 @@ use crate::{
     wire::{Reply, TaskId},
 };
 
+impl Phase {
+    /// Returns true if the transaction has requests at leaders, or is about to send some.
+    fn uses_leaders(&self, context: &Context) -> bool {
+        match self {
+            Self::Fetching(round) => !round.is_stalled(context.services, context.host),
+            phase => matches!(phase, Self::Ready | Self::Committing { .. } | Self::Streaming(_)),
+        }
+    }
+}
+
 impl Executor {
     /// Tells a job that waits for rows that none will come.
     pub(super) fn abandon_job(&mut self, context: &mut Context, transaction: &mut Transaction) {
@@ -18,27 +28,8 @@ impl Executor {
     }
 
     pub(super) fn suspend(&mut self, context: &mut Context, mut transaction: Box<Transaction>, phase: Phase) {
-        // A retry keeps its share of the window, or timeouts would admit more work. Only a message can sleep without end.
-        let is_stalled = matches!((&phase, transaction.admission.stream_share), (Phase::Fetching(round), Some(share))
-            if round.is_stalled_outside(share.sequencer, context.services, context.host));
-        if is_stalled
-            || matches!(phase, Phase::InBackground | Phase::CheckingDeploy)
-            || (matches!(phase, Phase::Sleeping) && transaction.is_delivery())
-        {
-            self.leave_window(context, &mut transaction, false);
-        }
-        let is_waiting_for_vat = matches!(&phase, Phase::Fetching(round) if !round.missing_vats.is_empty());
-        if is_waiting_for_vat
-            || matches!(
-                phase,
-                Phase::InBackground
-                    | Phase::Sleeping
-                    | Phase::CheckingDeploy
-                    | Phase::Upgrading(_)
-                    | Phase::AwaitingTimeline(_)
-            )
-        {
-            self.leave_attempt_windows(context, &mut transaction, false);
+        if !phase.uses_leaders(context) && transaction.reservations.is_empty() {
+            self.release_permit(&mut transaction, false);
         }
         if !matches!(phase, Phase::Fetching(_)) {
             self.abandon_job(context, &mut transaction);
@@ -48,7 +39,7 @@ impl Executor {
         transaction.set_phase(context.host.now.monotonic, if is_blocked_by_job { Phase::InBackground } else { phase });
         match transaction.phase {
             Phase::Ready => self.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingWindow { .. } => {}
+            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingPermit(_) => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
@@ -86,6 +77,7 @@ impl Executor {
             }
             Reply::Executed { attempt, verdict } => self.handle_sequenced_verdict(attempt, verdict),
             Reply::Learner { attempt, message } => self.handle_learner_message(context, attempt, message),
+            Reply::Load { resource, load } => self.record_load(context, resource, load),
             Reply::CurrentStream(stream) => self.hot_hints.update_stream(stream),
         }
     }
@@ -105,7 +97,7 @@ impl Executor {
         transaction.has_timer = false;
         if matches!(
             transaction.phase,
-            Phase::Ready | Phase::Committing { .. } | Phase::InBackground | Phase::AwaitingWindow { .. }
+            Phase::Ready | Phase::Committing { .. } | Phase::InBackground | Phase::AwaitingPermit(_)
         ) {
             self.waiting.insert(id, transaction);
             return;

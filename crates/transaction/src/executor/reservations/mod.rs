@@ -76,15 +76,8 @@ impl Reservations {
 
 impl Executor {
     /// Fetches the rows of `footprints` again, and holds their locks until the next attempt.
-    pub(super) fn reserve(
-        &mut self,
-        context: &mut Context,
-        mut transaction: Box<Transaction>,
-        footprints: &Footprints,
-    ) {
-        if let Err(failure) = self.enter_backlog(context, &mut transaction) {
-            return self.refuse(context, transaction, failure);
-        }
+    pub(super) fn reserve(&mut self, context: &mut Context, transaction: Box<Transaction>, footprints: &Footprints) {
+        let Some(mut transaction) = self.acquire_locks(context, transaction, footprints) else { return };
         transaction.reads.round += 1;
         transaction.reservations.round_count = transaction.reservations.get_round_count() + 1;
         // A pending commit outlasts its rows, because its next attempt validates them.

@@ -93,7 +93,10 @@ pub(super) struct SequencingTimeline {
     open: OpenStream,
     search: Option<MirrorSearch>,
     first_opened_at: Option<Timestamp>,
-    queue: VecDeque<Arc<Submission>>,
+    /// Each with the time of its arrival.
+    queue: VecDeque<(Duration, Arc<Submission>)>,
+    /// The wait of the oldest submission that the last batch has left in `queue`.
+    queue_delay: Duration,
     /// By grant id, those of the pending batches that have any.
     console_lines: rustc_hash::FxHashMap<AttemptId, Vec<ConsoleLine>>,
     timer_count: u32,
@@ -127,7 +130,7 @@ impl SequencingTimeline {
 
     /// Returns the queued submissions to their roots, which send them to the next leader.
     pub fn stop(self, services: &mut Services) {
-        for submission in self.queue {
+        for (_, submission) in self.queue {
             let (timeline, origin) = (submission.stream.sequencer, submission.attempt.executor);
             let request = Request::Sequencer(SequencerRequest::Submit(submission));
             services.router.send(origin, Body::Bounce(Routed { timeline, origin, forward_count: 0, request }), false);
@@ -142,7 +145,7 @@ impl SequencingTimeline {
     /// of their own, they would keep each other in the stream for good.
     pub fn is_ready(&self) -> bool {
         self.sequencer.get_open_stream().is_some()
-            && self.queue.iter().any(|submission| self.open.pending_count == 0 || !submission.branches.is_empty())
+            && self.queue.iter().any(|(_, submission)| self.open.pending_count == 0 || !submission.branches.is_empty())
     }
 
     pub fn handle_request(
@@ -160,7 +163,8 @@ impl SequencingTimeline {
                 if self.sequencer.get_open_stream().is_some_and(|stream| stream.id < submission.stream.id) {
                     self.call_sequencer(leader, services, host, Sequencer::end_stream);
                 }
-                self.queue.push_back(submission);
+                services.record_submission(host, submission.attempt.executor, leader.timeline, self.queue_delay);
+                self.queue.push_back((host.now.monotonic, submission));
                 self.require_stream(leader, services, host);
             }
             SequencerRequest::OfferMirror { mirror, search_start } => {
@@ -170,7 +174,7 @@ impl SequencingTimeline {
             }
             // An answer would abort the attempt, so a backlog would discard its own oldest entries.
             SequencerRequest::Protocol(SequencerMessage::Inquire(inquiry))
-                if self.queue.iter().any(|submission| submission.attempt == inquiry.attempt) => {}
+                if self.queue.iter().any(|(_, submission)| submission.attempt == inquiry.attempt) => {}
             SequencerRequest::Protocol(message) => {
                 self.call_sequencer(leader, services, host, |sequencer, effects| {
                     sequencer.handle_message(message, effects)
@@ -187,7 +191,7 @@ impl SequencingTimeline {
         while batch.executed.len() < services.settings.max_batch_length
             && batch.byte_count < MAX_BATCH_BYTES
             && (services.settings.is_time_virtual || host.engine.get_busy_time() < time_limit)
-            && let Some(submission) = self.queue.pop_front()
+            && let Some((_, submission)) = self.queue.pop_front()
         {
             let attempt = submission.attempt;
             if submission.stream.id != stream.id {
@@ -220,6 +224,7 @@ impl SequencingTimeline {
             self.sequencer.close_attempt(attempt);
         }
 
+        self.queue_delay = self.queue.front().map_or(Duration::ZERO, |(time, _)| host.now.monotonic - *time);
         if !batch.executed.is_empty() {
             self.log_batch(leader, services, host, batch, &mut effects);
         }

@@ -1,0 +1,87 @@
+//! The limits against a model of a leader.
+
+use std::time::Duration;
+
+use vatline_model::TimelineId;
+
+use super::*;
+use crate::wire::TaskId;
+
+const MAX_DELAY: Duration = Duration::from_millis(750);
+const SECOND: Duration = Duration::from_secs(1);
+const LEADER: Resource = Resource::Commits(TimelineId(1));
+
+/// A root of 45 nodes whose transactions all start and end together.
+#[derive(Default)]
+struct Root {
+    limits: Limits,
+    permits: Vec<Permit>,
+    now: Duration,
+    refused_count: usize,
+}
+
+impl Root {
+    fn start_transaction(&mut self) {
+        let mut permit = Permit::default();
+        self.limits.extend_permit(self.now, &mut permit, &[LEADER]);
+        self.permits.push(permit);
+    }
+
+    /// Offers `arrival_count` transactions that take 0.5 s and cause the result of `get_load`. Returns the number that ran.
+    fn run_round(&mut self, arrival_count: u64, get_load: impl Fn(u32) -> Option<Load>) -> usize {
+        self.limits.review_queues(self.now, 45);
+        while self.limits.find_ready_resource(|_| false).is_some() {
+            self.limits.pop_task(LEADER);
+            self.start_transaction();
+        }
+        for task in (0..arrival_count).map(TaskId) {
+            if self.limits.has_room(LEADER) {
+                self.start_transaction();
+            } else if self.limits.queue_task(self.now, LEADER, WorkClass::Call, task).is_err() {
+                self.refused_count += 1;
+            }
+        }
+        for _ in 0..50 {
+            self.now += Duration::from_millis(10);
+            self.refused_count += self.limits.review_queues(self.now, 45).len();
+        }
+        if let Some(load) = get_load(self.permits.len() as u32) {
+            self.limits.record_load(self.now, LEADER, load, AdmissionRule::new(MAX_DELAY, 0), SECOND);
+        }
+        let started_count = self.permits.len();
+        self.permits.drain(..).for_each(|mut permit| self.limits.release_permit(&mut permit, true));
+        started_count
+    }
+}
+
+#[test]
+fn limit_without_reports_doubles_and_refuses_nothing() {
+    let mut root = Root::default();
+    assert_eq!([300, 0, 0, 0, 0].map(|count| root.run_round(count, |_| None)), [10, 20, 40, 80, 150]);
+    assert_eq!(root.refused_count, 0);
+}
+
+#[test]
+fn limit_settles_near_the_target_load_and_ends_with_the_reports() {
+    let mut root = Root::default();
+    for capacity in [100, 30, 200] {
+        let get_load = |count| Some(Load::from_delay(SECOND * count, SECOND * capacity));
+        let started_count = (0..20).fold(0, |_, _| root.run_round(1000, get_load)) as u32;
+        assert!(started_count.abs_diff(capacity) <= 4, "capacity={capacity} started_count={started_count}");
+    }
+    assert!(root.refused_count > 40_000, "refused_count={}", root.refused_count);
+    (0..30).for_each(|_| _ = root.run_round(0, |_| None));
+    root.refused_count = 0;
+    assert_eq!((root.run_round(1000, |_| None), root.refused_count), (10, 0));
+}
+
+#[test]
+fn thread_load_ignores_one_stall_and_falls_on_the_source_with_most_work() {
+    let mut thread = ThreadLoad::default();
+    thread.record_own_work((400, 50));
+    thread.record_step(SECOND);
+    assert_eq!(thread.list_own_loads().map(|(_, load)| load), [Load::default(); 2]);
+    thread.record_step(Duration::from_millis(60));
+    let [(_, turn_load), (_, node_load)] = thread.list_own_loads();
+    assert!(turn_load > Load::SEVERE && node_load < Load::TARGET, "turn_load={turn_load:?} node_load={node_load:?}");
+}
