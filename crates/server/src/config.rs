@@ -160,6 +160,7 @@ pub struct ReplicationConfig {
     #[serde(with = "humantime_serde")]
     pub disk_stall_timeout: Duration,
     pub history_bytes: usize,
+    pub max_active_replica_count: usize,
     pub snapshot_bytes_per_second: usize,
 }
 
@@ -172,6 +173,7 @@ impl Default for ReplicationConfig {
             election_delay: settings.election_delay,
             disk_stall_timeout: settings.disk_stall_timeout,
             history_bytes: settings.history_bytes,
+            max_active_replica_count: settings.max_active_replica_count,
             snapshot_bytes_per_second: settings.snapshot_bytes_per_second,
         }
     }
@@ -346,6 +348,7 @@ impl Config {
         check_range("replication.missed_heartbeat_count", replication.missed_heartbeat_count, 3..=1000)?;
         check_range("replication.election_delay", replication.election_delay, second / 100..=second * 10)?;
         check_range("replication.disk_stall_timeout", replication.disk_stall_timeout, second / 10..=hour)?;
+        check_range("replication.max_active_replica_count", replication.max_active_replica_count, 0..=80_000_000)?;
         check_range("replication.history_bytes", replication.history_bytes, 1 << 20..=1 << 40)?;
         check_range("replication.snapshot_bytes_per_second", replication.snapshot_bytes_per_second, 1 << 16..=1 << 40)?;
         check_range("storage.row_cache_bytes", storage.row_cache_bytes, 1 << 20..=1 << 40)?;
@@ -387,6 +390,8 @@ impl Config {
         settings.replication.election_delay = self.replication.election_delay;
         settings.replication.disk_stall_timeout = self.replication.disk_stall_timeout;
         settings.replication.history_bytes = self.replication.history_bytes;
+        settings.replication.max_active_replica_count = self.replication.max_active_replica_count;
+        settings.replication.min_active_replica_count = self.replication.max_active_replica_count / 8;
         settings.replication.snapshot_bytes_per_second = self.replication.snapshot_bytes_per_second;
         settings.replication.cache_bytes = self.storage.row_cache_bytes;
         settings.replication.checkpoint_bytes = self.storage.checkpoint_bytes;

@@ -15,6 +15,7 @@ mod founding;
 mod harness;
 mod http_api;
 mod idle_objects;
+mod idle_vats;
 mod import;
 mod killed_cluster;
 mod lifecycle;

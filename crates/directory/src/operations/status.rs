@@ -8,14 +8,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
+use rustc_hash::FxHashMap;
 use vatline_model::{
-    IdleVats, NodeId, TimelineId,
+    IdleVats, NodeId, TimelineId, TimelineSet,
     admin::directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
 };
 
 use crate::{
     exchanges::Answers,
-    map::{ClusterMap, get_majority},
+    map::{Assignment, ClusterMap, get_majority},
     message::{Answer, StatusAnswer},
 };
 
@@ -41,18 +42,19 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         lost_timelines.extend(seeds.iter().all(has_no_map).then_some(TimelineId::DIRECTORY));
         leaderless_timeline_count += 1;
     }
-    let mut hosted_timelines = BTreeMap::<NodeId, Vec<TimelineId>>::new();
+    let mut hosted_timelines = BTreeMap::<NodeId, TimelineSet>::new();
     let (mut blocked_moves, mut tolerances) = (Vec::new(), BTreeSet::new());
-    for (timeline, assignment) in map.live_assignments() {
+    for (assignment, class) in partition_timelines(map, &answers, &idle_vats) {
+        let timeline = class.first().expect("no class is empty");
         for node in
             assignment.goal().iter().filter(|node| !assignment.replicas().contains(node) && answers.contains_key(node))
         {
             let mut sources = assignment.replicas().iter().filter_map(|node| answers.get(node)).peekable();
             if sources.peek().is_some() && sources.all(|answer| answer.suspected_nodes.contains(node)) {
-                blocked_moves.push((timeline, *node));
+                blocked_moves.extend(class.iter().map(|timeline| (timeline, *node)));
             }
         }
-        assignment.hosts().iter().for_each(|&node| hosted_timelines.entry(node).or_default().push(timeline));
+        assignment.hosts().iter().for_each(|&node| *hosted_timelines.entry(node).or_default() |= &class);
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
         let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
@@ -67,19 +69,23 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             is_complete |= working_count >= assignment.goal().len();
         }
         if !has_majority {
-            unavailable_timelines.push(timeline);
+            unavailable_timelines.extend(class.iter());
         }
         let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
         if !is_complete || host_answers.clone().any(|answer| answer.lagging_timelines.contains(timeline)) {
-            under_replicated_timelines.push(timeline);
+            under_replicated_timelines.extend(class.iter());
         }
 
         if !idle_vats.contains(timeline) && !host_answers.any(|answer| answer.led_timelines.contains(timeline)) {
-            leaderless_timeline_count += 1;
-            lost_timelines.extend(is_lost.then_some(timeline));
+            leaderless_timeline_count += class.len() as u32;
+            lost_timelines.extend(class.iter().take_while(|_| is_lost));
         }
     }
 
+    for timelines in [&mut unavailable_timelines, &mut under_replicated_timelines, &mut lost_timelines] {
+        timelines.sort_unstable();
+    }
+    blocked_moves.sort_by_key(|&(timeline, _)| timeline);
     let reports = || answers.values().map(|answer| &answer.transactions);
     let mut contended_cells: Vec<_> = reports().flat_map(|report| report.contended_cells.clone()).collect();
     contended_cells.sort_by_key(|cell| Reverse((cell.transactions_per_second, cell.transaction_count)));
@@ -92,7 +98,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             state: membership.state,
             is_reachable: answer.is_some(),
             replica_count: timelines.len() as u32,
-            affected_timelines: if answer.is_some() { Vec::new() } else { timelines },
+            affected_timelines: if answer.is_some() { Vec::new() } else { timelines.iter().collect() },
             version: answer.map(|answer| answer.version.clone()),
             supported_versions: answer.map(|answer| answer.supported_versions),
             leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
@@ -125,4 +131,38 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             &answers.values().map(|answer| answer.record).collect::<Vec<_>>(),
         ),
     }
+}
+
+/// Groups the timelines that have the same assignment, and of which each answer says the same.
+fn partition_timelines<'a>(
+    map: &'a ClusterMap,
+    answers: &BTreeMap<NodeId, Box<StatusAnswer>>,
+    idle_vats: &TimelineSet,
+) -> Vec<(&'a Assignment, TimelineSet)> {
+    // The map shares equal assignments.
+    let mut groups = FxHashMap::default();
+    for (timeline, assignment) in map.live_assignments() {
+        groups
+            .entry(std::ptr::from_ref(assignment))
+            .or_insert_with(|| (assignment, TimelineSet::default()))
+            .1
+            .insert(timeline);
+    }
+    let split_group = |(assignment, timelines): (&'a Assignment, TimelineSet)| {
+        let answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
+        let sets = answers.flat_map(|answer| {
+            [&answer.working_timelines, &answer.lagging_timelines, &answer.missing_timelines, &answer.led_timelines]
+        });
+        let mut classes = vec![timelines];
+        for set in sets.chain([idle_vats]) {
+            for index in 0..classes.len() {
+                let common = &classes[index] & set;
+                classes[index] -= &common;
+                classes.push(common);
+            }
+            classes.retain(|class| !class.is_empty());
+        }
+        classes.into_iter().map(move |class| (assignment, class))
+    };
+    groups.into_values().flat_map(split_group).collect()
 }

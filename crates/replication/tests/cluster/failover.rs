@@ -177,15 +177,15 @@ fn clock_step_is_outvoted_by_the_other_of_two_nodes_that_share_no_timeline() {
 
 #[test]
 fn elections_are_bounded_and_begin_with_the_requested_timeline() {
-    let mut cluster = start_cluster(3, 150, |config| config.max_campaign_count = 4);
+    let mut cluster = start_cluster(3, 60, |config| config.max_campaign_count = 4);
     cluster.step_probability = 0.0;
     cluster.run_for(ms(1_000));
-    let (timeline, campaign_count) = (TimelineId(149), cluster.get_replicator(NODE_2).get_report().campaigns_total);
+    let (timeline, campaign_count) = (TimelineId(59), cluster.get_replicator(NODE_2).get_report().campaigns_total);
     cluster.kill_node(NODE_1);
     cluster
         .run_until(ms(2_000), |cluster| cluster.get_replicator(NODE_2).get_report().campaigns_total > campaign_count);
     [NODE_2, NODE_3].into_iter().for_each(|node| cluster.get_replicator(node).activate_timeline(timeline));
     cluster.run_until(ms(2_000), |cluster| cluster.find_leader(timeline).is_some());
-    assert!(cluster.get_replicator(NODE_2).get_report().campaigns_total < campaign_count + 30);
-    cluster.run_until(ms(10_000), |cluster| cluster.sum_counter(|report| report.leader_count) == 150);
+    assert!(cluster.get_replicator(NODE_2).get_report().campaigns_total < campaign_count + 20);
+    cluster.run_until(ms(10_000), |cluster| cluster.sum_counter(|report| report.leader_count) == 60);
 }
