@@ -79,22 +79,8 @@ impl Replica {
             && self.can_support_log(context, self.get_last_position())
     }
 
-    /// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
-    /// the others rotates with the timeline, which spreads the leaderships of a failed node. Degraded nodes are last.
     pub(super) fn get_rank(&self, context: &Context, id: ReplicaId) -> u32 {
-        let membership = self.membership();
-        let mut voters: smallvec::SmallVec<[_; 6]> = (membership.members.iter())
-            .filter(|member| {
-                member.is_voter && context.is_available(member) && !context.peers.is_stopping(member.id.node)
-            })
-            .map(|member| member.id)
-            .collect();
-        let rotation = self.timeline.0 as usize % voters.len().max(1);
-        voters.rotate_left(rotation);
-        voters.sort_by_key(|voter| {
-            (context.peers.is_degraded(voter.node), membership.target.first() != Some(&voter.node))
-        });
-        voters.iter().take_while(|voter| **voter != id).count() as u32
+        compute_rank(context, self.timeline, self.membership(), id)
     }
 
     fn set_election_deadline(&mut self, context: &mut Context, delay: Duration) {
@@ -328,4 +314,17 @@ impl Replica {
         }
         true
     }
+}
+
+/// Returns the number of available voters that campaign before `id`. The preferred leader is first. The order of
+/// the others rotates with the timeline, which spreads the leaderships of a failed node. Degraded nodes are last.
+pub(crate) fn compute_rank(context: &Context, timeline: TimelineId, membership: &Membership, id: ReplicaId) -> u32 {
+    let mut voters: smallvec::SmallVec<[_; 6]> = (membership.members.iter())
+        .filter(|member| member.is_voter && context.is_available(member) && !context.peers.is_stopping(member.id.node))
+        .map(|member| member.id)
+        .collect();
+    let rotation = timeline.0 as usize % voters.len().max(1);
+    voters.rotate_left(rotation);
+    voters.sort_by_key(|voter| (context.peers.is_degraded(voter.node), membership.target.first() != Some(&voter.node)));
+    voters.iter().take_while(|voter| **voter != id).count() as u32
 }

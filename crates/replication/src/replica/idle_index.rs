@@ -43,6 +43,8 @@ pub(crate) struct IdleIndex {
     pub awaited: TimelineSet,
     /// Those that are activated when no other is due.
     pub queued: TimelineSet,
+    /// Those that were queued, and that another node would lead. That node usually activates them, at its own pace.
+    pub postponed: TimelineSet,
     /// Those that are queued again when the health of a node changes.
     pub without_quorum: TimelineSet,
 }
@@ -75,6 +77,7 @@ impl IdleIndex {
             &mut self.loaded,
             &mut self.awaited,
             &mut self.queued,
+            &mut self.postponed,
             &mut self.without_quorum,
         ] {
             set.remove(timeline);

@@ -22,8 +22,8 @@ mod survivor;
 
 use std::{cell::Cell, mem, sync::Arc, time::Duration};
 
-pub(crate) use election::CampaignPriority;
 use election::ElectionTimer;
+pub(crate) use election::{CampaignPriority, compute_rank};
 pub(crate) use idleness::UnloadedReplica;
 pub(crate) use leader::Leader;
 use raft::{Raft, StateRole, eraftpb};

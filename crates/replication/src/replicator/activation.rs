@@ -6,7 +6,11 @@ use std::{mem, time::Duration};
 use vatline_model::{TimelineId, Timelines};
 
 use super::Replicator;
-use crate::{Membership, context::Context, replica::Replica};
+use crate::{
+    Membership,
+    context::Context,
+    replica::{Replica, compute_rank},
+};
 
 /// A timeline is activated this long before its work is due, which covers a tick and an election.
 pub(super) const ACTIVATION_LEAD: Duration = Duration::from_millis(600);
@@ -33,9 +37,10 @@ fn has_lost_member(context: &Context, membership: &Membership) -> bool {
     membership.members.iter().any(|member| context.peers.is_lost(member))
 }
 
+/// Only the leader can tell that a repair has ended.
 fn is_recovering(context: &Context, replica: &Replica) -> bool {
     !replica.is_idle()
-        && (replica.get_live_leader(context).is_none()
+        && (!replica.get_status().is_leader
             || !replica.get_status().is_settled
             || has_lost_member(context, replica.membership())
             || replica
@@ -77,6 +82,11 @@ impl Replicator {
         is_possible
     }
 
+    fn is_first_candidate(&self, timeline: TimelineId) -> bool {
+        let replica = self.find_applied_state(timeline).zip(self.find_replica_id(timeline));
+        replica.is_some_and(|(applied, id)| compute_rank(&self.context, timeline, &applied.membership, id) == 0)
+    }
+
     pub(super) fn schedule_activations(&mut self) {
         self.activations.next_step_time.get_or_insert(self.context.now);
     }
@@ -105,9 +115,18 @@ impl Replicator {
                 timeline
             } else if let Some(timeline) = idle.awaited.pop_first() {
                 timeline
-            } else if self.activations.running.len() >= self.context.config.max_campaign_count {
+            } else if self.activations.running.len().max(self.context.queues.snapshot_requests.len())
+                >= self.context.config.max_campaign_count
+            {
                 break;
             } else if let Some(timeline) = idle.queued.pop_first() {
+                if !self.is_first_candidate(timeline) {
+                    self.context.idle.postponed.insert(timeline);
+                    continue;
+                }
+                self.activations.running.push((timeline, now));
+                timeline
+            } else if let Some(timeline) = idle.postponed.pop_first() {
                 self.activations.running.push((timeline, now));
                 timeline
             } else {
