@@ -60,7 +60,7 @@ impl Cluster {
 
     pub async fn find_leader(&self, timeline: TimelineId) -> Option<NodeId> {
         let request = AdminRequest::Directory(DirectoryRequest::Locate { timeline });
-        self.client.send_admin_request::<Location>(Destination::AnyNode, &request).await.ok()?.leader
+        self.client.send_admin_request::<Location>(Destination::AnyNode, &request).await.ok()?.leader.map(NodeId::host)
     }
 
     pub async fn query(&self, target: Token, method: &str, arguments: &[Value]) -> Result<Value> {

@@ -75,6 +75,7 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
     let start_time = SystemTime::now() + measurement_start.saturating_duration_since(Instant::now());
     let sample_nodes = async {
         let nodes: Vec<_> = client.list_nodes().await.unwrap_or_default().iter().map(|node| node.id).collect();
+        let shards = client.list_node_ids().await.unwrap_or_else(|_| nodes.clone());
         sleep_until((*measurement_start).into()).await;
         let first_cpu_seconds = get_process_cpu_seconds();
         let wait_for_end = async {
@@ -83,7 +84,7 @@ pub async fn observe_run(client: &Client, name: &str, observation: &Observation)
         };
         let request = AdminRequest::Transaction(TransactionRequest::GetCallTimes);
         let fetch_samples =
-            async || tokio::join!(fetch_reports(client, &nodes), fetch_answers(client, &nodes, &request));
+            async || tokio::join!(fetch_reports(client, &nodes), fetch_answers(client, &shards, &request));
         let ((first, first_times), generator_cpu_cores) = tokio::join!(fetch_samples(), wait_for_end);
         let (last, last_times) = fetch_samples().await;
         let start_unix_ms = start_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;

@@ -113,7 +113,7 @@ pub async fn ask_directory<Reply: DeserializeOwned>(
     client.send_admin_request(Destination::AnyNode, &AdminRequest::Directory(request)).await.map_err(explain_error)
 }
 
-/// Returns the members that have not been removed. It warns if the directory does not confirm them.
+/// Returns the shards of the members that have not been removed. It warns if the directory does not confirm them.
 pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
     let members = client.list_members().await.map_err(explain_error)?;
     if !members.is_confirmed {
@@ -125,13 +125,18 @@ pub async fn list_node_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
     Ok(members.list_node_ids())
 }
 
-/// Warns if neither the timeline nor the directory confirms the location.
+/// Like [`list_node_ids`], with one id for each process.
+pub async fn list_host_ids(client: &Client) -> anyhow::Result<Vec<NodeId>> {
+    Ok(list_node_ids(client).await?.into_iter().filter(|node| node.shard_index() == 0).collect())
+}
+
+/// Returns hosts. It warns if neither the timeline nor the directory confirms the location.
 pub async fn locate_timeline(client: &Client, timeline: TimelineId) -> anyhow::Result<Location> {
     let (location, is_confirmed) = client.locate_timeline(timeline).await.map_err(explain_error)?;
     if !is_confirmed {
         eprintln!("warning: neither timeline {timeline} nor the directory answers, so these replicas may be outdated");
     }
-    Ok(location)
+    Ok(location.without_shards())
 }
 
 /// Sends each request to its node, and waits at most `NODE_TIMEOUT` for each reply.

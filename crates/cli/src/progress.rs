@@ -68,7 +68,9 @@ pub async fn wait_for_moves(
         let cuts =
             status.blocked_moves.into_iter().map(|(timeline, node)| (timeline, Obstacle::UnreachableDestination(node)));
         for (timeline, obstacle) in outages.chain(cuts) {
-            if is_awaited(&ask_directory(client, DirectoryRequest::Locate { timeline }).await.ok()?) {
+            if is_awaited(
+                &ask_directory::<Location>(client, DirectoryRequest::Locate { timeline }).await.ok()?.without_shards(),
+            ) {
                 return Some((timeline, obstacle));
             }
         }

@@ -21,6 +21,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Destination {
     AnyNode,
+    /// A host, or one of the shards that [`Client::list_members`] returns.
     Node(NodeId),
     Leader(TimelineId),
 }
@@ -45,7 +46,7 @@ impl Client {
 
     /// Makes `nodes` reachable with [`Destination::Node`], even if the nodes that supply the topology lack them.
     pub fn add_nodes(&self, nodes: impl IntoIterator<Item = Seed>) {
-        self.shared.router.apply_nodes(nodes.into_iter().map(|node| (node.id, node.address)).collect());
+        self.shared.router.apply_nodes(nodes.into_iter().map(|node| (node.id.host(), node.address)).collect());
     }
 
     /// Sends each request to its node, several at a time, and returns the replies in order of node id.
@@ -68,7 +69,14 @@ impl Client {
         let response = match destination {
             Destination::AnyNode => send_to_node(router, None, &request, self.timeout).await?.1,
             Destination::Leader(timeline) => self.send_to_leader(timeline, &request).await?,
-            Destination::Node(node) => {
+            Destination::Node(shard) => {
+                let node = shard.host();
+                let request = if shard == node {
+                    request
+                } else {
+                    let request = postcard::to_stdvec(&request).expect("writing to a vector cannot fail").into();
+                    RequestBody::Forward { node: shard, request }
+                };
                 if router.get_connection(node).is_none() {
                     router.fetch_page(TimelineId::DIRECTORY).await?;
                 }

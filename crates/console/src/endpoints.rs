@@ -78,8 +78,9 @@ async fn describe_timeline(
     };
     let error = turns.as_ref().err().map(ToString::to_string);
     let page = turn_count.map(|count| json!({"turns": turns.unwrap_or_default(), "turn_count": count, "error": error}));
-    let replicas: Json = hosts.iter().map(|node| json!({"node": node, "state": descriptions.get(node)})).collect();
-    Ok(Document::new(&json!({"location": location, "replicas": replicas, "page": page})))
+    let replicas: Json =
+        hosts.iter().map(|node| json!({"node": node.host(), "state": descriptions.get(node)})).collect();
+    Ok(Document::new(&json!({"location": location.without_shards(), "replicas": replicas, "page": page})))
 }
 
 async fn list_prepared(session: SharedSession) -> ApiResult {
@@ -101,7 +102,9 @@ async fn list_prepared(session: SharedSession) -> ApiResult {
     };
     let is_truncated = groups.len() > MAX_LIST_LENGTH as usize;
     let items: Json = groups.into_iter().take(MAX_LIST_LENGTH as usize).map(describe_group).collect();
-    Ok(Document::new(&json!({"items": items, "is_truncated": is_truncated, "unreachable_nodes": nodes})))
+    Ok(Document::new(
+        &json!({"items": items, "is_truncated": is_truncated, "unreachable_nodes": NodeId::list_hosts::<Vec<_>>(&nodes)}),
+    ))
 }
 
 #[derive(Deserialize)]

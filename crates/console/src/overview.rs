@@ -67,11 +67,13 @@ impl Sampler {
         let status: ClusterStatus = cluster.ask_directory(DirectoryRequest::GetStatus).await?;
         self.node_count = status.nodes.len() as u32;
         let reachable = Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id));
-        let reports = cluster.ask_nodes(reachable.clone(), &AdminRequest::GetNodeReport).await;
+        let reports = cluster.ask_nodes(reachable, &AdminRequest::GetNodeReport).await;
         let request = AdminRequest::Transaction(TransactionRequest::CountDeadLetters);
-        let counts = cluster.ask_nodes::<DeadLetterCount>(reachable.clone(), &request).await;
+        let shards =
+            Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).flat_map(NodeStatus::iter_shards));
+        let counts = cluster.ask_nodes::<DeadLetterCount>(shards.clone(), &request).await;
         let mut dead_letters: DeadLetterCount = counts.values().copied().sum();
-        dead_letters.is_partial |= counts.len() < reachable.len() || status.leaderless_timeline_count > 0;
+        dead_letters.is_partial |= counts.len() < shards.len() || status.leaderless_timeline_count > 0;
         let activities: BTreeMap<NodeId, Activity> = (reports.iter())
             .filter_map(|(node, report)| Some((*node, Activity::from_reports(self.reports.get(node)?, report)?)))
             .collect();

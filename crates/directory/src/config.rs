@@ -89,7 +89,7 @@ impl Config {
         if self.initial_members.is_empty() {
             return Err(StartError::NoMembers);
         }
-        check_node_id(self.node_id)?;
+        check_node_id(self.node_id.host())?;
         let mut ids = BTreeSet::new();
         for member in &self.initial_members {
             check_node_id(member.id)?;

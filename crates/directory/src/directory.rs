@@ -175,7 +175,7 @@ impl Directory {
         } else {
             directory.context.events.push_back(Event::MembersChanged);
         }
-        if directory.context.map.get_nodes() == [node_id] && directory.seed_members.is_empty() {
+        if directory.get_members().map(|member| member.id).eq([node_id]) && directory.seed_members.is_empty() {
             directory.hosting.handle_map_verified(&directory.context, replicator);
         }
         Ok(directory)
@@ -190,6 +190,12 @@ impl Directory {
         context.now = now.monotonic;
         self.silent_nodes.record_arrival(sender, &message.0);
         match *message.0 {
+            // The shards of a host have one disk, so they cannot verify each other's maps.
+            Body::Gossip(_) | Body::Fetch(_)
+                if sender.host() == context.node_id.host() && !self.hosting.is_map_verified() =>
+            {
+                return;
+            }
             Body::Gossip(version) => return self.gossip.handle_gossip(context, sender, version),
             Body::Fetch(version) => return send_update(context, sender, version),
             Body::Ping if replicator.get_failure_detector().is_suspected(context.node_id) => return,
@@ -332,9 +338,18 @@ impl Directory {
         timeline.0 < self.context.map.timeline_count()
     }
 
-    /// Returns true if `timeline` is a spare that has not started, and that nothing waits for.
-    pub fn is_abandoned(&self, timeline: TimelineId) -> bool {
-        self.context.map.get_assignment(timeline).is_some_and(|assignment| assignment.is_abandoned)
+    /// Returns true if this host and `other_hosts` are a majority of the directory, or of a timeline on this host.
+    pub fn has_timeline_majority(&self, other_hosts: &[NodeId]) -> bool {
+        let own_node = self.context.node_id;
+        self.context.map.live_assignments().any(|(timeline, assignment)| {
+            // The peers of a replica check its disk. Without one, only a verified map is known not to be from an old disk.
+            let is_checked = assignment.hosts().contains(&own_node) || self.hosting.is_map_verified();
+            let is_counted = |host: &&NodeId| (is_checked && **host == own_node.host()) || other_hosts.contains(host);
+            (timeline == TimelineId::DIRECTORY || assignment.is_on_host(own_node.host())) && {
+                let assignment = assignment.without_shards();
+                2 * assignment.hosts().iter().filter(is_counted).count() > assignment.hosts().len()
+            }
+        })
     }
 
     /// Takes a request for a vat that [`Self::has_timeline`] denies. It is answered by [`Event::Respond`].
@@ -451,20 +466,25 @@ impl Directory {
         }
     }
 
-    /// Returns the nodes that can be sent messages: those of the map in ascending order of id, and then the others.
+    /// Returns the hosts that can be sent messages: those of the map in ascending order of id, and then the others.
     pub fn get_members(&self) -> impl Iterator<Item = &Member> {
         let members = self.context.map.members().filter(|membership| membership.state != MemberState::Removed);
         members.map(|membership| &membership.member).chain(&self.seed_members)
     }
 
-    /// Keeps `profile` in the map from now on.
+    /// Iterates over the running shards of the host of `node`.
+    pub fn iter_shards(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        self.context.map.iter_shards(node)
+    }
+
+    /// Keeps `profile` in the map from now on. The first shard does so for its host.
     pub fn announce_profile(&mut self, profile: NodeProfile) {
-        self.profile_announcer = Some(ProfileAnnouncer::new(profile));
+        self.profile_announcer = (self.context.node_id.shard_index() == 0).then(|| ProfileAnnouncer::new(profile));
     }
 
     /// Returns the [`NodeProfile::archive`] of the first other member that has one.
     pub fn find_peer_archive(&self) -> Option<&str> {
-        let mut others = self.get_members().filter(|member| member.id != self.context.node_id);
+        let mut others = self.get_members().filter(|member| member.id != self.context.node_id.host());
         others.find_map(|member| self.context.map.archives().get(&member.id)).map(String::as_str)
     }
 
@@ -491,7 +511,7 @@ impl Directory {
             map_version: map.version().0,
             cluster_version: self.active_version.0.into(),
             member_count: self.get_members().count() as u64,
-            unreachable_node_count: map.unreachable_nodes().len() as u64,
+            unreachable_node_count: map.list_unreachable_hosts().len() as u64,
             tolerated_node_failure_count: tolerance.node_count.into(),
             tolerated_domain_failure_count: tolerance.domain_count.into(),
             timeline_count: map.timeline_count().into(),
@@ -618,10 +638,10 @@ fn get_pool_index(replica_count: Option<u8>) -> usize {
 
 impl Placement for Directory {
     fn get_node_count(&self) -> usize {
-        self.context.map.members().len().max(self.seed_members.len())
+        self.context.map.get_node_count().max(self.seed_members.len())
     }
     fn list_nodes(&self) -> Vec<NodeId> {
-        self.get_members().map(|member| member.id).collect()
+        self.get_members().flat_map(|member| self.context.map.iter_shards(member.id)).collect()
     }
     #[inline]
     fn get_replicas(&self, timeline: TimelineId) -> &[NodeId] {

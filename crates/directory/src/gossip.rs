@@ -12,7 +12,7 @@ use crate::{
     context::Context,
     map::{Delta, Version},
     message::Body,
-    planning::get_copyset_peers,
+    planning::list_peer_shards,
 };
 
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,8 +57,7 @@ impl Gossip {
     }
 
     pub fn handle_members_changed(&mut self, context: &Context) {
-        let peers = get_copyset_peers(&context.map, &[context.node_id]);
-        self.peers = peers.into_iter().filter(|&node| node != context.node_id).collect();
+        self.peers = list_peer_shards(&context.map, context.node_id, &[context.node_id.host()]);
         self.seeds.retain(|&node| context.map.get_member(node).is_none());
     }
 

@@ -30,6 +30,7 @@ mod unknown_vats;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};
+pub use map::{ShardCounts, select_shard_index};
 pub use message::{CredentialId, Message};
 pub use message_search::MessageDecoder;
 pub use planning::DEFAULT_REPLICA_COUNT;

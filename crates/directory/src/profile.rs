@@ -9,9 +9,9 @@ use vatline_model::{NodeId, admin::directory::MemberState};
 use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
-    map::ClusterMap,
+    map::{ClusterMap, ShardCounts},
     message::{Command, ExchangeId},
-    planning::{get_host, get_host_label, plan_domain_moves},
+    planning::{Balancing, get_host, get_host_label, plan_domain_moves, plan_moves},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,16 +20,21 @@ pub struct NodeProfile {
     pub address: String,
     /// The node's own settings of the turn archive, which only the server interprets.
     pub archive: Option<String>,
+    pub shard_counts: ShardCounts,
 }
 
 /// Returns `None` for a node that is not a member.
 fn read_profile(map: &ClusterMap, node: NodeId) -> Option<NodeProfile> {
     let membership = map.get_member(node).filter(|membership| membership.state != MemberState::Removed)?;
-    Some(NodeProfile { address: membership.member.peer_address.clone(), archive: map.archives().get(&node).cloned() })
+    Some(NodeProfile {
+        address: membership.member.peer_address.clone(),
+        archive: map.archives().get(&node).cloned(),
+        shard_counts: map.get_shard_counts(node),
+    })
 }
 
 /// Edits the leader's `map`. Another member may still be listed at the address, since two nodes can swap theirs.
-pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, archive }: NodeProfile) {
+pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, archive, shard_counts }: NodeProfile) {
     let Some(stored) = read_profile(map, node) else { return };
     if stored.address != address {
         tracing::info!(%node, old_address = stored.address, address, "a node has changed its address");
@@ -44,6 +49,11 @@ pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, 
     }
     if stored.archive != archive {
         map.set_archive(node, archive);
+    }
+    if stored.shard_counts != shard_counts {
+        tracing::info!(%node, ?shard_counts, "a node has changed its number of shards");
+        map.set_shard_counts(node, shard_counts);
+        plan_moves(map, Balancing::RepairOnly);
     }
 }
 
@@ -60,9 +70,15 @@ impl ProfileAnnouncer {
 
     pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges) {
         self.is_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|result| result.is_ok());
-        let is_due = |stored| !self.is_confirmed || stored != self.profile;
-        if self.call.is_none() && read_profile(&context.map, context.node_id).is_some_and(is_due) {
-            self.call = Some(exchanges.start_call(context, Command::SetProfile(self.profile.clone()), CALL_TIMEOUT));
+        let Some(stored) = read_profile(&context.map, context.node_id).filter(|_| self.call.is_none()) else { return };
+        // A shard gets timelines only after its registration, so that its disk covers them.
+        let mut added_indexes = stored.shard_counts.running..self.profile.shard_counts.running;
+        let is_registered =
+            added_indexes.all(|index| context.map.get_disks(context.node_id.with_shard(index)).is_some());
+        let shard_counts = if is_registered { self.profile.shard_counts } else { stored.shard_counts };
+        let profile = NodeProfile { shard_counts, ..self.profile.clone() };
+        if !self.is_confirmed || stored != profile {
+            self.call = Some(exchanges.start_call(context, Command::SetProfile(profile), CALL_TIMEOUT));
         }
     }
 }

@@ -145,17 +145,30 @@ impl Node {
         Ok(())
     }
 
-    /// Reports a new connection to `peer`. It is optional, and only shortens the handshake of replication.
+    /// Reports a new connection to the host of `peer`. It is optional, and only shortens the handshake of replication.
     pub fn handle_peer_connect(&mut self, now: Now, peer: NodeId) {
-        self.replicator.handle_connect(now, peer);
+        self.directory.iter_shards(peer).for_each(|shard| self.replicator.handle_connect(now, shard));
         self.deliver_timeline_events(now);
     }
 
-    /// Reports that the connection to `peer` was reset or refused.
+    /// Reports that the connection to the host of `peer` was reset or refused.
     pub fn handle_peer_disconnect(&mut self, now: Now, peer: NodeId) {
-        self.replicator.handle_disconnect(now, peer);
-        self.deliver_timeline_events(now);
-        self.call_transactions(now, |transactions, host| transactions.handle_peer_disconnect(host, peer));
+        for shard in self.directory.iter_shards(peer) {
+            self.replicator.handle_disconnect(now, shard);
+            self.deliver_timeline_events(now);
+            self.call_transactions(now, |transactions, host| transactions.handle_peer_disconnect(host, shard));
+        }
+    }
+
+    /// Returns another shard of this host, if that and not this one answers the requests for `timeline`.
+    #[inline]
+    pub fn find_serving_shard(&self, timeline: TimelineId) -> Option<NodeId> {
+        let is_other_shard = |node: &NodeId| node.host() == self.id.host() && *node != self.id;
+        let assigned_shard = self.directory.get_replicas(timeline).iter().copied().find(is_other_shard)?;
+        match self.replicator.get_leader_status(timeline) {
+            LeaderStatus::Known(leader) => Some(leader).filter(is_other_shard),
+            status => (status == LeaderStatus::NotHosted).then_some(assigned_shard),
+        }
     }
 
     /// `credential` is the operator's credential that the connection presented, if any.
@@ -293,20 +306,15 @@ impl Node {
         Some(failure)
     }
 
-    /// Returns the other nodes that can count for [`Self::has_timeline_majority`].
+    /// Returns the other hosts that can count for [`Self::has_timeline_majority`].
     pub fn list_quorum_peers(&self) -> BTreeSet<NodeId> {
         let nodes = self.directory.get_peers().iter().chain(self.directory.get_replicas(TimelineId::DIRECTORY));
-        nodes.copied().filter(|&node| node != self.id).collect()
+        nodes.map(|node| node.host()).filter(|&host| host != self.id.host()).collect()
     }
 
-    /// Returns true if this node and `peers` are a majority of the directory, or of a timeline that this node hosts.
-    pub fn has_timeline_majority(&self, peers: &[NodeId]) -> bool {
-        let mut samples = self.placement_samples.borrow_mut();
-        let live_timelines = samples.iter_timelines(&self.directory, &self.replicator);
-        std::iter::once(TimelineId::DIRECTORY).chain(live_timelines).any(|timeline| {
-            let hosts = self.directory.get_replicas(timeline);
-            2 * hosts.iter().filter(|&host| *host == self.id || peers.contains(host)).count() > hosts.len()
-        })
+    /// See [`Directory::has_timeline_majority`].
+    pub fn has_timeline_majority(&self, other_hosts: &[NodeId]) -> bool {
+        self.directory.has_timeline_majority(other_hosts)
     }
 
     /// Returns true if this node knows that the cluster accepts tokens only with the operator's credential.

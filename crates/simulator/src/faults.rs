@@ -24,6 +24,7 @@ use crate::{
     simulation::get_deploy_request,
 };
 
+pub const MAX_SHARD_COUNT: u8 = 4;
 const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +60,8 @@ pub enum FaultKind {
     Drain,
     AddNode,
     Deploy,
+    /// A node restarts with another number of shards.
+    ShardCountChange,
 }
 
 use FaultKind::*;
@@ -128,8 +131,8 @@ enum Action {
     HealNode(NodeId),
     UnblockLinks(Vec<(NodeId, NodeId)>),
     EndNoise,
-    RestoreDisk(NodeId, Box<DataDirectory>),
-    RestoreTwoCopies(Vec<(NodeId, DataDirectory)>),
+    RestoreDisk(NodeId, Vec<DataDirectory>),
+    RestoreTwoCopies(Vec<(NodeId, Vec<DataDirectory>)>),
     ReturnCurrentDisks,
 }
 
@@ -139,7 +142,7 @@ pub struct FaultInjector {
     /// The one node that may lose its data.
     data_loss_node: Option<NodeId>,
     /// The disks that [`TwoOldCopies`] has taken away for a while.
-    current_disks: Vec<(NodeId, DataDirectory)>,
+    current_disks: Vec<(NodeId, Vec<DataDirectory>)>,
     has_drained: bool,
 }
 
@@ -171,15 +174,14 @@ impl FaultInjector {
                 Action::RestoreDisk(node, copy) => {
                     tracing::info!(?time, %node, "restore an old disk");
                     cluster.crash_node(node, Crash::Process);
-                    cluster.get_machine(node).data_directory = *copy;
+                    cluster.replace_disk(node, copy);
                     self.schedule_end(time, Action::HealNode(node));
                 }
                 Action::RestoreTwoCopies(copies) => {
                     for (node, copy) in copies {
                         tracing::info!(?time, %node, "restore one of two old copies");
                         cluster.crash_node(node, Crash::Process);
-                        self.current_disks
-                            .push((node, std::mem::replace(&mut cluster.get_machine(node).data_directory, copy)));
+                        self.current_disks.push((node, cluster.replace_disk(node, copy)));
                         self.schedule_end(time, Action::HealNode(node));
                     }
                     self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisks);
@@ -199,7 +201,7 @@ impl FaultInjector {
             if index == 0 || !cluster.get_machine(node).is_running() {
                 tracing::info!(%node, "return the current disk");
                 cluster.crash_node(node, Crash::Process);
-                cluster.get_machine(node).data_directory = disk;
+                cluster.replace_disk(node, disk);
                 cluster.heal_node(node);
             }
         }
@@ -213,7 +215,7 @@ impl FaultInjector {
             let node = *nodes.choose(&mut self.rng).expect("a cluster has a node");
             simulation.cluster.crash_node(node, Crash::PowerLoss);
             if nodes.len() >= 3 && self.rng.random() && *self.data_loss_node.get_or_insert(node) == node {
-                simulation.cluster.get_machine(node).data_directory = DataDirectory::new(self.rng.random());
+                simulation.cluster.replace_disk(node, vec![DataDirectory::new(self.rng.random())]);
             }
             simulation.cluster.start_node(node);
         }
@@ -225,8 +227,8 @@ impl FaultInjector {
         let nodes: Vec<NodeId> = simulation.cluster.list_nodes().collect();
         let timeline = simulation.generator.draw_timeline();
         let random_node = *nodes.choose(&mut self.rng).expect("a cluster has a node");
-        let mut node =
-            simulation.clients.get_leader_hint(timeline).filter(|_| self.rng.random()).unwrap_or(random_node);
+        let leader = simulation.clients.get_leader_hint(timeline).filter(|_| self.rng.random());
+        let mut node = leader.map_or(random_node, NodeId::host);
         if matches!(kind, EmptyDisk | CopiedDisk | DamagedDisk | RolledBackDisk | TwoOldCopies) {
             if simulation.clients.placement.iter().any(|replicas| replicas.len() < 3) {
                 return;
@@ -236,13 +238,15 @@ impl FaultInjector {
             }
             node = *self.data_loss_node.get_or_insert(node);
         }
-        tracing::info!(?time, %node, ?kind, "fault");
+        // The one that a fault of a single log or flush hits.
+        let shard = leader.filter(|leader| leader.host() == node).unwrap_or(node);
+        tracing::info!(?time, %shard, ?kind, "fault");
 
         let (cluster, rng) = (&mut simulation.cluster, &mut self.rng);
         let all_links = nodes.iter().flat_map(|&sender| nodes.iter().map(move |&receiver| (sender, receiver)));
         match kind {
             ProcessCrash => cluster.crash_node(node, Crash::Process),
-            CrashWithinFlush => cluster.crash_node_after(node, rng.random_range(0..40)),
+            CrashWithinFlush => cluster.crash_node_after(shard, rng.random_range(0..40)),
             PowerLoss => cluster.crash_node(node, Crash::PowerLoss),
             PowerLossOfAllNodes => {
                 for node in nodes {
@@ -279,37 +283,36 @@ impl FaultInjector {
                 return self.schedule_end(time, Action::EndNoise);
             }
             StalledDisk => cluster.set_disk_stalled(node, true),
-            FullDisk => cluster.get_machine(node).data_directory.log_disk.set_full(true),
-            FailedSync => cluster.get_machine(node).data_directory.log_disk.fail_next_sync(),
-            FailedWrite => cluster.get_machine(node).data_directory.log_disk.fail_after(rng.random_range(0..20)),
+            FullDisk => cluster.get_machine(shard).data_directory.log_disk.set_full(true),
+            FailedSync => cluster.get_machine(shard).data_directory.log_disk.fail_next_sync(),
+            FailedWrite => cluster.get_machine(shard).data_directory.log_disk.fail_after(rng.random_range(0..20)),
             EmptyDisk => {
                 cluster.crash_node(node, Crash::PowerLoss);
-                cluster.get_machine(node).data_directory = DataDirectory::new(rng.random());
+                cluster.replace_disk(node, vec![DataDirectory::new(rng.random())]);
             }
             DamagedDisk => {
                 cluster.crash_node(node, Crash::PowerLoss);
-                let machine = cluster.get_machine(node);
+                let machine = cluster.get_machine(shard);
                 machine.may_be_damaged = true;
                 machine.data_directory.log_disk.flip_random_bit();
                 machine.data_directory = machine.data_directory.duplicate(false);
             }
             RolledBackDisk if rng.random_bool(0.3) => {
                 cluster.crash_node(node, Crash::PowerLoss);
-                let machine = cluster.get_machine(node);
+                let machine = cluster.get_machine(shard);
                 machine.may_be_damaged = true;
                 machine.data_directory.log_disk.flip_random_bit();
             }
             CopiedDisk | RolledBackDisk => {
-                let copy = cluster.get_machine(node).data_directory.duplicate(kind == RolledBackDisk);
-                return self.schedule_end(time, Action::RestoreDisk(node, Box::new(copy)));
+                let copy = cluster.duplicate_disk(node, kind == RolledBackDisk);
+                return self.schedule_end(time, Action::RestoreDisk(node, copy));
             }
             TwoOldCopies => {
                 let mut others = nodes.iter().copied().filter(|&other| other != node).choose_multiple(rng, 2);
                 others.rotate_left(rng.random_range(0..2));
                 // No node has then witnessed a write that the copies lack.
                 nodes.iter().for_each(|&node| cluster.crash_node(node, Crash::Process));
-                let copies =
-                    [node, others[0]].map(|node| (node, cluster.get_machine(node).data_directory.duplicate(false)));
+                let copies = [node, others[0]].map(|node| (node, cluster.duplicate_disk(node, false)));
                 let restore_time = time + draw_duration(rng, Duration::from_millis(500), Duration::from_secs(4));
                 nodes.iter().filter(|&&node| node != others[1]).for_each(|&node| cluster.heal_node(node));
                 self.actions.push(restore_time, Action::RestoreTwoCopies(copies.into()));
@@ -342,6 +345,10 @@ impl FaultInjector {
                 submit_directory_request(simulation, DirectoryRequest::AddNode(get_member(node)));
             }
             AddNode => return,
+            ShardCountChange => {
+                cluster.crash_node(node, Crash::Process);
+                cluster.set_shard_count(node, rng.random_range(1..=MAX_SHARD_COUNT));
+            }
             Deploy => {
                 simulation.submit_admin(Route::AnyNode, &get_deploy_request(rng.random()));
                 return;

@@ -16,7 +16,7 @@ use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use vatline_simulator::scenario::{
     PeakOptions, Statistics, run_effect_scenario, run_live_query_scenario, run_migration_scenario, run_peak_scenario,
-    run_scale_scenario, run_seed,
+    run_scale_scenario, run_seed, run_shard_scenario,
 };
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
@@ -46,6 +46,9 @@ struct Arguments {
     /// Run random deploys with dry runs and backfills instead, on the script engine.
     #[arg(long = "migrations", conflicts_with = "scale")]
     has_migrations: bool,
+    /// Give every node several shards, and change their number at some restarts.
+    #[arg(long = "shards")]
+    has_shards: bool,
     /// Add live queries to the workload.
     #[arg(long = "live-queries", conflicts_with_all = ["scale", "has_migrations"])]
     has_live_queries: bool,
@@ -93,6 +96,7 @@ fn main() -> ExitCode {
                     print!("{run}");
                     Statistics::collect(&run.simulation)
                 }),
+                (None, None) if arguments.has_shards => run_shard_scenario(seed),
                 (None, None) if arguments.has_migrations => run_migration_scenario(seed),
                 (None, None) if arguments.has_live_queries => run_live_query_scenario(seed),
                 (None, None) if arguments.has_effects => run_effect_scenario(seed),

@@ -79,7 +79,7 @@ impl Simulation {
 
     /// Steps the wall clock of `node`.
     pub fn set_wall_clock_origin(&mut self, node: NodeId, origin: Duration) {
-        self.cluster.get_machine(node).wall_clock_origin = origin;
+        self.cluster.list_shards(node).for_each(|shard| self.cluster.get_machine(shard).wall_clock_origin = origin);
         self.max_wall_clock_origin = self.max_wall_clock_origin.max(origin);
         self.clients.can_results_expire |= origin.abs_diff(WALL_CLOCK_ORIGIN) > Duration::from_secs(3600);
     }

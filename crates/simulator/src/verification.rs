@@ -100,7 +100,7 @@ impl Simulation {
     }
 
     pub(crate) fn check_all_quiescent(&mut self) -> Result<(), Violation> {
-        for node in self.cluster.list_nodes() {
+        for node in self.cluster.list_nodes().flat_map(|host| self.cluster.list_shards(host)) {
             let report = self.cluster.get_report(node);
             let report =
                 report.ok_or_else(|| Violation::new(Promise::Progress, format!("node={node} is not running")))?;

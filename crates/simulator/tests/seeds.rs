@@ -3,7 +3,9 @@
 use std::thread;
 
 use rayon::prelude::*;
-use vatline_simulator::scenario::{Statistics, run_migration_scenario, run_scale_scenario, run_seed};
+use vatline_simulator::scenario::{
+    Statistics, run_migration_scenario, run_scale_scenario, run_seed, run_shard_scenario,
+};
 
 const DEFAULT_SEED_COUNT: u64 = 2000;
 
@@ -34,6 +36,13 @@ fn migration_seeds_upgrade_each_object_once() {
         run_migration_scenario(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
     });
     assert_eq!(run_migration_scenario(1), run_migration_scenario(1));
+}
+
+#[test]
+fn seeds_with_shards_keep_every_promise() {
+    (0..200).into_par_iter().for_each(|seed| {
+        run_shard_scenario(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
+    });
 }
 
 #[test]

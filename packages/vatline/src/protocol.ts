@@ -234,3 +234,8 @@ function readFailure(reader: ByteReader): Failure {
       throw new RangeError(`failure has the unknown variant=${variant}`);
   }
 }
+
+/** Returns the node that runs `shard`. Only the answers to operator requests name shards. */
+export function getHost(shard: number): number {
+  return shard % 2 ** 20;
+}

@@ -8,7 +8,7 @@
 
 import type { ErrorCode } from "../types/index.js";
 import { RefusedError, VatlineError } from "./errors.js";
-import { encodeAdminRequest } from "./protocol.js";
+import { encodeAdminRequest, encodeForwardRequest, getHost } from "./protocol.js";
 import type { Router } from "./router.js";
 import { sleep, waitAtMost } from "./timing.js";
 
@@ -447,7 +447,7 @@ export class RecordFollower {
       ? listMembers()
       : this.#askNode<Membership[]>(mapNode, listRequest, POLL_TIMEOUT_MS).catch(listMembers));
     this.#members = members.filter(({ state }) => state !== "removed").map(({ member, state }) => ({ ...member, state }));
-    if (this.#members.some(({ id }) => !this.#router.getConnection(id))) await this.#router.fetchNodes();
+    if (this.#members.some(({ id }) => !this.#router.getConnection(getHost(id)))) await this.#router.fetchNodes();
     for (const { member } of members) {
       // A seed may have moved before this client started. Its configured address is tried too.
       const connection = this.#router.getConnection(member.id);
@@ -498,13 +498,13 @@ export class RecordFollower {
   }
 
   async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {
-    const connection = this.#router.getConnection(node);
-    const exchange = async () =>
-      connection && (await this.#router.connectToNode(connection)) ? connection.exchange(encodeAdminRequest(request)) : undefined;
+    const connection = this.#router.getConnection(getHost(node));
+    const body = node === getHost(node) ? encodeAdminRequest(request) : encodeForwardRequest(node, encodeAdminRequest(request));
+    const exchange = async () => (connection && (await this.#router.connectToNode(connection)) ? connection.exchange(body) : undefined);
     const response = await waitAtMost(timeoutMs, exchange());
     if (response?.type === "admin") return JSON.parse(response.json);
     if (response?.type === "refused") throw new RefusedError(response.failure);
-    const message = `cannot read the record of node=${node}: ${connection?.error ?? `no answer within timeout_ms=${timeoutMs}`}`;
+    const message = `cannot read the record of node=${getHost(node)}: ${connection?.error ?? `no answer within timeout_ms=${timeoutMs}`}`;
     throw new RefusedError(connection?.rejection ?? { code: "timeline_unavailable", message });
   }
 }

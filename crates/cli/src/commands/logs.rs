@@ -15,7 +15,7 @@ use vatline_model::{
 };
 
 use crate::{
-    options::{ClusterOptions, ask_nodes, explain_error, list_node_ids},
+    options::{ClusterOptions, ask_nodes, explain_error, list_host_ids},
     output::{escape_control_characters, format_wall_time, print_json, print_line},
 };
 
@@ -47,7 +47,7 @@ pub async fn run(Arguments { is_following, mut line_count, node, cluster }: Argu
     let client = cluster.create_operator_client()?;
     let nodes = match node {
         Some(id) => vec![NodeId(id)],
-        None => list_node_ids(&client).await?,
+        None => list_host_ids(&client).await?,
     };
     let mut next_sequences: BTreeMap<NodeId, u64> = nodes.into_iter().map(|node| (node, 0)).collect();
     let mut failed_nodes = BTreeSet::new();

@@ -34,7 +34,7 @@ use vatline_server::{
 use super::cluster::get_default_domain;
 use crate::{
     local_cluster::LocalCluster,
-    options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_node_ids},
+    options::{ClusterOptions, ask_directory, ask_nodes, explain_error, list_host_ids},
     output::{format_list, print_json, print_line},
     progress::{allocate_request_id, wait_for_moves},
 };
@@ -128,10 +128,15 @@ fn set_address(SetAddressArguments { node, address, cluster }: SetAddressArgumen
     print_line(format!("Stop node {node}, and start it at {address} with the files in {}.", node_directory.display()))
 }
 
+async fn confirm_hosts(client: &Client) -> anyhow::Result<Vec<Membership>> {
+    let members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
+    Ok(members.into_iter().filter(|listed| listed.member.id.shard_index() == 0).collect())
+}
+
 async fn add_node(arguments: AddArguments) -> anyhow::Result<()> {
     let directory = ClusterDirectory::open(&arguments.cluster.directory)?;
     let client = arguments.cluster.create_operator_client()?;
-    let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ConfirmMembers).await?;
+    let members = confirm_hosts(&client).await?;
     let plan = match find_unfinished_plan(&arguments, &members, &directory)? {
         Some(plan) => plan,
         None => plan_node(&arguments, &members)?,
@@ -257,7 +262,7 @@ async fn drain_node(
         let results = drain_members(client, &cluster, &nodes, is_record_discarded).await?;
         return if cluster.is_json { print_json(&results) } else { Ok(()) };
     };
-    if !list_node_ids(&client).await?.contains(&node) && unlist_unannounced_node(&client, &cluster, node).await? {
+    if !list_host_ids(&client).await?.contains(&node) && unlist_unannounced_node(&client, &cluster, node).await? {
         return if cluster.is_json {
             print_json(&json!({"id": node, "state": MemberState::Removed, "is_stopped": false, "is_spool_empty": true,
                 "is_record_copied": true}))
@@ -275,7 +280,7 @@ async fn list_domain_nodes(client: &Client, cluster: &ClusterOptions, domain: &s
         true => ClusterDirectory::open(&cluster.directory)?.read_manifest()?.nodes,
         false => Vec::new(),
     };
-    let mut members: Vec<Membership> = ask_directory(client, DirectoryRequest::ConfirmMembers).await?;
+    let mut members = confirm_hosts(client).await?;
     members.retain(|Membership { member, state }| {
         let is_current = *state != MemberState::Removed || listed_nodes.iter().any(|listed| listed.id == member.id);
         is_current && !member.failure_domain.is_empty()
@@ -293,7 +298,7 @@ async fn drain_members(
     is_record_discarded: bool,
 ) -> anyhow::Result<Vec<serde_json::Value>> {
     // A drained node cannot report its own removal, because nobody talks to it any more.
-    let mut other_nodes = list_node_ids(&client).await?;
+    let mut other_nodes = list_host_ids(&client).await?;
     other_nodes.retain(|other| !nodes.contains(other));
     ensure!(
         !other_nodes.is_empty(),
@@ -311,7 +316,7 @@ async fn drain_members(
 
     let transfers = nodes.iter().zip(livenesses).map(async |(&node, liveness)| match is_record_discarded {
         true => Ok(TransferResult { is_spool_empty: false, copy_error: Some(anyhow!("--discard-record was passed")) }),
-        false => transfer_turns(&client, node, &other_nodes, liveness).await,
+        false => transfer_host_turns(&client, node, &other_nodes, liveness).await,
     });
     let transfers: Vec<_> = stream::iter(transfers).buffered(MAX_CONCURRENT_TRANSFERS).try_collect().await?;
     let mut results = Vec::new();
@@ -396,7 +401,26 @@ async fn track_liveness(client: &Client, node: NodeId, liveness: &mut Liveness) 
     std::future::pending().await
 }
 
-/// Copies the record of the drained `node` and empties its spool. The result is incomplete only if `node` has never answered.
+/// Transfers the turns of each shard of `host`, up to the first whose result is incomplete.
+async fn transfer_host_turns(
+    client: &Client,
+    host: NodeId,
+    other_nodes: &[NodeId],
+    mut liveness: Liveness,
+) -> anyhow::Result<TransferResult> {
+    let shards =
+        client.list_members().await.map_err(explain_error)?.memberships.into_iter().map(|listed| listed.member.id);
+    for shard in shards.filter(|shard| shard.host() == host) {
+        let result = transfer_turns(client, shard, other_nodes, liveness).await?;
+        if !result.is_spool_empty || result.copy_error.is_some() {
+            return Ok(result);
+        }
+        liveness = Liveness::Running;
+    }
+    Ok(TransferResult { is_spool_empty: true, copy_error: None })
+}
+
+/// Copies the record of the drained shard `node` and empties its spool. The result is incomplete only if `node` has never answered.
 async fn transfer_turns(
     client: &Client,
     node: NodeId,

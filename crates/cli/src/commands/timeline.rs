@@ -63,8 +63,12 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?.with_timeout(PAGE_TIMEOUT);
     let timeline = TimelineId(timeline);
     let request = PageRequest { timeline, limit: PAGE_TURN_COUNT, ..PageRequest::default() };
-    let mut reader =
-        PageReader { client, request, fixed_node: node.map(NodeId), node: None, end_leader: None, is_following };
+    let mut fixed_node = node.map(NodeId);
+    if let Some(node) = &mut fixed_node {
+        let replicas = client.list_replica_nodes(timeline).await.unwrap_or_default();
+        *node = replicas.into_iter().find(|shard| shard.host() == *node).unwrap_or(*node);
+    }
+    let mut reader = PageReader { client, request, fixed_node, node: None, end_leader: None, is_following };
     let (mut last_index, mut is_failing, mut outage) = (is_following.then_some(u64::MAX), false, None);
     if !is_following && node.is_none() {
         match reader.client.find_timeline_end(timeline).await {

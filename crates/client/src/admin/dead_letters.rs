@@ -108,6 +108,7 @@ impl Client {
         if !members.is_confirmed && page.missing_timeline.is_none() {
             page.missing_timeline = Some(TimelineId::DIRECTORY);
         }
+        page.unreachable_nodes = NodeId::list_hosts(&page.unreachable_nodes);
         page.unreachable_nodes.sort_unstable();
         Ok(page)
     }

@@ -18,7 +18,7 @@ const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct MemberList {
-    /// Includes the removed nodes.
+    /// One for each shard, including those of removed hosts.
     pub memberships: Vec<Membership>,
     /// The node whose map has them.
     pub map_node: NodeId,
@@ -70,7 +70,7 @@ impl Client {
         let ResponseBody::Admin(json) = response else { return Err(Error::from_response(response)) };
         let memberships: Vec<Membership> = serde_json::from_str(&json).map_err(Error::from_invalid_response)?;
         let unknown = memberships.iter().filter(|Membership { member, state, .. }| {
-            *state != MemberState::Removed && self.shared.router.get_connection(member.id).is_none()
+            *state != MemberState::Removed && self.shared.router.get_connection(member.id.host()).is_none()
         });
         self.add_nodes(
             unknown.map(|Membership { member, .. }| Seed { id: member.id, address: member.client_address.clone() }),

@@ -138,7 +138,8 @@ impl Client {
             None => self.send_admin_request(Destination::AnyNode, &request).await?,
         };
         let current = members.iter().filter(|membership| membership.state != MemberState::Removed);
-        let unknown = current.clone().filter(|known| self.shared.router.get_connection(known.member.id).is_none());
+        let unknown =
+            current.clone().filter(|known| self.shared.router.get_connection(known.member.id.host()).is_none());
         self.add_nodes(
             unknown.map(|Membership { member, .. }| Seed { id: member.id, address: member.client_address.clone() }),
         );
@@ -146,7 +147,7 @@ impl Client {
     }
 
     fn is_node_connected(&self, node: NodeId) -> bool {
-        self.shared.router.get_connection(node).is_some_and(|connection| connection.is_ready())
+        self.shared.router.get_connection(node.host()).is_some_and(|connection| connection.is_ready())
     }
 
     /// Waits while `node` answers pings, and repeats `request` while the node is overloaded, for at most [`READ_TIMEOUT`].

@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
     message::{Answer, Command, ExchangeId, Load, Question},
-    planning::get_copyset_peers,
+    planning::list_peer_shards,
 };
 
 pub(super) const IMBALANCE_RATIO: f64 = 1.3;
@@ -155,8 +155,8 @@ fn list_peers(context: &Context) -> impl Iterator<Item = NodeId> {
     let own_node = [context.node_id];
     let dedicated_timeline = context.map.dedications().get(&context.node_id);
     let nodes = dedicated_timeline.map_or(&own_node[..], |&timeline| context.map.get_hosts(timeline));
-    let peers = get_copyset_peers(&context.map, nodes).into_iter();
-    peers.filter(|&node| node != context.node_id && context.map.get_state(node) == Some(MemberState::Active))
+    let peers = list_peer_shards(&context.map, context.node_id, &NodeId::list_hosts::<Vec<_>>(nodes)).into_iter();
+    peers.filter(|&node| context.map.get_state(node) == Some(MemberState::Active))
 }
 
 /// Returns the timelines that this node leads as their preferred leader, by descending load, without the hottest.

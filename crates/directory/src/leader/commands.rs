@@ -146,7 +146,7 @@ impl Leader {
                 let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
                 return Ok(report_progress(if is_draining { self.remove_if_drained(node) } else { 0 }));
             }
-            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, sender, &suspects),
+            Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, sender, &suspects),
             Command::Activate => self.activate_node(context, sender),
         }
         Ok(Reply::Done)
@@ -243,14 +243,14 @@ impl Leader {
 
     fn activate_node(&mut self, context: &Context, node: NodeId) {
         let nodes = match self.map.get_state(node) {
-            Some(MemberState::Joining) => vec![node],
+            Some(MemberState::Joining) if node == node.host() => vec![node],
             Some(MemberState::Dead) => self.activations.handle_request(context, &self.map, node),
             _ => Vec::new(),
         };
         if !nodes.is_empty() {
             tracing::info!(?nodes, "activating nodes");
             for node in nodes {
-                self.health.mark_reachable(context.now, node);
+                self.map.iter_shards(node).for_each(|shard| self.health.mark_reachable(context.now, shard));
                 self.map.set_state(node, MemberState::Active);
             }
             self.map.set_unreachable_nodes(self.health.list_unreachable_nodes());

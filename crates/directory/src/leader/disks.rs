@@ -55,7 +55,8 @@ fn record_disk(
             NodeDisks {
                 registrations: Vec::new(),
                 first_covered_vat: first_covered_vat.unwrap_or(next_timeline),
-                is_recovering: !is_complete && map.count_hosted_timelines(node) > 0,
+                is_recovering: !is_complete
+                    && map.live_assignments().any(|(_, assignment)| assignment.hosts().contains(&node)),
             }
         }
     };

@@ -49,12 +49,14 @@ impl Leader {
             timelines.write_row(TimelineId::DIRECTORY, encode_retained_node_key(node), Row::from_value(&[]));
         }
         let hosts = self.map.live_assignments().map(|(_, assignment)| assignment.hosts());
-        Ok(report_progress(hosts.filter(|hosts| hosts.iter().any(|node| draining_nodes.contains(node))).count() as u32))
+        Ok(report_progress(
+            hosts.filter(|hosts| hosts.iter().any(|node| draining_nodes.contains(&node.host()))).count() as u32,
+        ))
     }
 
     /// Drains `nodes` in one plan, so that none receives the replicas of another. Returns those that are not removed yet.
     pub(super) fn drain_nodes(&mut self, context: &Context, nodes: &[NodeId]) -> Result<BTreeSet<NodeId>, Failure> {
-        if let Some(node) = nodes.iter().find(|&&node| self.map.get_member(node).is_none()) {
+        if let Some(node) = nodes.iter().find(|&&node| node != node.host() || self.map.get_member(node).is_none()) {
             return refuse_request(format!("node={node} is not a member"));
         }
         let has_state = |node, state| self.map.get_state(node) == Some(state);
@@ -88,7 +90,7 @@ impl Leader {
     fn check_drain_destinations(&self, nodes: &BTreeSet<NodeId>) -> Result<(), Failure> {
         let has_recovering_node = self.map.get_nodes().into_iter().any(|other| self.map.is_recovering(other));
         for (timeline, assignment) in self.map.live_assignments().take_while(|_| has_recovering_node) {
-            if let Some(node) = assignment.goal().iter().find(|node| nodes.contains(node))
+            if let Some(node) = assignment.goal().iter().map(|node| node.host()).find(|node| nodes.contains(node))
                 && can_have_majority(&self.map, assignment)
             {
                 return refuse_request(format!(
@@ -109,7 +111,7 @@ impl Leader {
                 _ => assignment.goal().len(),
             };
             if replica_count > active_count
-                && let Some(node) = assignment.hosts().iter().find(|node| nodes.contains(node))
+                && let Some(node) = assignment.hosts().iter().map(|node| node.host()).find(|node| nodes.contains(node))
             {
                 return refuse_request(format!(
                     "draining node={node} would leave active_node_count={active_count}, and timeline={timeline} needs \

@@ -80,7 +80,8 @@ impl Suspect {
 
 impl Health {
     pub fn new(now: Duration, map: &ClusterMap) -> Self {
-        let nodes = map.unreachable_nodes().iter().copied().chain(map.get_nodes_in(&[MemberState::Dead]));
+        let dead_shards = map.get_nodes_in(&[MemberState::Dead]).into_iter().flat_map(|host| map.iter_shards(host));
+        let nodes = map.unreachable_nodes().iter().copied().chain(dead_shards);
         Self {
             suspects: nodes.map(|node| (node, Suspect::new(now, Evidence::Confirmed))).collect(),
             answer_times: BTreeMap::new(),
@@ -114,8 +115,17 @@ impl Health {
         (now < report_time.min(*self.answer_times.get(&node)?) + OBSERVATION_LIFETIME).then_some(duration)
     }
 
-    pub fn handle_report(&mut self, now: Duration, reporter: NodeId, suspects: &[(NodeId, Duration)]) {
-        for &(node, duration) in suspects {
+    /// A report of one shard is one of its whole host. The shards that work then answer their pings.
+    pub fn handle_report(
+        &mut self,
+        now: Duration,
+        map: &ClusterMap,
+        reporter: NodeId,
+        suspects: &[(NodeId, Duration)],
+    ) {
+        let list_shards =
+            |&(node, duration): &(NodeId, Duration)| map.iter_shards(node).map(move |shard| (shard, duration));
+        for (node, duration) in suspects.iter().flat_map(list_shards) {
             let suspect = self.suspects.entry(node).or_insert(Suspect::new(now, Evidence::Reported));
             // The reporter's duration survives a change of the directory's leader.
             let answer_time = self.answer_times.get(&node).copied().unwrap_or_default();
@@ -143,9 +153,9 @@ impl Health {
         });
     }
 
-    /// Returns the active nodes whose delay has passed.
+    /// Returns the active hosts with a shard whose delay has passed.
     pub fn find_dead_nodes(&mut self, context: &Context, map: &ClusterMap) -> Vec<NodeId> {
-        let mut failures: Vec<_> = self.suspects.iter().map(|(&node, suspect)| (node, suspect)).collect();
+        let mut failures: Vec<_> = self.suspects.iter().map(|(&node, suspect)| (node.host(), suspect)).collect();
         failures.retain(|&(node, suspect)| {
             suspect.evidence == Evidence::Confirmed && map.get_state(node) == Some(MemberState::Active)
         });
@@ -153,6 +163,8 @@ impl Health {
             return Vec::new();
         }
         failures.sort_by_key(|(_, suspect)| suspect.since);
+        let mut hosts = BTreeSet::new();
+        failures.retain(|&(host, _)| hosts.insert(host));
         let (now, delay) = (context.now, context.settings.repair_delay);
         let max_count = MAX_ORDINARY_FAILURE_COUNT.max(map.get_nodes_in(&[MemberState::Active]).len() / 10);
         let repair_time = match failures.get(max_count) {

@@ -34,6 +34,7 @@ impl Leader {
             ));
         }
         self.check_destination(timeline, replicas)?;
+        let replicas = &self.map.select_shards(timeline, replicas);
         // A repeated request leaves the order alone, since leaderships may have been shed in the meantime.
         let is_repeated = assignment.destination().is_some_and(|destination| is_same_set(destination, replicas));
         let mut moved = if is_repeated { assignment.clone() } else { assignment.with_goal(replicas) };
@@ -77,7 +78,7 @@ impl Leader {
 
     /// Like a repetition of [`Self::move_timeline`] that never starts a move.
     pub(super) fn check_move(&self, timeline: TimelineId, replicas: &[NodeId]) -> Result<Reply, Failure> {
-        let assignment = self.require_assignment(timeline)?;
+        let assignment = self.require_assignment(timeline)?.without_shards();
         let is_goal = is_same_set(assignment.goal(), replicas);
         if is_goal && assignment.destination().is_none() {
             return Ok(report_progress(0));
@@ -103,7 +104,7 @@ impl Leader {
             if replicas[..index].contains(&node) {
                 return refuse_request(format!("node={node} appears twice in the destination"));
             }
-            match self.map.get_state(node) {
+            match self.map.get_state(node).filter(|_| node == node.host()) {
                 Some(MemberState::Active) => {}
                 None | Some(MemberState::Removed) => return refuse_request(format!("node={node} is not a member")),
                 Some(MemberState::Joining) => return refuse_request(format!("node={node} has not started yet")),

@@ -135,7 +135,7 @@ impl Spares {
 
     /// Has the spares of a node that is leaving checked soon, since they may be waiting for it to start.
     pub fn check_spares_on(&mut self, context: &Context, map: &ClusterMap, node: NodeId) {
-        let is_on_node = |timeline: &TimelineId| map.get_hosts(*timeline).contains(&node);
+        let is_on_node = |timeline: &TimelineId| map.get_hosts(*timeline).iter().any(|shard| shard.host() == node);
         for timeline in self.free.values_mut().flat_map(|free| free.extract_if(.., is_on_node)) {
             self.granted.insert(timeline, Grant::new(context.now, true));
             self.edits.insert(timeline, Some(GRANTED));

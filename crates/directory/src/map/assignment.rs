@@ -52,6 +52,15 @@ impl Assignment {
         &self.hosts
     }
 
+    pub fn is_on_host(&self, host: NodeId) -> bool {
+        self.hosts.iter().any(|node| node.host() == host)
+    }
+
+    /// Returns the assignment as plans see it, with each shard replaced by its host.
+    pub fn without_shards(&self) -> Self {
+        Self { hosts: NodeId::list_hosts(&self.hosts), destination: NodeId::list_hosts(&self.destination), ..*self }
+    }
+
     /// The replicas before the move in progress, if there is one.
     pub fn replicas(&self) -> &[NodeId] {
         &self.hosts[..self.settled_count.into()]

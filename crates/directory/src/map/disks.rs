@@ -36,9 +36,9 @@ impl ClusterMap {
         nodes.iter().map(find_disk).collect()
     }
 
-    /// See [`NodeDisks::is_recovering`].
+    /// Returns true if any shard of the host of `node` has [`NodeDisks::is_recovering`].
     pub fn is_recovering(&self, node: NodeId) -> bool {
-        self.get_disks(node).is_some_and(|disks| disks.is_recovering)
+        self.iter_shards(node).any(|shard| self.get_disks(shard).is_some_and(|disks| disks.is_recovering))
     }
 
     /// Returns true if most of `nodes` are recovering. The operator may yet exchange those disks for the previous ones,

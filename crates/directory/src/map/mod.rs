@@ -11,6 +11,7 @@ mod assignment;
 mod disks;
 mod migration;
 mod record;
+mod shards;
 #[cfg(test)]
 mod tests;
 mod tolerance;
@@ -26,6 +27,7 @@ pub use disks::NodeDisks;
 pub use migration::Migration;
 pub use record::*;
 use rustc_hash::FxHashMap;
+pub use shards::{ShardCounts, select_shard_index};
 use vatline_model::{
     ClusterVersion, DeployNumber, NodeId, TimelineId, TimelineSet,
     admin::directory::{MemberState, Membership},
@@ -35,7 +37,12 @@ use vatline_model::{
 pub struct ClusterMap {
     version: Version,
     record_versions: BTreeMap<RecordKey, Version>,
+    /// By host.
     members: BTreeMap<NodeId, Membership>,
+    /// By host. One that has only ever had one shard is absent.
+    shard_counts: BTreeMap<NodeId, ShardCounts>,
+    /// The running shards beside the first of each host.
+    further_shard_count: usize,
     /// The members that do not answer the directory's leader.
     unreachable_nodes: BTreeSet<NodeId>,
     /// The sets of nodes on which vats with the default replica count are placed. Each is sorted.
@@ -78,35 +85,47 @@ impl ClusterMap {
         self.version
     }
 
-    /// Includes removed nodes.
+    /// Iterates over the hosts, including removed ones.
     pub fn members(&self) -> impl ExactSizeIterator<Item = &Membership> {
         self.members.values()
     }
 
+    /// Returns the membership of the host of `node`, unless that host does not run this shard.
     pub fn get_member(&self, node: NodeId) -> Option<&Membership> {
-        self.members.get(&node)
+        self.members
+            .get(&node.host())
+            .filter(|_| node == node.host() || self.iter_shards(node).any(|shard| shard == node))
     }
 
     pub fn get_state(&self, node: NodeId) -> Option<MemberState> {
         self.get_member(node).map(|membership| membership.state)
     }
 
-    /// Returns the nodes in one of `states`, in ascending order.
+    /// Returns the hosts in one of `states`, in ascending order.
     pub fn get_nodes_in(&self, states: &[MemberState]) -> Vec<NodeId> {
         self.members.iter().filter(|(_, membership)| states.contains(&membership.state)).map(|(&id, _)| id).collect()
     }
 
-    /// Returns the nodes that are not removed, in ascending order.
+    /// Returns every shard of the hosts that are not removed, in ascending order.
     pub fn get_nodes(&self) -> Vec<NodeId> {
-        self.get_nodes_in(&[MemberState::Joining, MemberState::Active, MemberState::Dead, MemberState::Draining])
+        let hosts = self.members().filter(|membership| membership.state != MemberState::Removed);
+        let mut shards: Vec<_> = hosts.flat_map(|host| self.iter_shards(host.member.id)).collect();
+        shards.sort_unstable();
+        shards
     }
 
     pub fn unreachable_nodes(&self) -> &BTreeSet<NodeId> {
         &self.unreachable_nodes
     }
 
+    /// Returns the hosts that have an unreachable shard.
+    pub fn list_unreachable_hosts(&self) -> BTreeSet<NodeId> {
+        self.unreachable_nodes.iter().map(|node| node.host()).collect()
+    }
+
+    /// Returns true if every shard of the host of `node` is reachable.
     pub fn is_reachable(&self, node: NodeId) -> bool {
-        !self.unreachable_nodes.contains(&node)
+        self.iter_shards(node).all(|shard| !self.unreachable_nodes.contains(&shard))
     }
 
     pub fn set_unreachable_nodes(&mut self, nodes: BTreeSet<NodeId>) {
@@ -147,8 +166,8 @@ impl ClusterMap {
         self.live_assignments().skip(1).map(|(timeline, _)| timeline)
     }
 
-    pub fn count_hosted_timelines(&self, node: NodeId) -> u32 {
-        self.live_assignments().filter(|(_, assignment)| assignment.hosts().contains(&node)).count() as u32
+    pub fn count_hosted_timelines(&self, host: NodeId) -> u32 {
+        self.live_assignments().filter(|(_, assignment)| assignment.is_on_host(host)).count() as u32
     }
 
     /// Like [`Self::iter_vats`], for those of `timelines`.
@@ -315,6 +334,10 @@ impl ClusterMap {
                 Record::Migration(migration) => self.migration = Some(migration),
                 Record::Dedications(dedications) => self.dedications = dedications,
                 Record::Archives(archives) => self.archives = archives,
+                Record::ShardCounts(counts) => {
+                    self.shard_counts = counts;
+                    self.count_further_shards();
+                }
                 Record::Closed(is_closed) => self.is_closed = is_closed,
                 Record::ClusterVersion(version) => self.cluster_version = version,
                 Record::UnreachableNodes(nodes) => self.unreachable_nodes = nodes,
@@ -367,6 +390,7 @@ impl ClusterMap {
             RecordKey::Migration => Record::Migration(self.migration.clone().expect("its record implies a migration")),
             RecordKey::Dedications => Record::Dedications(self.dedications.clone()),
             RecordKey::Archives => Record::Archives(self.archives.clone()),
+            RecordKey::ShardCounts => Record::ShardCounts(self.shard_counts.clone()),
             RecordKey::Closed => Record::Closed(self.is_closed),
             RecordKey::ClusterVersion => Record::ClusterVersion(self.cluster_version),
             RecordKey::UnreachableNodes => Record::UnreachableNodes(self.unreachable_nodes.clone()),

@@ -10,7 +10,7 @@ use vatline_model::{
     admin::directory::{Application, Membership},
 };
 
-use super::{Assignment, Migration, NodeDisks, Nodes};
+use super::{Assignment, Migration, NodeDisks, Nodes, ShardCounts};
 
 /// The first byte of every record. A node refuses any other.
 const FORMAT_VERSION: u8 = 1;
@@ -46,6 +46,7 @@ pub enum Record {
     Closed(bool),
     UnreachableNodes(BTreeSet<NodeId>),
     ClusterVersion(ClusterVersion),
+    ShardCounts(BTreeMap<NodeId, ShardCounts>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +62,7 @@ pub enum RecordKey {
     Closed,
     UnreachableNodes,
     ClusterVersion,
+    ShardCounts,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -96,6 +98,7 @@ impl RecordKey {
             Self::Closed => (8, 0),
             Self::UnreachableNodes => (9, 0),
             Self::ClusterVersion => (10, 0),
+            Self::ShardCounts => (11, 0),
         };
         Key::from(&[RECORD_KEY_PREFIX, kind][..]).with_suffix(&page.to_be_bytes())
     }
@@ -115,6 +118,7 @@ impl Record {
             Self::UnreachableNodes(_) => RecordKey::UnreachableNodes,
             Self::Migration(_) => RecordKey::Migration,
             Self::ClusterVersion(_) => RecordKey::ClusterVersion,
+            Self::ShardCounts(_) => RecordKey::ShardCounts,
         }
     }
 

@@ -405,8 +405,8 @@ impl Deployment {
             Step::Install(id) => {
                 let Some(answers) = exchanges.take_answers(context, timelines, *id) else { return Ok(None) };
                 self.installation_error = find_installation_error(&answers);
-                let mut unreachable_nodes = context.map.get_nodes();
-                unreachable_nodes.retain(|node| !answers.contains_key(node));
+                let silent_shards = context.map.get_nodes().into_iter().filter(|node| !answers.contains_key(node));
+                let unreachable_nodes = NodeId::list_hosts(&Vec::from_iter(silent_shards));
                 if self.plan.unreadable_generations.is_empty() {
                     return Ok(Some((unreachable_nodes, Vec::new())));
                 }

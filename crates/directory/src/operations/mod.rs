@@ -189,7 +189,7 @@ impl Operations {
                 return respond(context, connection, request_id, Ok(catalog));
             }
             DirectoryRequest::ListMembers => {
-                let members = encode_json(&context.map.members().collect::<Vec<_>>());
+                let members = encode_json(&context.map.list_shard_memberships());
                 return respond(context, connection, request_id, Ok(members));
             }
             DirectoryRequest::ConfirmMembers => {
@@ -203,7 +203,7 @@ impl Operations {
             }
             DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {
                 let has_majority = |replicas: &[NodeId]| {
-                    replicas.iter().filter(|node| nodes.contains(node)).count() >= get_majority(replicas.len())
+                    replicas.iter().filter(|node| nodes.contains(&node.host())).count() >= get_majority(replicas.len())
                 };
                 // During a move, either configuration can be the one in force.
                 let found = context.map.live_assignments().find(|(timeline, assignment)| {
@@ -317,7 +317,7 @@ impl Operations {
                     .map(|result| encode_result(result.map(|_| build_catalog(&context.map, *first_timeline)))),
                 Operation::Members(id) => exchanges
                     .take_reply(context, *id)
-                    .map(|result| encode_result(result.map(|_| context.map.members().collect::<Vec<_>>()))),
+                    .map(|result| encode_result(result.map(|_| context.map.list_shard_memberships()))),
                 Operation::Command(id) => exchanges.take_reply(context, *id).map(|result| match result? {
                     Reply::Progress(progress) => Ok(encode_json(&progress)),
                     Reply::RequestId(id) => Ok(encode_json(&id)),

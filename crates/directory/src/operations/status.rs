@@ -11,7 +11,7 @@ use std::{
 use rustc_hash::FxHashMap;
 use vatline_model::{
     IdleVats, NodeId, TimelineId, TimelineSet,
-    admin::directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
+    admin::{directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus}, record::RecordReport, replication::DiskState, server::combine_reports},
 };
 
 use crate::{
@@ -51,10 +51,10 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         {
             let mut sources = assignment.replicas().iter().filter_map(|node| answers.get(node)).peekable();
             if sources.peek().is_some() && sources.all(|answer| answer.suspected_nodes.contains(node)) {
-                blocked_moves.extend(class.iter().map(|timeline| (timeline, *node)));
+                blocked_moves.extend(class.iter().map(|timeline| (timeline, node.host())));
             }
         }
-        assignment.hosts().iter().for_each(|&node| *hosted_timelines.entry(node).or_default() |= &class);
+        assignment.hosts().iter().for_each(|&node| *hosted_timelines.entry(node.host()).or_default() |= &class);
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
         let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
@@ -91,23 +91,28 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
     contended_cells.sort_by_key(|cell| Reverse((cell.transactions_per_second, cell.transaction_count)));
     contended_cells.truncate(MAX_CONTENDED_CELLS);
     let nodes = map.members().filter(|membership| membership.state != MemberState::Removed).map(|membership| {
-        let answer = answers.get(&membership.member.id);
+        let shard_count = map.get_shard_counts(membership.member.id).running;
+        let shards: Vec<_> = map.iter_shards(membership.member.id).filter_map(|shard| answers.get(&shard)).collect();
+        let answer = shards.first().filter(|_| shards.len() == usize::from(shard_count));
+        let withheld_timelines = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.withheld_timelines));
+        let untrusted_disk = shards.iter().map(|shard| shard.disk).find(|disk| *disk != DiskState::Trusted);
         let timelines = hosted_timelines.remove(&membership.member.id).unwrap_or_default();
         NodeStatus {
             member: membership.member.clone(),
             state: membership.state,
             is_reachable: answer.is_some(),
+            shard_count,
             replica_count: timelines.len() as u32,
             affected_timelines: if answer.is_some() { Vec::new() } else { timelines.iter().collect() },
             version: answer.map(|answer| answer.version.clone()),
             supported_versions: answer.map(|answer| answer.supported_versions),
-            leader_count: answer.map(|answer| answer.led_timelines.len() as u32),
-            degradation: answer.and_then(|answer| answer.degradation),
-            disk: answer.map(|answer| answer.disk),
-            withheld_timelines: answer.map(|answer| answer.withheld_timelines.clone()).unwrap_or_default(),
-            deploy: answer.map(|answer| answer.deploy),
-            transactions: answer.map(|answer| answer.transactions.clone()),
-            record: answer.map(|answer| answer.record),
+            leader_count: answer.map(|_| shards.iter().map(|shard| shard.led_timelines.len() as u32).sum()),
+            degradation: answer.and_then(|_| shards.iter().find_map(|shard| shard.degradation)),
+            disk: answer.map(|_| untrusted_disk.unwrap_or_default()),
+            withheld_timelines: withheld_timelines.into_iter().copied().collect(),
+            deploy: answer.and_then(|_| shards.iter().map(|shard| shard.deploy).min()),
+            transactions: answer.and_then(|_| combine_reports(shards.iter().map(|shard| &shard.transactions))),
+            record: answer.map(|_| RecordReport::combine(&Vec::from_iter(shards.iter().map(|shard| shard.record)))),
         }
     });
     ClusterStatus {
@@ -127,9 +132,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         cluster_version: map.cluster_version(),
         migration_state: map.get_migration_state(),
         contended_cells,
-        record: vatline_model::admin::record::RecordReport::combine(
-            &answers.values().map(|answer| answer.record).collect::<Vec<_>>(),
-        ),
+        record: RecordReport::combine(&answers.values().map(|answer| answer.record).collect::<Vec<_>>()),
     }
 }
 

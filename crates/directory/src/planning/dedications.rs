@@ -1,4 +1,6 @@
 //! Limits the **dedicated** nodes. Such a node leads one hot timeline, is in no copyset, and receives no other replica.
+//!
+//! A host with several shards is never dedicated, because one timeline can use only one of them.
 
 use vatline_model::{NodeId, TimelineId, admin::directory::MemberState};
 
@@ -39,5 +41,6 @@ fn can_spare_nodes(map: &ClusterMap, nodes: &[NodeId], min_nodes_per_dedication:
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
     let others = Domains::new(map, active.nodes().iter().copied().filter(|node| !nodes.contains(node)).collect());
     nodes.len() * min_nodes_per_dedication <= active.nodes().len()
+        && nodes.iter().all(|&node| map.get_shard_counts(node).active == 1)
         && others.domain_count() >= active.domain_count().min(MAX_REPLICA_COUNT.into())
 }

@@ -33,7 +33,7 @@ impl Domains {
             domain_of_node.insert(node, domain);
         }
         let domain_count = domain_of_node.iter().filter(|(node, domain)| node == domain).count();
-        Self { nodes, domain_of_node, domain_count, unreachable_nodes: map.unreachable_nodes().clone() }
+        Self { nodes, domain_of_node, domain_count, unreachable_nodes: map.list_unreachable_hosts() }
     }
 
     /// Takes the dedicated nodes of `map` out of the set. Their domains stay known, since they keep some replicas.

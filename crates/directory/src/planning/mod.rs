@@ -1,4 +1,6 @@
 //! Decides where timelines belong. Every function here only edits a [`ClusterMap`]; leaders carry the edits out.
+//!
+//! A node here is a host. A plan names shards only when it writes an assignment, through [`ClusterMap::select_shards`].
 
 mod copysets;
 mod dedications;
@@ -79,13 +81,13 @@ pub fn add_timelines(
         let (leader, copysets) = &leaders[leader_index];
         let mut replicas = copysets[(round + leader_index) % copysets.len()].clone();
         extend_replicas(&mut replicas, replica_count, map, candidates);
-        let goal = put_first(&replicas, *leader);
+        let goal = map.select_shards(TimelineId(map.timeline_count()), &put_first(&replicas, *leader));
         if map.has_recovering_majority(&goal) {
             return None;
         }
         // Unless their disks are registered, all founding nodes must be up, so the others join through a move.
         let has_registered_disks = map.find_founding_disks(TimelineId(map.timeline_count()), &goal).is_some();
-        let mut founders: Nodes = goal.iter().copied().filter(|&node| healthy.contains(node)).collect();
+        let mut founders: Nodes = goal.iter().copied().filter(|&node| healthy.contains(node.host())).collect();
         if has_registered_disks || founders.len() < get_majority(goal.len()) {
             founders.clone_from(&goal);
         }
@@ -107,6 +109,12 @@ pub fn limit_replica_count(requested_replica_count: u8, node_count: usize) -> us
 /// Returns the nodes that share a copyset with one of `nodes`, including those nodes themselves.
 pub fn get_copyset_peers(map: &ClusterMap, nodes: &[NodeId]) -> BTreeSet<NodeId> {
     map.copysets().iter().filter(|copyset| copyset.iter().any(|node| nodes.contains(node))).flatten().copied().collect()
+}
+
+/// Returns the shards on other hosts with which `shard` can share the timelines of the copysets of `hosts`.
+pub fn list_peer_shards(map: &ClusterMap, shard: NodeId, hosts: &[NodeId]) -> Vec<NodeId> {
+    let other_hosts = get_copyset_peers(map, hosts).into_iter().filter(|&host| host != shard.host());
+    other_hosts.flat_map(|host| map.iter_peer_shards(shard, host)).collect()
 }
 
 /// Returns the first of `replicas` that gives its failure domain more than its share, if the active nodes allow better.

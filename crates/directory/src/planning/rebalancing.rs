@@ -60,7 +60,7 @@ pub fn plan_domain_moves(map: &mut ClusterMap) {
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
     let has_violation =
         |goal: &[NodeId]| active.contains_all(goal) && active.find_violation(goal, goal.len()).is_some();
-    if map.live_assignments().any(|(_, assignment)| has_violation(assignment.goal())) {
+    if map.live_assignments().any(|(_, assignment)| has_violation(assignment.without_shards().goal())) {
         plan_moves(map, Balancing::Level);
     }
 }
@@ -85,7 +85,8 @@ impl Planner {
         for (index, (copyset, _)) in copysets.iter().enumerate() {
             copyset.iter().for_each(|&node| copysets_by_node.entry(node).or_default().push(index));
         }
-        let goals: Vec<Nodes> = map.assignments().map(|(_, assignment)| assignment.goal().into()).collect();
+        let goals: Vec<Nodes> =
+            map.assignments().map(|(_, assignment)| NodeId::list_hosts(assignment.goal())).collect();
         let (mut replica_counts, mut leader_counts) = (FxHashMap::default(), FxHashMap::default());
         for goal in &goals {
             add_counts(&mut replica_counts, goal, 1);
@@ -114,7 +115,7 @@ impl Planner {
     }
 
     fn repair_timeline(&mut self, map: &ClusterMap, timeline: TimelineId) {
-        let assignment = map.get_assignment(timeline).expect("the timeline exists");
+        let assignment = &map.get_assignment(timeline).expect("the timeline exists").without_shards();
         let goal = assignment.goal();
         if assignment.is_abandoned || !can_have_majority(map, assignment) {
             return;
@@ -210,7 +211,7 @@ impl Planner {
             };
             // The newest timelines go first, because the root and the directory have the lowest ids.
             let timeline = self.copysets[source].1.pop().expect("a gain implies a timeline");
-            let leader = map.get_hosts(timeline)[0];
+            let leader = map.get_hosts(timeline)[0].host();
             self.set_goal(timeline, &self.copysets[target].0.clone(), leader);
             self.copysets[target].1.push(timeline);
         }
@@ -247,7 +248,8 @@ impl Planner {
         for (timeline, goal) in (0..).map(TimelineId).zip(self.goals) {
             let assignment = map.get_assignment(timeline).expect("the timeline exists");
             let goal = [&goal[..], assignment.goal()].into_iter().find(|goal| can_move_to(map, assignment, goal));
-            map.set_assignment(timeline, assignment.with_goal(goal.unwrap_or(assignment.replicas())));
+            let goal = map.select_shards(timeline, goal.unwrap_or(assignment.replicas()));
+            map.set_assignment(timeline, assignment.with_goal(&goal));
         }
     }
 }

@@ -23,10 +23,11 @@ pub fn redirect_blocked_repairs(
         if sources.len() < assignment.replicas().len()
             && assignment.goal().iter().any(is_overdue)
             && can_have_majority(map, assignment)
-            && let Some(goal) = find_other_goal(map, &active, assignment, |node| get_blocked_duration(node).is_some())
+            && let Some(goal) =
+                find_other_goal(map, &active, &assignment.without_shards(), |node| get_blocked_duration(node).is_some())
         {
             tracing::warn!(%timeline, ?goal, "replacing a destination that no replica reaches");
-            map.set_assignment(timeline, assignment.with_goal(&goal));
+            map.set_assignment(timeline, assignment.with_goal(&map.select_shards(timeline, &goal)));
         }
     }
 }

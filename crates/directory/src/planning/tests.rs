@@ -338,7 +338,7 @@ fn a_default_failure_domain_follows_the_host_and_an_explicit_one_does_not() {
     let hosts = [(1, "a", "rack"), (2, "b", "b"), (3, "c", "c"), (4, "[::4]", "::4")];
     let mut map = build_founding_map(&hosts.map(|(id, host, label)| build_hosted_member(id, host, label)));
     for (id, address, expected) in [(1, "e:1", "rack"), (4, "[::5]:4", "::5"), (4, "c:4", "c")] {
-        let profile = crate::NodeProfile { address: address.into(), archive: None };
+        let profile = crate::NodeProfile { address: address.into(), archive: None, shard_counts: Default::default() };
         crate::profile::write_profile(&mut map, NodeId(id), profile);
         assert_eq!(map.get_member(NodeId(id)).unwrap().member.failure_domain, expected);
     }

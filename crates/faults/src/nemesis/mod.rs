@@ -19,7 +19,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use tokio::time::{Instant, sleep};
-use vatline_client::{Destination, NodeId};
+use vatline_client::NodeId;
 use vatline_model::admin::{
     AdminRequest,
     transaction::{PreparedAttempt, TransactionRequest},
@@ -212,8 +212,11 @@ impl<'a> Nemesis<'a> {
         let mut location = retry_until_timeout(async || {
             let sequencer = list_nodes_with_role(&self.load.http, Role::Sequencer).await?[0];
             let find_mirror = async || {
-                let attempts: Vec<PreparedAttempt> =
-                    client.send_admin_request(Destination::Node(NodeId(sequencer)), &request).await?;
+                let shards =
+                    client.list_node_ids().await?.into_iter().filter(|shard| shard.host() == NodeId(sequencer));
+                let requests: Vec<_> = shards.map(|shard| (shard, request.clone())).collect();
+                let replies = client.send_admin_requests::<Vec<PreparedAttempt>>(requests).await;
+                let attempts: Vec<_> = replies.into_iter().flat_map(|(_, reply)| reply).flatten().collect();
                 let batch = attempts.iter().find(|attempt| attempt.participants.len() == 1);
                 let mirror = batch.and_then(|batch| batch.acceptors.last());
                 mirror.copied().with_context(|| format!("node={sequencer} has no pending batch"))

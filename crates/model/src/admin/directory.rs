@@ -82,7 +82,7 @@ pub enum DirectoryRequest {
     /// Like `DrainNode` for all `nodes` together, but each stays a member until that request, so that its record is read
     /// until it has been copied. After a refusal, only a request with a higher `id` starts the drain.
     StartDrain { id: u64, nodes: Vec<NodeId> },
-    /// Answered with a list of [`Membership`] from the receiving node's cache, including removed nodes.
+    /// Answered with a [`Membership`] for each shard, from the receiving node's cache, including removed nodes.
     ListMembers,
     /// Like `ListMembers`, once the node's cache reflects every earlier change of the map.
     ConfirmMembers,
@@ -188,6 +188,14 @@ pub struct Location {
     pub moving_to: Option<Vec<NodeId>>,
 }
 
+impl Location {
+    /// Returns the location as operators see it, with each shard replaced by its host.
+    pub fn without_shards(&self) -> Self {
+        let (leader, moving_to) = (self.leader.map(NodeId::host), self.moving_to.as_deref().map(NodeId::list_hosts));
+        Self { timeline: self.timeline, replicas: NodeId::list_hosts(&self.replicas), leader, moving_to }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     pub is_complete: bool,
@@ -258,7 +266,9 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub member: Member,
     pub state: MemberState,
+    /// Whether each of its shards has answered.
     pub is_reachable: bool,
+    pub shard_count: u8,
     /// The number of replicas that are placed on the node.
     pub replica_count: u32,
     /// If the node is unreachable, the timelines that have a replica on it.
@@ -277,6 +287,12 @@ pub struct NodeStatus {
     pub deploy: Option<DeployNumber>,
     pub transactions: Option<TransactionReport>,
     pub record: Option<super::record::RecordReport>,
+}
+
+impl NodeStatus {
+    pub fn iter_shards(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.shard_count).map(|shard_index| self.member.id.with_shard(shard_index))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

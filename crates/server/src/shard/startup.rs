@@ -74,7 +74,11 @@ impl ShardPlan {
         };
         let mut node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
         let archive = config.archive.as_ref().map(serde_json::to_string).transpose()?;
-        node.announce_profile(NodeProfile { address: config.address.to_string(), archive });
+        node.announce_profile(NodeProfile {
+            address: config.address.to_string(),
+            archive,
+            shard_counts: Default::default(),
+        });
         let record_directory = config.data_directory.join(RECORD_DIRECTORY).join(&config.cluster_id);
         let record = RecordWriter::open(record_directory, config.record.max_bytes)?;
         node.set_record_report(record.get_store().get_report());

@@ -1,12 +1,13 @@
 //! Starts, stops and disturbs nodes. Each method does nothing if the node is not in a state to which it applies.
+//! It applies to every shard of the node's host.
 
 use std::time::Duration;
 
 use rand::Rng;
 use vatline_model::NodeId;
-use vatline_node::Config;
+use vatline_node::{Config, NodeProfile};
 
-use super::{Cluster, Input, Machine};
+use super::{Cluster, DataDirectory, Input, get_member};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Crash {
@@ -19,13 +20,41 @@ pub enum Crash {
 impl Cluster {
     /// Adds a host that is not a founding member, and does not start it.
     pub fn add_machine(&mut self) -> NodeId {
-        self.machines.push(Machine::new(self.rng.random()));
-        NodeId(self.machines.len() as u32)
+        let node = self.machines.add_host();
+        self.set_shard_count(node, self.options.shard_count);
+        node
+    }
+
+    /// `node` must be down.
+    pub fn set_shard_count(&mut self, node: NodeId, shard_count: u8) {
+        self.machines.set_shard_count(node, shard_count, &mut self.rng);
+    }
+
+    /// See [`DataDirectory::duplicate`].
+    pub fn duplicate_disk(&mut self, node: NodeId, is_undetectable: bool) -> Vec<DataDirectory> {
+        self.list_shards(node).map(|shard| self.get_machine(shard).data_directory.duplicate(is_undetectable)).collect()
+    }
+
+    /// `node` must be down. The shards that `disk` lacks are empty. Returns the previous disk.
+    pub fn replace_disk(&mut self, node: NodeId, mut disk: Vec<DataDirectory>) -> Vec<DataDirectory> {
+        disk.resize_with(self.list_shards(node).count(), || DataDirectory::new(self.rng.random()));
+        let shards = self.list_shards(node).zip(disk);
+        shards
+            .map(|(shard, directory)| std::mem::replace(&mut self.get_machine(shard).data_directory, directory))
+            .collect()
     }
 
     /// The node stays down if its disk has a fault that prevents recovery.
     pub fn start_node(&mut self, node: NodeId) {
-        let machine = &mut self.machines[node.0 as usize - 1];
+        self.list_shards(node).for_each(|shard| self.start_shard(shard));
+        if self.list_shards(node).any(|shard| !self.machines[shard].is_running()) {
+            self.list_shards(node).for_each(|shard| self.machines[shard].process = None);
+        }
+    }
+
+    fn start_shard(&mut self, node: NodeId) {
+        let shard_counts = self.machines.get_shard_counts(node);
+        let machine = &mut self.machines[node];
         if machine.is_running() {
             return;
         }
@@ -39,28 +68,37 @@ impl Cluster {
         };
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
         match machine.start(&mut self.rng, self.time, config, self.create_engine) {
-            Ok(()) => self.request_run(node, self.time),
+            Ok(()) => {
+                if shard_counts.running > 1 {
+                    let profile =
+                        NodeProfile { address: get_member(node.host()).peer_address, archive: None, shard_counts };
+                    self.get_process(node).node.announce_profile(profile);
+                }
+                self.request_run(node, self.time);
+            }
             Err(error) => tracing::info!(%error, "the node failed to start"),
         }
     }
 
     pub fn crash_node(&mut self, node: NodeId, crash: Crash) {
         tracing::info!(time = ?self.time, %node, ?crash, "crash");
-        let machine = &mut self.machines[node.0 as usize - 1];
-        if self.rng.random() {
-            machine.apply_checkpoint();
-        }
-        machine.process = None;
-        match crash {
-            Crash::Process => self.report_disconnect_to_peers(node),
-            Crash::PowerLoss => {
+        for shard in self.list_shards(node) {
+            let machine = &mut self.machines[shard];
+            if self.rng.random() {
+                machine.apply_checkpoint();
+            }
+            machine.process = None;
+            if crash == Crash::PowerLoss {
                 machine.is_powered = false;
                 machine.data_directory.log_disk.lose_power();
             }
         }
+        if crash == Crash::Process {
+            self.report_disconnect_to_peers(node);
+        }
     }
 
-    /// Crashes the node in the middle of a flush, after it has performed `effect_count` more effects.
+    /// Crashes the node in the middle of a flush, after the shard `node` has performed `effect_count` more effects.
     pub fn crash_node_after(&mut self, node: NodeId, effect_count: u32) {
         if let Some(process) = &mut self.get_machine(node).process {
             process.remaining_effect_count = Some(effect_count);
@@ -69,40 +107,50 @@ impl Cluster {
 
     /// Has the node hand over its leaderships and then exit.
     pub fn stop_node(&mut self, node: NodeId) {
-        if let Some(process) = &mut self.get_machine(node).process {
-            process.is_stopping = true;
-            self.queue_input(node, Input::Shutdown);
+        for shard in self.list_shards(node) {
+            if let Some(process) = &mut self.get_machine(shard).process {
+                process.is_stopping = true;
+                self.queue_input(shard, Input::Shutdown);
+            }
         }
     }
 
     /// A paused node keeps its inputs, and its monotonic clock keeps advancing.
     pub fn set_paused(&mut self, node: NodeId, is_paused: bool) {
-        if let Some(process) = &mut self.get_machine(node).process {
-            process.is_paused = is_paused;
-            process.next_run_at = Duration::MAX;
-            self.request_run(node, self.time);
+        for shard in self.list_shards(node) {
+            if let Some(process) = &mut self.get_machine(shard).process {
+                process.is_paused = is_paused;
+                process.next_run_at = Duration::MAX;
+                self.request_run(shard, self.time);
+            }
         }
     }
 
     /// Drops the frames and requests that wait for a paused node.
     pub fn discard_network_inputs(&mut self, node: NodeId) {
-        if let Some(process) = &mut self.get_machine(node).process {
-            process.inputs.retain(|input| !matches!(input, Input::Frame { .. } | Input::Request { .. }));
+        for shard in self.list_shards(node) {
+            if let Some(process) = &mut self.get_machine(shard).process {
+                process.inputs.retain(|input| !matches!(input, Input::Frame { .. } | Input::Request { .. }));
+            }
         }
     }
 
     pub fn set_disk_stalled(&mut self, node: NodeId, is_stalled: bool) {
-        self.get_machine(node).is_disk_stalled = is_stalled;
+        for shard in self.list_shards(node) {
+            self.get_machine(shard).is_disk_stalled = is_stalled;
+        }
     }
 
     /// Reports a connection reset to both ends, which stay up.
     pub fn reset_connection(&mut self, first: NodeId, second: NodeId) {
-        self.report_disconnect(first, second);
-        self.report_disconnect(second, first);
+        self.list_shards(first).for_each(|shard| self.report_disconnect(shard, second));
+        self.list_shards(second).for_each(|shard| self.report_disconnect(shard, first));
     }
 
     pub fn report_disconnect_to_peers(&mut self, node: NodeId) {
-        self.list_nodes().filter(|&peer| peer != node).for_each(|peer| self.report_disconnect(peer, node));
+        for host in self.list_nodes() {
+            self.list_shards(host).for_each(|shard| self.report_disconnect(shard, node));
+        }
     }
 
     /// Cuts the links between `node` and all other nodes. Clients still reach it.
@@ -115,14 +163,16 @@ impl Cluster {
 
     /// Ends the pause, the disk faults and the pending crash or stop of `node`, and starts it if it is down.
     pub fn heal_node(&mut self, node: NodeId) {
-        let machine = self.get_machine(node);
-        machine.is_disk_stalled = false;
-        machine.is_unreachable_by_clients = false;
-        machine.data_directory.log_disk.heal();
-        if let Some(process) = &mut machine.process {
-            process.remaining_effect_count = None;
-            if process.is_stopping {
-                self.crash_node(node, Crash::Process);
+        for shard in self.list_shards(node) {
+            let machine = self.get_machine(shard);
+            machine.is_disk_stalled = false;
+            machine.is_unreachable_by_clients = false;
+            machine.data_directory.log_disk.heal();
+            if let Some(process) = &mut machine.process {
+                process.remaining_effect_count = None;
+                if process.is_stopping {
+                    self.crash_node(node, Crash::Process);
+                }
             }
         }
         self.set_paused(node, false);

@@ -4,6 +4,7 @@
 mod control;
 mod jobs;
 mod machine;
+mod machines;
 mod metered_engine;
 mod network;
 mod packets;
@@ -32,7 +33,10 @@ pub use network::{Network, Noise};
 pub use packets::{Host, PacketNetwork};
 pub use processor::{Processor, ProcessorCosts, Usage};
 
-use self::machine::{Input, Process};
+use self::{
+    machine::{Input, Process},
+    machines::Machines,
+};
 use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
@@ -52,6 +56,8 @@ pub type EngineFactory = fn(Lane) -> Box<dyn Engine>;
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     pub node_count: u32,
+    /// That of each node, until [`Cluster::set_shard_count`] changes it.
+    pub shard_count: u8,
     pub settings: Settings,
     /// The mean one-way latency.
     pub network_latency: Duration,
@@ -65,6 +71,7 @@ impl ClusterOptions {
     pub fn new(node_count: u32) -> Self {
         Self {
             node_count,
+            shard_count: 1,
             settings: Settings::default(),
             network_latency: Duration::from_micros(600),
             max_sync_time: Duration::from_millis(1),
@@ -120,7 +127,7 @@ pub struct Cluster {
     create_engine: EngineFactory,
     options: ClusterOptions,
     initial_members: Vec<Member>,
-    machines: Vec<Machine>,
+    machines: Machines,
     events: EventQueue<Event>,
     rng: SmallRng,
     time: Duration,
@@ -152,7 +159,7 @@ impl Cluster {
             are_requests_pipelined: false,
             create_engine,
             initial_members: (1..=options.node_count).map(NodeId).map(get_member).collect(),
-            machines: (0..options.node_count).map(|_| Machine::new(rng.random())).collect(),
+            machines: Machines::default(),
             options,
             events: EventQueue::new(),
             rng,
@@ -161,6 +168,7 @@ impl Cluster {
             event_count: 0,
             trace_hasher: FxHasher::default(),
         };
+        (0..cluster.options.node_count).for_each(|_| _ = cluster.add_machine());
         cluster.list_nodes().for_each(|node| cluster.start_node(node));
         cluster
     }
@@ -183,17 +191,23 @@ impl Cluster {
         self.last_arrival
     }
 
+    /// Iterates over the hosts.
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (1..=self.machines.len() as u32).map(NodeId)
+        (1..=self.machines.get_host_count()).map(NodeId)
+    }
+
+    /// Iterates over the shards of the host of `node`.
+    pub fn list_shards(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.machines.get_shard_counts(node).running).map(move |shard_index| node.with_shard(shard_index))
     }
 
     pub fn get_machine(&mut self, node: NodeId) -> &mut Machine {
-        &mut self.machines[node.0 as usize - 1]
+        &mut self.machines[node]
     }
 
     /// Returns `None` if the node is not running.
     pub fn get_report(&self, node: NodeId) -> Option<NodeReport> {
-        let machine = &self.machines[node.0 as usize - 1];
+        let machine = &self.machines[node];
         Some(machine.process.as_ref()?.node.get_report(machine.read_clocks(self.time)))
     }
 
@@ -260,7 +274,7 @@ impl Cluster {
 
     fn deliver_frame(&mut self, Frame { sender, receiver, bytes }: Frame) {
         (self.time, sender, receiver, &bytes[..]).hash(&mut self.trace_hasher);
-        let Some(machine) = self.machines.get(receiver.0 as usize - 1) else { return };
+        let Some(machine) = self.machines.get_mut(receiver) else { return };
         if machine.is_running() {
             self.queue_input(receiver, Input::Frame { sender, frame: bytes });
         } else if machine.is_powered && self.rng.random_bool(0.25) {
@@ -269,7 +283,7 @@ impl Cluster {
     }
 
     fn report_disconnect(&mut self, observer: NodeId, peer: NodeId) {
-        if !self.network.is_blocked(peer, observer) {
+        if !self.network.is_blocked(peer, observer) && peer.host() != observer.host() {
             let latency = self.network.draw_latency(&mut self.rng);
             self.schedule(observer, latency, ProcessEvent::Input(Input::PeerDisconnect(peer)));
         }
@@ -334,7 +348,7 @@ impl Cluster {
 
     /// Returns false if the iteration is not due, or if the process ends in it.
     fn run_loop_iteration(&mut self, node: NodeId) -> bool {
-        let machine = &mut self.machines[node.0 as usize - 1];
+        let machine = &mut self.machines[node];
         let now = machine.read_clocks(self.time);
         let Some(process) = machine.process.as_mut().filter(|process| process.next_run_at == self.time) else {
             return false;

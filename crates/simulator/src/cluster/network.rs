@@ -65,7 +65,7 @@ impl Network {
     }
 
     pub(super) fn is_blocked(&self, sender: NodeId, receiver: NodeId) -> bool {
-        self.blocked_links.contains(&(sender, receiver))
+        sender.host() != receiver.host() && self.blocked_links.contains(&(sender.host(), receiver.host()))
     }
 
     pub(super) fn draw_latency(&self, rng: &mut SmallRng) -> Duration {

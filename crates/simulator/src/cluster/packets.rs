@@ -97,7 +97,7 @@ impl Cluster {
         let Self { packets: Some(packets), network, machines, events, rng, time: now, .. } = self else { return };
         let now = *now;
         let mut processor = match local {
-            Host::Node(node) => machines.get_mut(node.0 as usize - 1).and_then(|machine| machine.processor.as_mut()),
+            Host::Node(node) => machines.get_mut(node).and_then(|machine| machine.processor.as_mut()),
             Host::Client(_) => None,
         };
         let mut data = Vec::new();

@@ -24,7 +24,9 @@ use crate::{
     Simulation,
     checker::Violation,
     draw_duration,
-    faults::{FaultInjector, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies},
+    faults::{
+        FaultInjector, FaultKind, MAX_SHARD_COUNT, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies,
+    },
 };
 
 /// Of 20 seeds, one takes a timeline's majority, one concentrates on membership, and the others draw their faults.
@@ -50,8 +52,14 @@ pub fn run_live_query_scenario(seed: u64) -> Result<Statistics, Violation> {
     run_fault_scenario(seed, FaultSelection::AnyWithWatchers)
 }
 
+/// Every node has several shards, and some change their number.
+pub fn run_shard_scenario(seed: u64) -> Result<Statistics, Violation> {
+    run_fault_scenario(seed, FaultSelection::Shards)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FaultSelection {
+    Shards,
     Any,
     AnyWithWatchers,
     Membership,
@@ -67,6 +75,14 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     }
     let (fault_kinds, max_burst_fault_count) = match selection {
         FaultSelection::Any | FaultSelection::AnyWithWatchers => (draw_fault_kinds(&mut rng), 3),
+        FaultSelection::Shards => {
+            options.shard_count = rng.random_range(2..=MAX_SHARD_COUNT);
+            let mut kinds = draw_fault_kinds(&mut rng);
+            if kinds != [FaultKind::RolledBackDisk] {
+                kinds.extend(vec![FaultKind::ShardCountChange; 1 + kinds.len() / 3]);
+            }
+            (kinds, 3)
+        }
         FaultSelection::Membership => {
             options.node_count = options.node_count.max(4);
             (MEMBERSHIP_KINDS.to_vec(), 10)

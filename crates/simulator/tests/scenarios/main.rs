@@ -30,6 +30,7 @@ mod record;
 mod recovery;
 mod retries;
 mod scans;
+mod shards;
 mod slow_disks;
 mod stream_faults;
 mod stream_losses;

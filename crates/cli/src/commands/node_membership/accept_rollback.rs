@@ -63,7 +63,7 @@ pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::
             format_withheld_votes(&status),
             format_list(&Vec::from_iter(&timelines), 12)
         );
-        send_acceptance(&client, plan_acceptance(&client, list_reachable_nodes(&status)).await?).await?;
+        send_acceptance(&client, plan_acceptance(&client, list_reachable_shards(&status)).await?).await?;
         wait_for_leaders(&client, &timelines).await?;
     }
     match timelines.len() {
@@ -79,15 +79,15 @@ fn list_blocked_timelines(status: &ClusterStatus) -> BTreeSet<TimelineId> {
     withheld.copied().filter(|timeline| status.unavailable_timelines.binary_search(timeline).is_ok()).collect()
 }
 
-fn list_reachable_nodes(status: &ClusterStatus) -> Vec<NodeId> {
-    status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id).collect()
+fn list_reachable_shards(status: &ClusterStatus) -> Vec<NodeId> {
+    status.nodes.iter().filter(|node| node.is_reachable).flat_map(|node| node.iter_shards()).collect()
 }
 
 /// The directory continues from its leader's map, which must therefore be the latest of any running node.
 async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
     let deadline = Instant::now() + STEP_TIMEOUT;
     loop {
-        let nodes = list_reachable_nodes(&ask_directory(client, DirectoryRequest::GetStatus).await?);
+        let nodes = list_reachable_shards(&ask_directory(client, DirectoryRequest::GetStatus).await?);
         let requests = nodes.into_iter().map(|node| (node, AdminRequest::Directory(DirectoryRequest::DescribeMap)));
         let replies = ask_nodes::<MapDescription>(client, requests).await;
         let versions: BTreeSet<_> = replies.into_iter().map(|(_, reply)| reply.ok().map(|map| map.version)).collect();

@@ -58,7 +58,7 @@ impl Publisher {
         let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
         let (listed_nodes, mut nodes) = (directory.read_manifest()?.nodes, Vec::new());
         let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ListMembers).await?;
-        for Membership { member, state } in &members {
+        for Membership { member, state } in members.iter().filter(|listed| listed.member.id.shard_index() == 0) {
             let node = member.id;
             match state {
                 MemberState::Removed => {}

@@ -8,7 +8,7 @@ use vatline_model::admin::{
 use vatline_server::{ClusterDirectory, Rotation};
 
 use crate::{
-    options::{ClusterOptions, ask_nodes, list_node_ids},
+    options::{ClusterOptions, ask_nodes, list_host_ids},
     output::{print_json, print_line, print_table},
 };
 
@@ -28,7 +28,7 @@ pub async fn print_status(cluster: &ClusterOptions) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let build_request = |node| (node, AdminRequest::Server(ServerRequest::GetSecretsReport));
     let replies =
-        ask_nodes::<SecretsReport>(&client, list_node_ids(&client).await?.into_iter().map(build_request)).await;
+        ask_nodes::<SecretsReport>(&client, list_host_ids(&client).await?.into_iter().map(build_request)).await;
     let describe_node = |(node, reply): (_, Result<SecretsReport, _>)| {
         let report = reply.as_ref().ok();
         json!({

@@ -6,7 +6,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 /// The numbers that describe the cluster or the machine, of which the highest counts. All others are added.
-const MAXIMUM_FIELDS: [&str; 10] = [
+const MAXIMUM_FIELDS: &[&str] = &[
     "cut_link_count",
     "degraded",
     "map_version",
@@ -17,9 +17,18 @@ const MAXIMUM_FIELDS: [&str; 10] = [
     "processor_steal_percent",
     "suspected_peer_count",
     "timeline_count",
+    "unreachable_node_count",
 ];
 /// The numbers of which the lowest counts.
-const MINIMUM_FIELDS: [&str; 4] = ["deploy", "next_timer_due_ms", "node", "processor_speed"];
+const MINIMUM_FIELDS: &[&str] = &[
+    "cluster_version",
+    "deploy",
+    "next_timer_due_ms",
+    "node",
+    "processor_speed",
+    "tolerated_domain_failure_count",
+    "tolerated_node_failure_count",
+];
 
 /// Returns `None` if there are no `reports`.
 pub fn combine_reports<'a, Report>(reports: impl IntoIterator<Item = &'a Report>) -> Option<Report>
