@@ -1,0 +1,56 @@
+# One process per machine
+
+## The problem
+
+A node ran all protocols and inline turns on one thread, and used about 1.2 cores when saturated. On 8 cores, 3 nodes committed 45,000 transactions/s and
+6 nodes 94,000. So 12 machines of 8 cores needed 60 processes. Each pair of processes had its own connection, and the cluster made 2.0 to 4.3 socket
+writes per transaction while no protocol thread used over 0.72 cores. Moving sockets and the engine to other threads could give at most 1.4 times, because
+they are 15% and 14% of that thread. Only several copies of the whole thread scale.
+
+The figures of this section come from earlier profiles. Those below were measured for this change unless they are called reasoning.
+
+## What a node id means
+
+| Option | Assessment (reasoning) |
+|---|---|
+| Shards are invisible to the protocols: `NodeId` stays the process, and messages are routed by timeline | Replies, heartbeats, disk incarnations and `Process` are per log and per executor, and none has a timeline. A change of the count would have to split logs and stores offline |
+| Each shard is an ordinary member with its own id, and the map names its host | Replication and the transport would need the map to know which failures coincide. Copysets, drains, replica counts and health would each need a second rule |
+| **The id of a shard contains its host** | Chosen. The low 20 bits already held every permitted id. Shard 0 has the id of its host, so existing data, certificates and founding maps need no migration |
+
+A shard is a complete sans-IO `Node` with its own data directory. The simulator therefore runs the production code of shards, and crashes, pauses and
+partitions all shards of a host together.
+
+## Placement
+
+Members, their states, failure domains, copysets and all plans remain those of hosts. "Any two nodes", the directory's five replicas, the capacity check of a
+drain and the threshold of a mass failure thus count hosts by construction, and shards add no copyset. A plan names shards only when it writes an assignment.
+
+The shard is a function of the timeline and the host's count. With equal counts a timeline has the same index on all its hosts, so a shard has six
+replication peers, like a host before. Choosing independently on each host would give it six times the count, with that many more heartbeats and smaller
+frames. The price is that leader shedding moves load only among the shards of one index.
+
+| Function | Fault |
+|---|---|
+| `timeline % count` | Consecutive ids also take turns over the leaders, so with 3 hosts of 3 shards each host would lead on one shard only. Nearly every replica moves when the count changes |
+| A consistent hash | Minimal movement, but binomial counts, which matter with few vats |
+| **Cut and paste of the multiples of the golden ratio** | Minimal movement. A unit test holds every n-th id within 5% of even at 200 vats per shard |
+
+Founders derive the first map from a member list that cannot know the machines' cores. So first shards found the cluster. Further shards fetch the map
+and register their disks, and then the host announces its count. A new cluster, an upgrade, a restore and a restart with another count all take this one path.
+
+## A move within a host
+
+A change of the count moves replicas between two shards of one host. A move adds a voter and then removes one, so for a moment that host had 2 of 4 voters,
+and its loss would have stopped the timeline for good. Removing first leaves two voters, which tolerate no failure. Swapping in one step is unsafe,
+because {old, b} and {new, c} are disjoint majorities.
+
+So a majority counts hosts, and a host with two voters counts only with both. That is exactly Raft's joint configuration, which `raft` implements, and it
+follows from the stored membership without a new format. At most one host has two voters at a time.
+
+## Other counts of hosts
+
+- The cluster clock has one vote per host. Otherwise four shards with one wrong clock would outvote two hosts.
+- A mirror's independence compares hosts, and a detour avoids both ends' hosts, whose link is the one that is cut.
+- A shard whose map is unverified does not give it to another shard of its host. Two copies from one old disk would verify each other.
+- A report of one shard makes the directory ping all. A host is dead if any shard stays silent, and returns only when all ask for it, so one hung
+  thread cannot make it alternate between the states.
