@@ -92,11 +92,11 @@ groups:
         annotations:
           summary: A log sync on {{ $labels.instance }} takes more than 20 ms on average.
       - alert: VatlineProtocolThreadSaturated
-        expr: rate(vatline_server_protocol_thread_cpu_seconds_total[5m]) > 0.9
+        expr: rate(vatline_shard_cpu_seconds_total[5m]) > 0.9 or on (instance) rate(vatline_server_network_thread_cpu_seconds_total[5m]) > 0.9
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: The protocol thread of {{ $labels.instance }} uses a whole core. Add nodes.
+          summary: A thread of {{ $labels.instance }} uses a whole core. Add cores or nodes.
       - alert: VatlineDeadLetters
         expr: sum(increase(vatline_transactions_dead_letters_total[15m])) > 0
         labels: { severity: ticket }

@@ -155,7 +155,9 @@ impl Samples {
             node_count: self.node_count,
             reporting_node_count: self.last.len(),
             cpu_cores: self.sum_rates(cpu),
-            max_protocol_thread_cpu_cores: self.list_rates(protocol_cpu).reduce(f64::max),
+            max_protocol_thread_cpu_cores: (0..NodeId::MAX_SHARD_COUNT)
+                .filter_map(|index| self.list_rates(&format!("/server/shard_cpu_seconds/{index}")).reduce(f64::max))
+                .reduce(f64::max),
             cpu_us_per_transaction: per_transaction(cpu).map(|seconds| seconds * 1e6),
             protocol_thread_cpu_us_per_transaction: per_transaction(protocol_cpu).map(|seconds| seconds * 1e6),
             syncs_per_transaction: per_transaction("/server/log_syncs_total"),

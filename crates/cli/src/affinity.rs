@@ -1,4 +1,4 @@
-//! Gives a busy node's protocol thread a core of its own, on a machine that several nodes share.
+//! Gives each shard of a busy node a core of its own, on a machine that several nodes share.
 //!
 //! Linux often wakes a thread on a core that is in use, although another is idle. The thread that loses then waits for
 //! a scheduler tick, and every batch of a hot row waits for it. See `journal/efficiency.md`.
@@ -55,30 +55,38 @@ pub fn has_core_per_node(node_count: usize) -> bool {
     node_count > 1 && list_cores().is_ok_and(|(_, reservable_count)| node_count <= reservable_count)
 }
 
-pub fn start_affinity_manager() -> io::Result<()> {
+pub fn start_affinity_manager(shard_count: u8) -> io::Result<()> {
     let (cores, reservable_count) = list_cores()?;
-    thread::Builder::new().name("affinity".into()).spawn(move || manage_affinity(&cores, reservable_count)).map(drop)
+    thread::Builder::new()
+        .name("affinity".into())
+        .spawn(move || manage_affinity(&cores, reservable_count, shard_count))
+        .map(drop)
 }
 
-fn manage_affinity(cores: &[usize], reservable_count: usize) {
+fn manage_affinity(cores: &[usize], reservable_count: usize, shard_count: u8) {
     let (reservable_cores, shared_cores) = cores.split_at(reservable_count);
     let (mut reservation, mut last_cpu_seconds, mut idle_poll_count) = (None, 0.0, 0);
     loop {
         thread::sleep(POLL_INTERVAL);
         let cpu_seconds = get_process_cpu_seconds();
-        let utilization = (cpu_seconds - last_cpu_seconds) / POLL_INTERVAL.as_secs_f64();
+        let utilization = (cpu_seconds - last_cpu_seconds) / POLL_INTERVAL.as_secs_f64() / f64::from(shard_count);
         last_cpu_seconds = cpu_seconds;
         idle_poll_count =
             if utilization < MIN_KEEPING_UTILIZATION { IDLE_POLL_COUNT.min(idle_poll_count + 1) } else { 0 };
         if reservation.is_none() && utilization >= MIN_RESERVING_UTILIZATION {
-            reservation = reserve_core("vatline-core", reservable_cores);
+            reservation =
+                (0..shard_count).map(|_| reserve_core("vatline-core", reservable_cores)).collect::<Option<Vec<_>>>();
         }
         // It is repeated, because a thread that the protocol thread starts inherits its core.
         let result = if reservation.take_if(|_| idle_poll_count == IDLE_POLL_COUNT).is_some() {
             schedule_threads(Duration::ZERO, |_| cores)
-        } else if let Some(Reservation { core, .. }) = &reservation {
-            schedule_threads(LOG_TIME_SLICE, |name| match name {
-                "protocol" => std::slice::from_ref(core),
+        } else if let Some(reservations) = &reservation {
+            let find_reservation = |name: &str| match name {
+                "protocol" if shard_count == 1 => reservations.first(),
+                _ => reservations.get(name.strip_prefix("shard-")?.parse::<usize>().ok()?),
+            };
+            schedule_threads(LOG_TIME_SLICE, |name| match find_reservation(name) {
+                Some(Reservation { core, .. }) => std::slice::from_ref(core),
                 _ if SHARED_CORE_THREADS.contains(&name) => shared_cores,
                 _ => cores,
             })

@@ -24,10 +24,13 @@ async fn assert_promises_hold(faults: &[FaultKind]) {
     assert_promises_hold_with(7, LoadOptions { watcher_count: 6, effect_worker_count: 2, ..LOAD }, faults).await;
 }
 
-/// A failed run leaves its history and the nodes' logs.
 async fn assert_promises_hold_with(node_count: u16, load: LoadOptions, faults: &[FaultKind]) {
+    assert_promises_hold_on(LocalOptions { node_count, base_port: None, shard_counts: Vec::new() }, load, faults).await;
+}
+
+/// A failed run leaves its history and the nodes' logs.
+async fn assert_promises_hold_on(local: LocalOptions, load: LoadOptions, faults: &[FaultKind]) {
     let directory = tempfile::tempdir().unwrap().keep();
-    let local = LocalOptions { node_count, base_port: None };
     let cluster_directory = directory.join("cluster");
     let run = run_local_test(env!("CARGO_BIN_EXE_vatline").into(), &cluster_directory, local, load, faults);
     let history = run.await.unwrap();
@@ -98,4 +101,10 @@ async fn no_failure_follows_from_part_of_a_transaction() {
 async fn promises_hold_through_an_upgrade_and_its_rollback() {
     let faults = [Upgrade, KillLeader, Move, Upgrade, Deploy, Downgrade, Upgrade, FinalizeUpgrade, EmptyDisk];
     assert_promises_hold_with(5, LOAD, &faults).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promises_hold_while_restarts_change_the_shard_counts() {
+    let local = LocalOptions { node_count: 5, base_port: None, shard_counts: vec![3, 2, 1] };
+    assert_promises_hold_on(local, LOAD, &[KillLeader, KillAll, Backup]).await;
 }

@@ -47,6 +47,9 @@ pub struct LocalOptions {
     /// The first port. Each node takes three, and an added node the next two [default: free ports].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1024..65_000))]
     pub base_port: Option<u16>,
+    /// Consecutive starts of nodes take their shard counts from this list in rotation [default: that of `vatline node`].
+    #[arg(long = "shards", value_name = "COUNTS", value_delimiter = ',')]
+    pub shard_counts: Vec<u8>,
 }
 
 /// Starts a cluster in `cluster_directory`, and injects each of `faults` in order under load.
@@ -58,7 +61,7 @@ pub async fn run_local_test(
     faults: &[FaultKind],
 ) -> anyhow::Result<History> {
     reserve_file_descriptors()?;
-    let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()));
+    let operator = Arc::new(Operator::new(binary, cluster_directory.to_owned()).with_shard_counts(local.shard_counts));
     let mut cluster = LocalCluster::start(operator.clone(), local.node_count, local.base_port).await?;
     let mut history = record_history(operator, options, async |nemesis, history| {
         for &kind in faults {

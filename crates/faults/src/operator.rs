@@ -27,6 +27,9 @@ const DIGEST_STRIDE: u64 = 32;
 
 #[derive(Debug)]
 pub struct Operator {
+    /// See [`crate::LocalOptions::shard_counts`].
+    shard_counts: Vec<u8>,
+    start_count: AtomicU32,
     pub binary: PathBuf,
     pub cluster_directory: PathBuf,
     /// Of the last deploy that succeeded.
@@ -94,7 +97,17 @@ pub async fn retry_until<T>(
 
 impl Operator {
     pub fn new(binary: PathBuf, cluster_directory: PathBuf) -> Self {
-        Self { binary, cluster_directory, deployed_revision: AtomicU32::new(0) }
+        Self {
+            binary,
+            cluster_directory,
+            deployed_revision: AtomicU32::new(0),
+            shard_counts: Vec::new(),
+            start_count: AtomicU32::new(0),
+        }
+    }
+
+    pub fn with_shard_counts(self, shard_counts: Vec<u8>) -> Self {
+        Self { shard_counts, ..self }
     }
 
     /// Returns the standard output of a command that succeeds.
@@ -124,6 +137,8 @@ impl Operator {
         let mut command = Command::new(&self.binary);
         command.args(["node", "--config"]).arg(directory.join("node.toml"));
         command.envs(is_test_release.then_some(("VATLINE_TEST_RELEASE", "1")));
+        let start_index = self.start_count.fetch_add(1, Ordering::Relaxed) as usize;
+        command.args(self.shard_counts.iter().cycle().nth(start_index).map(|count| format!("--shards={count}")));
         Ok(command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?)
     }
 

@@ -81,6 +81,7 @@ pub enum RequestBody {
     /// A call that the node does not execute once `timeout_ms` have passed since its arrival.
     TimedCall { call: Call, timeout_ms: u32 },
     /// Passes `request`, an encoded body of another type, to `node`, and returns its response. Needs [`FORWARDING_FEATURE`].
+    /// For an operator request, `node` can also be a shard of the receiving node.
     Forward { node: NodeId, request: Bytes },
     /// Answered with [`ResponseBody::Clock`]. Needs a node whose [`Welcome`] has a clock reading, as does `DeadlineCall`.
     ReadClock,
@@ -96,6 +97,18 @@ pub enum RequestBody {
 pub struct ResultDigest(pub [u8; 16]);
 
 impl RequestBody {
+    /// Returns the timeline whose leader answers it, unless it is an operator request.
+    #[inline]
+    pub fn get_timeline(&self) -> Option<TimelineId> {
+        match self {
+            Self::Query { target, .. } | Self::Watch { target, .. } | Self::Outcome { target, .. } => {
+                Some(target.reference.timeline)
+            }
+            Self::Acknowledge { timeline, .. } => Some(*timeline),
+            _ => self.get_call().map(|call| call.target.reference.timeline),
+        }
+    }
+
     pub fn get_call(&self) -> Option<&Call> {
         match self {
             Self::Call(call) | Self::TimedCall { call, .. } | Self::DeadlineCall { call, .. } => Some(call),

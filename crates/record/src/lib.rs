@@ -22,5 +22,5 @@ pub use description::{ClassNames, describe_history};
 pub use line_cache::LineCache;
 pub use page::{PageReader, find_calls_in_history};
 pub use run::CallSelector;
-pub use store::{RecordStore, RecordWriter};
+pub use store::{RecordQuota, RecordStore, RecordWriter};
 pub use vatline_replication::HistoryRun;

@@ -38,6 +38,8 @@ pub struct Config {
     pub founding_permit_file: PathBuf,
     /// `None` derives it from the machine.
     pub memory_limit_bytes: Option<usize>,
+    /// `None` is 1 for an embedded node. `vatline node` uses [`Self::detect_shard_count`].
+    pub shard_count: Option<u8>,
     pub security: SecurityConfig,
     pub http: HttpConfig,
     #[serde(default)]
@@ -329,16 +331,26 @@ impl Config {
     }
 
     pub fn get_memory_limit_bytes(&self) -> usize {
+        self.memory_limit_bytes.unwrap_or_else(|| crate::memory_limit::detect_memory_limit(self.count_local_nodes()))
+    }
+
+    /// Returns the number of members on this machine, including this one.
+    pub(crate) fn count_local_nodes(&self) -> usize {
         let is_loopback = |address: &Address| address.get_default_listen_address().ip().is_loopback();
-        let is_local = |address: &Address| address.host() == self.address.host() || is_loopback(address);
-        let neighbors = self.members.iter().filter(|member| member.id != self.node_id && is_local(&member.address));
-        self.memory_limit_bytes.unwrap_or_else(|| crate::memory_limit::detect_memory_limit(1 + neighbors.count()))
+        let is_local = |address: Address| address.host() == self.address.host() || is_loopback(&address);
+        // The start reports an unreadable file.
+        let known_members = crate::known_members::KnownMembers::load(self);
+        let members = known_members.iter().flat_map(|known| known.get_latest_members());
+        1 + members
+            .filter(|member| member.id != self.node_id && member.peer_address.parse().is_ok_and(is_local))
+            .count()
     }
 
     pub fn validate(&self) -> anyhow::Result<()> {
         let Self { network, replication, storage, execution, placement, http, .. } = self;
         let (second, hour) = (Duration::from_secs(1), Duration::from_secs(3600));
         check_range("node_id", self.node_id.0, 1..=vatline_directory::MAX_NODE_ID)?;
+        check_range("shard_count", self.shard_count.unwrap_or(1), 1..=NodeId::MAX_SHARD_COUNT)?;
         check_range("network.peer_timeout", network.peer_timeout, second / 2..=hour)?;
         check_range("network.keepalive_interval", network.keepalive_interval, second..=hour)?;
         check_range("network.warm_connections_per_second", network.warm_connections_per_second, 0..=1000)?;

@@ -96,7 +96,7 @@ impl KnownMembers {
         self.get_latest_members().iter().any(|member| member.id != node)
     }
 
-    fn get_latest_members(&self) -> &[Member] {
+    pub fn get_latest_members(&self) -> &[Member] {
         if self.recorded.is_empty() { &self.founders } else { &self.recorded }
     }
 
@@ -109,7 +109,7 @@ impl KnownMembers {
     }
 
     /// Takes the members of the map, and returns the client addresses that are new. While
-    /// all are founders at their configured addresses, there is no file.
+    /// they are the founders at their configured addresses, there is no file.
     pub fn update(&mut self, mut members: Vec<Member>) -> Vec<(NodeId, String)> {
         let previous =
             mem::replace(&mut self.current, members.iter().map(|member| (member.id, member.clone())).collect());
@@ -118,7 +118,9 @@ impl KnownMembers {
         for member in members.iter_mut().filter(|member| previous.get(&member.id).is_none_or(|old| old == *member)) {
             member.clone_from(recorded.get(&member.id).copied().unwrap_or(&self.current[&member.id]));
         }
-        let has_only_founders = self.recorded.is_empty() && members.iter().all(|member| self.founders.contains(member));
+        let has_only_founders = self.recorded.is_empty()
+            && members.len() == self.founders.len()
+            && members.iter().all(|member| self.founders.contains(member));
         if !has_only_founders && members != self.recorded {
             (self.recorded, self.is_write_due) = (members, true);
         }

@@ -2,7 +2,8 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `protocol` | Owns the sockets, TLS, the sans-IO node and the inline engine. It never waits for a write to disk. |
+//! | `protocol` | The host: owns the sockets, TLS and the secrets. It also runs the shard if there is only one. |
+//! | `shard-N` | Owns one sans-IO node and its inline engine, and has its own threads of the next rows, except `secrets` and `http`. |
 //! | `log-sync` | Commits the write-ahead log, in groups. |
 //! | `checkpoint` | Applies checkpoints to the state store. |
 //! | `archive` | Uploads spooled turns, if an archive is configured. |
@@ -52,8 +53,10 @@ mod sealed_id;
 mod secrets;
 mod server;
 mod shard;
+mod shard_count;
 mod step_meter;
 mod stored_version;
+mod threads;
 mod transport;
 
 pub use cluster_directory::{ClusterDirectory, Manifest, ManifestNode, NodePlan};

@@ -15,7 +15,7 @@ use vatline_model::{Engine, Lane, MemoryBudget};
 use vatline_script::{ConsoleSink, Limits, REQUIRED_THREAD_STACK_BYTES, ScriptEngine};
 
 use crate::{
-    config::{Config, NetworkConfig, StorageConfig},
+    config::{Config, NetworkConfig},
     console_log::ConsoleLog,
     host::{HostInput, HostPlan},
     http::{Gateway, build_router, serve_http},
@@ -94,18 +94,17 @@ pub struct Server {
 }
 
 /// Lowers the sizes that the server owns to their shares of the memory budget.
-fn limit_buffer_sizes(network: &mut NetworkConfig, storage: &mut StorageConfig, limit_bytes: usize) {
+fn limit_buffer_sizes(network: &mut NetworkConfig, limit_bytes: usize) {
     network.max_client_buffer_bytes = network.max_client_buffer_bytes.min(limit_bytes / 8);
     network.max_client_connections =
         network.max_client_connections.min((limit_bytes / 8 / CONNECTION_STATE_BYTES) as u64);
-    storage.block_cache_bytes = storage.block_cache_bytes.min(limit_bytes as u64 / 8);
 }
 
 impl Server {
     /// Recovers the data directory, and returns when the node listens. It may not have joined the cluster yet.
     pub fn start(mut config: Config, options: ServerOptions) -> anyhow::Result<Self> {
         config.validate()?;
-        limit_buffer_sizes(&mut config.network, &mut config.storage, options.memory.get_limit_bytes());
+        limit_buffer_sizes(&mut config.network, options.memory.get_limit_bytes());
         process::raise_file_descriptor_limit();
         let secrets = InstalledSecrets::load(&config)?;
         let http_secrets = secrets.watch_http_secrets();
@@ -223,8 +222,8 @@ mod tests {
     #[test]
     fn the_memory_budget_limits_the_number_of_clients() {
         for (limit_bytes, expected_count) in [(512 << 20, 1638), (4 << 30, 10_000)] {
-            let (mut network, mut storage) = Default::default();
-            limit_buffer_sizes(&mut network, &mut storage, limit_bytes);
+            let mut network = NetworkConfig::default();
+            limit_buffer_sizes(&mut network, limit_bytes);
             assert_eq!(network.max_client_connections, expected_count);
         }
     }

@@ -483,7 +483,7 @@ impl Clients {
                 // Some clients have not heard of the latest leader.
                 let hint =
                     self.get_leader_hint(timeline).filter(|_| !self.rng.random_bool(self.stale_route_probability));
-                hint.or(replica).unwrap_or(random_node)
+                cluster.route_request(hint.or(replica).unwrap_or(random_node), timeline)
             }
         }
     }

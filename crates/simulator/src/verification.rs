@@ -46,7 +46,12 @@ impl Simulation {
         if !tracing::enabled!(tracing::Level::INFO) || self.read_placement().is_err() {
             return;
         }
-        let nodes: Vec<_> = self.cluster.list_nodes().filter(|&node| self.cluster.get_report(node).is_some()).collect();
+        let nodes: Vec<_> = self
+            .cluster
+            .list_nodes()
+            .flat_map(|host| self.cluster.list_shards(host))
+            .filter(|&node| self.cluster.get_report(node).is_some())
+            .collect();
         for (timeline, placed) in (0..).map(TimelineId).zip(self.clients.placement.clone()) {
             let replicas = self.describe_replicas(timeline, &nodes).unwrap_or_default();
             let is_in_order = |replica: &ReplicaDescription| {

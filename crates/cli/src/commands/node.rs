@@ -47,10 +47,13 @@ pub struct Arguments {
     /// Replaces the configuration's data_directory.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
+    /// Replaces the configuration's shard_count.
+    #[arg(long = "shards", env = "VATLINE_SHARDS", value_name = "COUNT")]
+    shard_count: Option<u8>,
     /// Validate the configuration, and exit.
     #[arg(long = "check")]
     is_check: bool,
-    /// While the node is busy, give its protocol thread a core that no other local node uses. Linux only.
+    /// While the node is busy, give each of its shards a core that no other local node uses. Linux only.
     ///
     /// It shortens the latency of nodes that share a machine. `cluster start` passes it if there are enough cores. It
     /// is off by default, because nodes in separate containers cannot see each other's choice.
@@ -60,7 +63,7 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { command, config, data_directory, is_check, is_reserving_core }: Arguments,
+    Arguments { command, config, data_directory, shard_count, is_check, is_reserving_core }: Arguments,
 ) -> anyhow::Result<()> {
     match command {
         Some(Command::Membership(command)) => return crate::block_on(node_membership::run(command)),
@@ -69,17 +72,21 @@ pub fn run(
     }
     let mut config = config.load_config()?;
     config.data_directory = data_directory.unwrap_or(config.data_directory);
+    config.shard_count = shard_count.or(config.shard_count);
+    config.validate()?;
     if is_check {
         return Ok(());
     }
+    let shard_count = config.detect_shard_count();
+    config.shard_count = Some(shard_count);
     install_log_subscriber(config.logging);
     vatline_server::exit_on_read_errors();
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
-    tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), "starting");
+    tracing::info!(memory_limit_bytes = memory.get_limit_bytes(), shard_count, "starting");
     if is_reserving_core {
         #[cfg(target_os = "linux")]
-        crate::affinity::start_affinity_manager()?;
+        crate::affinity::start_affinity_manager(shard_count)?;
     }
 
     // Registered first, so that a signal during recovery is not lost.

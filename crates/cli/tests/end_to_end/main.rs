@@ -30,5 +30,6 @@ mod record_search;
 mod rotation;
 mod salvage;
 mod salvaged_generations;
+mod shards;
 mod undecided;
 mod upgrades;

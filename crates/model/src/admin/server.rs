@@ -77,7 +77,12 @@ pub struct ServerReport {
     pub uptime_seconds: f64,
     /// User and system time of all threads.
     pub cpu_seconds_total: f64,
+    /// Of the threads of all shards.
     pub protocol_thread_cpu_seconds_total: f64,
+    /// The same for each shard.
+    pub shard_cpu_seconds: Vec<f64>,
+    /// Of the thread that serves the sockets. It is also that of an only shard.
+    pub network_thread_cpu_seconds_total: f64,
     /// The iterations of the protocol thread that took at least 20 ms of CPU time.
     #[serde(default)]
     pub long_steps_total: u64,

@@ -40,6 +40,21 @@ pub enum TransactionRequest {
     GetRevision { target: Reference },
 }
 
+impl TransactionRequest {
+    /// Returns the timeline whose leader answers it, if it names one.
+    pub fn get_timeline(&self) -> Option<TimelineId> {
+        match *self {
+            Self::GetPreparedRange { timeline } | Self::ListDeadLetters { timeline, .. } => timeline,
+            Self::ResolveDeadLetter { timeline, .. } => Some(timeline),
+            Self::Inspect { target, .. } | Self::GetRevision { target } => Some(target.timeline),
+            Self::ListPrepared { .. }
+            | Self::ListNodeDeadLetters { .. }
+            | Self::CountDeadLetters
+            | Self::GetCallTimes => None,
+        }
+    }
+}
+
 /// The attempts that are prepared or partly applied. They have no turn yet, and may have been acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PreparedRange {

@@ -12,6 +12,7 @@
 
 mod adoption;
 mod index;
+mod quota;
 mod writer;
 
 use std::{
@@ -22,6 +23,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+pub use self::quota::RecordQuota;
 use anyhow::{Result, ensure};
 pub(crate) use index::Extent;
 use index::{Bucket, SegmentIndex, hash_caller};
@@ -40,7 +42,7 @@ const SEGMENT_EXTENSION: &str = "turns";
 const INDEX_EXTENSION: &str = "index";
 
 fn format_path(name: SegmentName, directory: &Path, extension: &str) -> PathBuf {
-    let origin = name.origin.map(|node| format!("-{node}")).unwrap_or_default();
+    let origin = name.origin.map(|node| format!("-{}", node.0)).unwrap_or_default();
     directory.join(format!("{:012}-{}{origin}.{extension}", name.number, name.start_time_ms))
 }
 
@@ -65,7 +67,9 @@ struct Segments {
 /// The reading side of the files. Its methods wait for the disk, except [`Self::get_report`].
 pub struct RecordStore {
     directory: PathBuf,
+    /// This store's share of `quota`.
     max_bytes: u64,
+    quota: RecordQuota,
     segments: Mutex<Segments>,
     report: Mutex<RecordReport>,
 }

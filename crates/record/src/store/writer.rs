@@ -15,8 +15,8 @@ use vatline_replication::HistoryRun;
 use vatline_storage::sync_directory;
 
 use super::{
-    INDEX_EXTENSION, RecordStore, SEGMENT_EXTENSION, SegmentIndex, SegmentName, Segments, adoption::PARTIAL_EXTENSION,
-    format_path, parse_path,
+    INDEX_EXTENSION, RecordQuota, RecordStore, SEGMENT_EXTENSION, SegmentIndex, SegmentName, Segments,
+    adoption::PARTIAL_EXTENSION, format_path, parse_path,
 };
 use crate::run::{RUN_BYTES, TurnRun};
 
@@ -33,10 +33,12 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    /// Recovers the files in `directory`. With a `max_bytes` of 0 it deletes them, and stores nothing.
-    pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self> {
+    /// Recovers the files in `directory`. With a `quota` of 0 it deletes them, and stores nothing.
+    pub fn open(directory: PathBuf, quota: impl Into<RecordQuota>) -> Result<Self> {
+        let quota = quota.into();
+        let max_bytes = quota.get_share_bytes();
         let store =
-            Arc::new(RecordStore { directory, max_bytes, segments: Mutex::default(), report: Mutex::default() });
+            Arc::new(RecordStore { directory, max_bytes, quota, segments: Mutex::default(), report: Mutex::default() });
         let mut writer = Self { store, file: None };
         writer.recover_segments().with_context(|| format!("cannot open {}", writer.store.directory.display()))?;
         Ok(writer)
@@ -185,8 +187,8 @@ impl RecordStore {
         let mut segments = self.segments.lock();
         let byte_counts = segments.full.iter().map(|(_, byte_count)| byte_count).chain(segments.adopted.values());
         let mut stored_bytes = segments.growing_bytes + byte_counts.sum::<u64>();
-        let mut expired = Vec::new();
-        while stored_bytes > self.max_bytes
+        let (limit_bytes, mut expired) = (self.quota.update_limit(stored_bytes), Vec::new());
+        while stored_bytes > limit_bytes
             && let Some((name, byte_count)) = segments.pop_oldest()
         {
             stored_bytes -= byte_count;

@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use vatline_model::{
-    ConnectionId, NodeId,
+    ConnectionId, ErrorCode, Failure, NodeId,
     admin::{AdminRequest, server::ServerRequest},
-    client::Request,
+    client::{Request, RequestBody},
 };
 
 use super::Shards;
@@ -13,18 +13,21 @@ use crate::{
     admin_request::parse_admin_request,
     credential::CredentialDigest,
     secrets::{Gossip, InstalledSecrets},
-    shard::{ClientRequest, Notice},
+    shard::{ClientRequest, Notice, Route},
     transport::{Handler, PeerEvent},
 };
 
-/// Starts the requests that the host parses whatever their length, because they have secrets.
-const LONG_REQUEST_PREFIXES: &[&str] = &[r#"{"server":"#];
+/// Starts the requests that the host parses whatever their length, because they have secrets or a timeline.
+const LONG_REQUEST_PREFIXES: &[&str] = &[r#"{"server":"#, r#"{"transaction":"#];
+/// Starts a frame of a node, unless that is between two first shards. The indexes of its sender and its recipient follow.
+pub const SHARD_FRAME_TAG: u8 = 253;
 
 /// These show no application data, and change nothing without the authority's signature. So they need no confirmed secrets.
 pub enum HostRequest {
     GetNodeReport,
     GetSecretsReport,
     InstallSecrets(String),
+    Refuse(Failure),
 }
 
 pub struct Dispatcher<'a, S> {
@@ -41,10 +44,16 @@ impl<S: Shards> Handler for Dispatcher<'_, S> {
                 self.shards.broadcast_notice(|| Notice::ProbeAnswer { host, round_id, version });
             });
         }
-        if self.secrets.is_lost() {
+        let (sender, shard_index, frame) = match *frame {
+            [SHARD_FRAME_TAG, sender_index, shard_index, ref frame @ ..] => {
+                (host.with_shard(sender_index), shard_index, frame)
+            }
+            _ => (host, 0, frame),
+        };
+        if self.secrets.is_lost() || shard_index >= self.shards.get_count() {
             return Ok(());
         }
-        self.shards.deliver_frame(now, host, frame).map_err(|error| error.to_string())
+        self.shards.deliver_frame(now, sender, shard_index, frame).map_err(|error| error.to_string())
     }
 
     fn handle_peer_event(&mut self, _now: Instant, host: NodeId, event: PeerEvent) {
@@ -70,12 +79,49 @@ impl<S: Shards> Handler for Dispatcher<'_, S> {
         operator: Option<CredentialDigest>,
         request: Request,
     ) {
-        let host_request = match operator.and_then(|_| parse_admin_request(&request.body, LONG_REQUEST_PREFIXES)) {
-            Some(AdminRequest::GetNodeReport) => HostRequest::GetNodeReport,
-            Some(AdminRequest::Server(ServerRequest::GetSecretsReport)) => HostRequest::GetSecretsReport,
-            Some(AdminRequest::Server(ServerRequest::InstallSecrets { update })) => HostRequest::InstallSecrets(update),
-            _ => return self.shards.deliver_request(now, ClientRequest { connection, operator, request }),
+        let Request { request_id, mut body } = request;
+        match self.route_request(operator.is_some(), &mut body) {
+            Ok(route) => {
+                let request = Request { request_id, body };
+                self.shards.deliver_request(now, ClientRequest { route, connection, operator, request });
+            }
+            Err(host_request) => self.requests.push((connection, request_id, host_request)),
+        }
+    }
+}
+
+impl<S: Shards> Dispatcher<'_, S> {
+    /// Returns the shard of `body`, or else what the host does with it. It unwraps a request that names its shard.
+    #[inline]
+    fn route_request(&self, is_operator: bool, body: &mut RequestBody) -> Result<Route, HostRequest> {
+        let timeline = match body {
+            RequestBody::Forward { node, request } => {
+                let (shard, refuse) = (*node, |code, message| Err(HostRequest::Refuse(Failure::new(code, message))));
+                if shard.shard_index() >= self.shards.get_count() {
+                    return refuse(ErrorCode::TimelineUnavailable, format!("shard={shard} is not running"));
+                }
+                let Ok(request @ RequestBody::Admin(_)) = postcard::from_bytes(request) else {
+                    return refuse(
+                        ErrorCode::InvalidRequest,
+                        format!("only an operator request can name shard={shard}"),
+                    );
+                };
+                *body = request;
+                return Ok(Route::Shard(shard.shard_index()));
+            }
+            RequestBody::Admin(_) if is_operator => match parse_admin_request(body, LONG_REQUEST_PREFIXES) {
+                Some(AdminRequest::GetNodeReport) => return Err(HostRequest::GetNodeReport),
+                Some(AdminRequest::Server(ServerRequest::GetSecretsReport)) => {
+                    return Err(HostRequest::GetSecretsReport);
+                }
+                Some(AdminRequest::Server(ServerRequest::InstallSecrets { update })) => {
+                    return Err(HostRequest::InstallSecrets(update));
+                }
+                Some(AdminRequest::Transaction(request)) => request.get_timeline(),
+                _ => None,
+            },
+            _ => body.get_timeline(),
         };
-        self.requests.push((connection, request.request_id, host_request));
+        Ok(timeline.map_or(Route::Shard(0), Route::Timeline))
     }
 }

@@ -17,12 +17,11 @@ use vatline_model::{
     client::{Response, ResponseBody},
 };
 
-pub use self::startup::HostPlan;
 use self::{
-    dispatch::{Dispatcher, HostRequest},
+    dispatch::{Dispatcher, HostRequest, SHARD_FRAME_TAG},
     reports::{Reports, Requester},
-    shards::Shards,
 };
+pub use self::{shards::Shards, startup::HostPlan};
 use crate::{
     inbox::Inbox,
     pacing::Pacer,
@@ -33,6 +32,7 @@ use crate::{
 
 /// How long a graceful stop waits for leaderships to be handed over and for HTTP requests to finish.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_KEPT_FRAME_BYTES: usize = 2 << 20;
 
 /// What the HTTP threads and the embedding program send to the host.
 pub enum HostInput {
@@ -60,6 +60,8 @@ struct Host {
     gossip: Gossip,
     /// What the shards have last been told of [`SecretsState::is_behind`].
     was_behind: bool,
+    /// The buffer in which a frame gets [`SHARD_FRAME_TAG`].
+    addressed_frame: Vec<u8>,
     /// Operator requests that are answered once the transport is no longer borrowed.
     requests: Vec<(ConnectionId, u64, HostRequest)>,
     reports: Reports,
@@ -69,13 +71,33 @@ struct Host {
 
 impl Outlet for Host {
     #[inline]
-    fn send_frame(&mut self, _sender: NodeId, recipient: NodeId, frame: &[u8]) {
-        // An empty frame still dials the peer, which then announces its secrets.
-        self.transport.send_frame(recipient, if self.secrets.is_lost() { &[] } else { frame });
+    fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &[u8]) {
+        if self.secrets.is_lost() {
+            // An empty frame still dials the peer, which then announces its secrets.
+            self.transport.send_frame(recipient.host(), &[]);
+        } else if sender.shard_index() == 0 && recipient.shard_index() == 0 {
+            self.transport.send_frame(recipient, frame);
+        } else {
+            self.addressed_frame.extend([SHARD_FRAME_TAG, sender.shard_index(), recipient.shard_index()]);
+            self.addressed_frame.extend_from_slice(frame);
+            self.transport.send_frame(recipient.host(), &self.addressed_frame);
+            self.addressed_frame.clear();
+            self.addressed_frame.shrink_to(MAX_KEPT_FRAME_BYTES);
+        }
     }
 
+    /// Clients know only hosts.
     #[inline]
-    fn send_response(&mut self, connection: ConnectionId, response: Response) {
+    fn send_response(&mut self, connection: ConnectionId, mut response: Response) {
+        match &mut response.body {
+            ResponseBody::NotLeader { leader } | ResponseBody::Interrupted { leader } => {
+                *leader = leader.map(NodeId::host)
+            }
+            ResponseBody::Topology(topology) => {
+                topology.replicas.iter_mut().for_each(|nodes| *nodes = NodeId::list_hosts(nodes))
+            }
+            _ => {}
+        }
         self.transport.send_response(connection, &response);
     }
 
@@ -192,19 +214,27 @@ impl Host {
 
     fn answer_requests(&mut self, shards: &mut impl Shards) {
         while let Some((connection, request_id, request)) = self.requests.pop() {
-            if let HostRequest::InstallSecrets(update) = &request {
-                if let Err(error) = self.secrets.install_update(update) {
-                    let body = ResponseBody::Refused(Failure::new(ErrorCode::InvalidRequest, format!("{error:#}")));
-                    self.transport.send_response(connection, &Response { request_id, body });
-                    continue;
-                }
-                // Each shard then has the secrets before it reports.
-                self.poll_secrets(shards);
-            }
             let requester = match request {
                 HostRequest::GetNodeReport => Requester::NodeReport(connection, request_id),
-                HostRequest::GetSecretsReport | HostRequest::InstallSecrets(_) => {
+                HostRequest::GetSecretsReport => {
                     Requester::SecretsReport(connection, request_id, self.secrets.build_report().into())
+                }
+                HostRequest::InstallSecrets(update) => {
+                    let next_request = match self.secrets.install_update(&update) {
+                        Ok(()) => HostRequest::GetSecretsReport,
+                        Err(error) => {
+                            HostRequest::Refuse(Failure::new(ErrorCode::InvalidRequest, format!("{error:#}")))
+                        }
+                    };
+                    // Each shard then has the secrets before it reports.
+                    self.poll_secrets(shards);
+                    self.requests.push((connection, request_id, next_request));
+                    continue;
+                }
+                HostRequest::Refuse(failure) => {
+                    self.transport
+                        .send_response(connection, &Response { request_id, body: ResponseBody::Refused(failure) });
+                    continue;
                 }
             };
             self.reports.start_collection(shards, requester);

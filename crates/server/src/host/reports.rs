@@ -99,6 +99,7 @@ impl Host {
         document["server"] = json!(ServerReport {
             uptime_seconds: self.reports.started_at.elapsed().as_secs_f64(),
             cpu_seconds_total: process::get_process_cpu_seconds(),
+            network_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
             resident_memory_bytes: process::get_resident_memory_bytes().unwrap_or(0),
             memory_used_bytes: self.reports.memory.get_used_bytes() as u64,
             memory_limit_bytes: self.reports.memory.get_limit_bytes() as u64,

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use mio::Waker;
 use socket2::Socket;
+use vatline_record::RecordQuota;
 
 use super::{Host, HostInput, Reports, Shutdown};
 use crate::{
@@ -16,6 +17,7 @@ use crate::{
     server::start_listening,
     shard::ShardPlan,
     stored_version::StoredVersion,
+    threads::ShardThreads,
     transport::Transport,
 };
 
@@ -46,18 +48,38 @@ impl HostPlan {
         let (waker, reports) = (HostWaker::default(), Reports::new(self.options.memory.clone()));
         let supported_versions = self.options.settings.directory.supported_versions;
         let stored_version = Arc::new(StoredVersion::load(&self.config.data_directory, supported_versions)?);
-        let plan = ShardPlan {
-            config: self.config.clone(),
-            options: self.options.clone(),
+        let mut plans = self.plan_shards(&stored_version)?;
+        while let Some(last) = plans.last().filter(|last| last.shard_counts.running > last.shard_counts.active)
+            && last.clone().remove_if_empty(&self.config)?
+        {
+            plans = self.plan_shards(&stored_version)?;
+        }
+        if plans.len() == 1 {
+            let shard = plans.remove(0).recover_shard(waker.create_inbox())?;
+            self.open_port(&waker, reports, stored_version).inspect(|host| report_start(host.inbox.clone()))?.run(shard)
+        } else {
+            let shards = ShardThreads::start(plans, waker.create_inbox())?;
+            self.open_port(&waker, reports, stored_version)
+                .inspect(|host| report_start(host.inbox.clone()))?
+                .run(shards)
+        }
+    }
+
+    fn plan_shards(&self, stored_version: &Arc<StoredVersion>) -> anyhow::Result<Vec<ShardPlan>> {
+        let (shard_counts, known_members) = (self.config.read_shard_counts()?, KnownMembers::load(&self.config)?);
+        let memory = self.options.memory.divide(shard_counts.running.into());
+        let quotas = RecordQuota::divide(self.config.record.max_bytes, shard_counts.running.into());
+        let plans = (0..).zip(quotas).map(|(shard_index, record_quota)| ShardPlan {
+            config: self.config.derive_shard_config(shard_index, shard_counts, memory.get_shard_bytes()),
+            options: ServerOptions { memory: memory.clone(), ..self.options.clone() },
             secrets: Arc::new(self.secrets.secrets().clone()),
-            known_members: KnownMembers::load(&self.config)?,
+            known_members: known_members.clone(),
             console: self.console.clone(),
             stored_version: stored_version.clone(),
-        };
-        let shard = plan.recover_shard(waker.create_inbox())?;
-        let host = self.open_port(&waker, reports, stored_version)?;
-        report_start(host.inbox.clone());
-        host.run(shard)
+            shard_counts,
+            record_quota,
+        });
+        Ok(plans.collect())
     }
 
     fn open_port(
@@ -78,6 +100,7 @@ impl HostPlan {
             secrets,
             gossip: Gossip::default(),
             was_behind: false,
+            addressed_frame: Vec::new(),
             requests: Vec::new(),
             reports,
             inbox: waker.create_inbox(),

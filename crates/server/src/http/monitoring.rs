@@ -94,6 +94,12 @@ fn render_metrics(report: &Value, response_counts: &BTreeMap<u16, u64>) -> Resul
         }
     }
 
+    let name = "vatline_shard_cpu_seconds_total";
+    write_metric_header(&mut text, name, "counter")?;
+    for (shard_index, seconds) in report["server"]["shard_cpu_seconds"].as_array().into_iter().flatten().enumerate() {
+        writeln!(text, r#"{name}{{shard="{shard_index}"}} {seconds}"#)?;
+    }
+
     let name = "vatline_request_duration_seconds";
     let histogram = DurationHistogram::deserialize(&report["server"]["request_durations"]).unwrap_or_default();
     write_metric_header(&mut text, name, "histogram")?;

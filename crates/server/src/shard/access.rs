@@ -104,7 +104,7 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
 
 impl Shard {
     #[inline]
-    pub fn handle_request(&mut self, now: Instant, ClientRequest { connection, operator, request }: ClientRequest) {
+    pub fn handle_request(&mut self, now: Instant, ClientRequest { connection, operator, request, .. }: ClientRequest) {
         let is_token_restricted = || self.node.is_cluster_closed() && has_target_token(&request.body);
         match operator.filter(|_| needs_credential(&request.body) || is_token_restricted()) {
             Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),

@@ -8,7 +8,7 @@ use std::{
 
 use tokio::sync::oneshot;
 use vatline_model::{
-    ConnectionId, Failure, NodeId,
+    ConnectionId, Failure, NodeId, TimelineId,
     admin::{backup::ArchiveReport, record::RecordReport, server::ServerReport},
     client::{Request, Response},
 };
@@ -25,7 +25,15 @@ pub trait Outlet {
     fn flush(&mut self, now: Instant, client_interval: Duration);
 }
 
+/// Which shard answers a request.
+#[derive(Clone, Copy)]
+pub enum Route {
+    Timeline(TimelineId),
+    Shard(u8),
+}
+
 pub struct ClientRequest {
+    pub route: Route,
     pub connection: ConnectionId,
     /// That of the credential which the connection has presented.
     pub operator: Option<CredentialDigest>,

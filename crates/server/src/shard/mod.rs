@@ -6,6 +6,7 @@
 
 mod access;
 mod interface;
+mod removal;
 mod rotation;
 mod server_requests;
 mod startup;
@@ -18,7 +19,7 @@ use std::{
 };
 
 use vatline_model::{
-    ConnectionId, NodeId,
+    ConnectionId, NodeId, TimelineId,
     admin::{AdminRequest, server::ServerReport},
 };
 use vatline_node::{Effect, FrameError, Node};
@@ -29,7 +30,7 @@ use self::{
     rotation::HeldRequests,
 };
 pub use self::{
-    interface::{ClientRequest, Notice, Outlet, SecretsState, ShardEvent, ShardReport},
+    interface::{ClientRequest, Notice, Outlet, Route, SecretsState, ShardEvent, ShardReport},
     startup::ShardPlan,
 };
 use crate::{
@@ -79,6 +80,8 @@ pub struct Shard {
     /// What this process has last passed to [`DataDirectory::set_unreplicated`].
     has_sole_replica: Option<bool>,
     is_archive_update_due: bool,
+    /// The shard is left from a higher count.
+    is_surplus: bool,
     inbox: Inbox,
     inputs: Vec<Input>,
     batches: Vec<LogBatch>,
@@ -98,6 +101,12 @@ impl Shard {
     #[inline]
     pub fn handle_frame(&mut self, now: Instant, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
         self.node.handle_frame(self.clock.advance_to(now), sender, frame)
+    }
+
+    /// See [`Node::find_serving_shard`].
+    #[inline]
+    pub fn find_serving_shard(&self, timeline: TimelineId) -> Option<NodeId> {
+        self.node.find_serving_shard(timeline)
     }
 
     pub fn handle_notice(&mut self, notice: Notice) {
@@ -143,6 +152,9 @@ impl Shard {
         self.answer_server_requests(outlet);
         self.run_node(pacer, outlet);
         self.store_startup_state()?;
+        if self.is_surplus {
+            self.prepare_removal();
+        }
         if mem::take(&mut self.is_archive_update_due) {
             self.disk.adopt_archive(self.node.find_peer_archive())?;
         }

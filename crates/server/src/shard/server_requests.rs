@@ -71,6 +71,7 @@ impl Shard {
                     && !self.secrets.is_lost
                     && self.phase == Phase::Serving,
                 protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
+                shard_cpu_seconds: vec![process::get_thread_cpu_seconds()],
                 log_retained_bytes: self.log.get_retained_bytes(),
                 background_thread_count: self.background.get_thread_count(),
                 stuck_executions_total: self.background.get_stuck_count(),

@@ -1,11 +1,11 @@
 //! Recovers a shard from its data directory, and starts its threads.
 
-use std::{sync::Arc, time::Instant};
+use std::{path::PathBuf, sync::Arc, time::Instant};
 
-use vatline_directory::NodeProfile;
+use vatline_directory::{NodeProfile, ShardCounts};
 use vatline_model::{Lane, admin::server::ServerReport};
 use vatline_node::{Node, Storage};
-use vatline_record::RecordWriter;
+use vatline_record::{RecordQuota, RecordWriter};
 use vatline_storage::{DataDirectory, DataDirectoryOptions, StorageError};
 
 use super::{Access, Phase, SecretsState, Shard};
@@ -29,9 +29,12 @@ use crate::{
     stored_version::StoredVersion,
 };
 
-const RECORD_DIRECTORY: &str = "record";
+pub(super) fn get_record_directory(config: &Config) -> PathBuf {
+    config.data_directory.join("record").join(&config.cluster_id)
+}
 
 /// What a shard needs in order to start.
+#[derive(Clone)]
 pub struct ShardPlan {
     /// Its `node_id`, `data_directory` and sizes are the shard's own.
     pub config: Config,
@@ -40,6 +43,8 @@ pub struct ShardPlan {
     pub known_members: KnownMembers,
     pub console: ConsoleLog,
     pub stored_version: Arc<StoredVersion>,
+    pub shard_counts: ShardCounts,
+    pub record_quota: RecordQuota,
 }
 
 impl ShardPlan {
@@ -47,7 +52,8 @@ impl ShardPlan {
     pub fn recover_shard(self, inbox: Inbox) -> anyhow::Result<Shard> {
         let mut clock = Clock::new();
         let DataDirectory { condition, log, store } = self.open_data_directory()?;
-        let Self { config, options, secrets, known_members, console, stored_version } = self;
+        let Self { config, options, secrets, known_members, shard_counts, record_quota, console, stored_version } =
+            self;
         let is_first_shard = config.node_id.shard_index() == 0;
         let founding_permit =
             if is_first_shard { FoundingPermit::load(&config, &known_members, condition)? } else { None };
@@ -74,13 +80,8 @@ impl ShardPlan {
         };
         let mut node = Node::recover(clock.read_now(), node_config, storage, create_engine(Lane::Inline))?;
         let archive = config.archive.as_ref().map(serde_json::to_string).transpose()?;
-        node.announce_profile(NodeProfile {
-            address: config.address.to_string(),
-            archive,
-            shard_counts: Default::default(),
-        });
-        let record_directory = config.data_directory.join(RECORD_DIRECTORY).join(&config.cluster_id);
-        let record = RecordWriter::open(record_directory, config.record.max_bytes)?;
+        node.announce_profile(NodeProfile { address: config.address.to_string(), archive, shard_counts });
+        let record = RecordWriter::open(get_record_directory(&config), record_quota)?;
         node.set_record_report(record.get_store().get_report());
         let (data_directory, duration) = (config.data_directory.display(), clock.read_now().monotonic);
         tracing::info!(%data_directory, ?condition, ?duration, version = env!("CARGO_PKG_VERSION"), "recovered");
@@ -101,6 +102,7 @@ impl ShardPlan {
             founding_permit,
             has_sole_replica: None,
             is_archive_update_due: true,
+            is_surplus: config.node_id.shard_index() >= shard_counts.active,
             inputs: Vec::new(),
             batches: Vec::new(),
             log: log.get_handle(),

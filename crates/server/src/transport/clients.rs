@@ -199,7 +199,9 @@ impl Transport {
                         self.report.client_requests_total += 1;
                         let operator = *operator_digest;
                         match request.body {
-                            RequestBody::Forward { node, request: body } => {
+                            RequestBody::Forward { node, request: body }
+                                if node.shard_index() == 0 || node.host() != self.node =>
+                            {
                                 self.forward_request(id, request.request_id, node, body)
                             }
                             _ => self.dispatch_request(id, operator, request, handler),

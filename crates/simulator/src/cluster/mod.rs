@@ -19,11 +19,11 @@ use bytes::Bytes;
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHasher;
 use vatline_model::{
-    Engine, Lane, NodeId,
+    Engine, Lane, NodeId, TimelineId,
     admin::directory::Member,
     client::{Request, Response, ResponseBody},
 };
-use vatline_node::{Effect, NodeReport, Settings};
+use vatline_node::{Effect, NodeReport, Settings, select_shard_index};
 use vatline_storage::DiskCondition;
 use vatline_value::ClusterKey;
 
@@ -199,6 +199,16 @@ impl Cluster {
     /// Iterates over the shards of the host of `node`.
     pub fn list_shards(&self, node: NodeId) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.machines.get_shard_counts(node).running).map(move |shard_index| node.with_shard(shard_index))
+    }
+
+    /// Returns the shard to which the host of `node` passes a request for `timeline`, as the server does.
+    pub fn route_request(&self, node: NodeId, timeline: TimelineId) -> NodeId {
+        let shard = node.with_shard(select_shard_index(timeline, self.machines.get_shard_counts(node).active));
+        self.machines[shard]
+            .process
+            .as_ref()
+            .and_then(|process| process.node.find_serving_shard(timeline))
+            .unwrap_or(shard)
     }
 
     pub fn get_machine(&mut self, node: NodeId) -> &mut Machine {

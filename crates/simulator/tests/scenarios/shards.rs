@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use vatline_model::{
-    NodeId,
+    NodeId, TimelineId,
     admin::{AdminRequest, directory::DirectoryRequest},
 };
+use vatline_node::select_shard_index;
 use vatline_simulator::{
     Simulation,
     clients::Route,
@@ -56,7 +57,10 @@ fn change_of_the_count_moves_replicas_only_within_its_host() {
             }
             for shard in simulation.cluster.list_shards(host) {
                 let replica_count = simulation.cluster.get_report(shard).unwrap().replication.replica_count;
-                assert_eq!(replica_count > 0, shard.shard_index() < shard_count, "shard={shard}");
+                let on_host = (0..).zip(&placement).filter(|(_, replicas)| replicas[0].host() == host);
+                let expected =
+                    on_host.filter(|(id, _)| select_shard_index(TimelineId(*id), shard_count) == shard.shard_index());
+                assert_eq!(replica_count, expected.count() as u64, "shard={shard}");
             }
         }
         simulation.verify().unwrap();

@@ -22,7 +22,7 @@ pub(crate) struct ChannelMemory {
 }
 
 fn get_max_inbox_bytes(settings: &Settings) -> usize {
-    settings.max_inbox_bytes.min(settings.memory.get_limit_bytes() / 16)
+    settings.max_inbox_bytes.min(settings.memory.get_shard_bytes() / 16)
 }
 
 impl ChannelMemory {

@@ -35,7 +35,7 @@ impl Executor {
             byte_count += repeat.invocation.arguments.len();
         }
         let (share, settings) = (self.repeat_bytes.create_share(byte_count), &context.services.settings);
-        if share.get_total_bytes() > settings.memory.get_limit_bytes() / 32
+        if share.get_total_bytes() > settings.memory.get_shard_bytes() / 32
             || share.count_shares() - 1 > settings.max_running_transactions / 2
         {
             // A refusal would deny the effect that the original can still have.

@@ -43,7 +43,7 @@ fn get_entry_bytes(change: &Change) -> usize {
 /// Returns the size of the node's histories above which they discard changes early, so that queries may have to restart.
 fn get_max_history_bytes(services: &Services) -> usize {
     let memory = &services.settings.memory;
-    memory.get_limit_bytes() / if memory.get_pressure() == MemoryPressure::Exhausted { 32 } else { 8 }
+    memory.get_shard_bytes() / if memory.get_pressure() == MemoryPressure::Exhausted { 32 } else { 8 }
 }
 
 #[derive(Debug)]

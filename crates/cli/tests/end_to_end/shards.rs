@@ -1,0 +1,65 @@
+//! Nodes with several shards.
+
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::harness::{TestCluster, wait_until};
+
+/// Restarts all nodes, and waits until their replicas are on the shards of `shard_count`.
+fn restart_with_shards(cluster: &TestCluster, shard_count: u8) {
+    cluster.run(&["cluster", "stop"]);
+    let mut command = cluster.build_command(&["cluster", "start"]);
+    assert!(command.env("VATLINE_SHARDS", shard_count.to_string()).output().unwrap().status.success());
+    wait_until(|| {
+        let status = cluster.run_json(&["status"]);
+        let mut counts = status["nodes"].as_array().unwrap().iter().map(|node| node["shard_count"].as_u64().unwrap());
+        counts.all(|count| count >= shard_count.into()) && status["moving_timeline_count"] == 0
+    });
+}
+
+/// Deposits 1 into each of `accounts`, and checks their balances and that the record has every deposit so far.
+fn deposit_into_all(cluster: &TestCluster, accounts: &[String], expected_balance: usize) {
+    for account in accounts {
+        cluster.run(&["call", account, "deposit", "1"]);
+        assert_eq!(cluster.call(1, account, "getBalance", json!([])).1["result"], expected_balance);
+        let record = cluster.run(&["record", account, "--json"]);
+        assert_eq!(record.lines().filter(|line| line.contains("\"deposit\"")).count(), expected_balance, "{record}");
+    }
+}
+
+#[test]
+fn shard_count_rises_and_falls_at_restarts() {
+    let cluster = TestCluster::start(1);
+    cluster.deploy_bank();
+    let accounts: Vec<_> = (0..5).map(|_| cluster.open_account(0)).collect();
+    deposit_into_all(&cluster, &accounts, 1);
+
+    restart_with_shards(&cluster, 3);
+    deposit_into_all(&cluster, &accounts, 2);
+    for account in &accounts {
+        assert_eq!(cluster.run_json(&["locate", account])["replicas"], json!([1]));
+        cluster.run(&["inspect", account]);
+    }
+    let metrics = cluster.send_http(1, "GET", "/metrics", b"").unwrap().1;
+    assert_eq!(metrics.matches("vatline_shard_cpu_seconds_total{").count(), 3);
+    assert!(metrics.contains("vatline_directory_member_count 1\n"), "{metrics}");
+
+    let shard_directory = Path::new(cluster.read_node(1)["data_directory"].as_str().unwrap()).join("shards");
+    wait_until(|| {
+        restart_with_shards(&cluster, 1);
+        shard_directory.read_dir().unwrap().count() == 0
+    });
+    deposit_into_all(&cluster, &accounts, 3);
+}
+
+#[test]
+fn drain_takes_the_replicas_and_the_record_of_every_shard() {
+    let cluster = TestCluster::start(2);
+    restart_with_shards(&cluster, 2);
+    cluster.deploy_bank();
+    let accounts: Vec<_> = (0..8).map(|_| cluster.open_account(0)).collect();
+    deposit_into_all(&cluster, &accounts, 1);
+    assert_eq!(cluster.run_json(&["node", "drain", "2"])["is_record_copied"], true);
+    deposit_into_all(&cluster, &accounts, 2);
+}

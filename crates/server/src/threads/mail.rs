@@ -1,0 +1,182 @@
+//! What the threads of a host send to each other.
+
+use std::{
+    mem,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread::{self, Thread},
+    time::{Duration, Instant},
+};
+
+use vatline_model::{
+    ConnectionId, MemoryBudget, NodeId,
+    client::{RequestBody, Response},
+};
+
+use crate::{
+    inbox::Inbox,
+    shard::{ClientRequest, Notice, ShardEvent},
+};
+
+/// Frames for a shard with this many unread bytes are dropped, like those for a peer that is too far behind.
+const MAX_QUEUED_FRAME_BYTES: usize = 32 << 20;
+const MAX_QUEUED_REQUEST_BYTES: usize = 32 << 20;
+
+/// Frames in one buffer, each with its sender or its recipient.
+#[derive(Default)]
+pub struct FrameBatch {
+    bytes: Vec<u8>,
+    lengths: Vec<(NodeId, usize)>,
+}
+
+impl FrameBatch {
+    pub fn push_frame(&mut self, peer: NodeId, frame: &[u8]) {
+        self.bytes.extend_from_slice(frame);
+        self.lengths.push((peer, frame.len()));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &[u8])> {
+        let mut remaining = &self.bytes[..];
+        self.lengths
+            .iter()
+            .map(move |&(peer, length)| (peer, remaining.split_off(..length).expect("the frame was pushed")))
+    }
+}
+
+pub struct QueuedRequest {
+    pub arrived_at: Instant,
+    byte_count: usize,
+    pub request: ClientRequest,
+}
+
+#[derive(Default)]
+pub struct InputBatch {
+    pub frames: FrameBatch,
+    pub requests: Vec<QueuedRequest>,
+    request_bytes: usize,
+}
+
+impl InputBatch {
+    pub fn push_request(&mut self, arrived_at: Instant, request: ClientRequest) {
+        let byte_count = size_of::<QueuedRequest>() + count_encoded_bytes(&request.request.body);
+        self.request_bytes += byte_count;
+        self.requests.push(QueuedRequest { arrived_at, byte_count, request });
+    }
+}
+
+fn count_encoded_bytes(body: &RequestBody) -> usize {
+    postcard::serialize_with_flavor(body, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
+}
+
+/// To a shard.
+pub enum Mail {
+    Batch(InputBatch),
+    Notice(Notice),
+    Stop,
+}
+
+/// To the host.
+pub enum Output {
+    Batch {
+        sender: NodeId,
+        frames: FrameBatch,
+        responses: Vec<(ConnectionId, Response)>,
+        client_interval: Duration,
+    },
+    Event(ShardEvent),
+    /// Stops the node with this error.
+    Failed(anyhow::Error),
+}
+
+/// The bounded queue to one shard, from the host and from the other shards.
+pub struct Mailbox {
+    pub inbox: Inbox<Mail>,
+    thread: Arc<OnceLock<Thread>>,
+    frame_bytes: AtomicUsize,
+    request_bytes: AtomicUsize,
+    max_request_bytes: usize,
+}
+
+impl Mailbox {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        let thread = Arc::<OnceLock<Thread>>::default();
+        let waiting_thread = thread.clone();
+        Self {
+            inbox: Inbox::new(move || waiting_thread.wait().unpark()),
+            thread,
+            frame_bytes: AtomicUsize::new(0),
+            request_bytes: AtomicUsize::new(0),
+            max_request_bytes: MAX_QUEUED_REQUEST_BYTES.min(memory.get_shard_bytes() / 32),
+        }
+    }
+
+    /// Makes the calling thread the one that mail unparks.
+    pub fn register_thread(&self) {
+        self.thread.get_or_init(thread::current);
+    }
+
+    /// Returns true if another request may follow those of the unsent `batch`.
+    pub fn has_room_after(&self, batch: &InputBatch) -> bool {
+        self.request_bytes.load(Ordering::Relaxed) + batch.request_bytes < self.max_request_bytes
+    }
+
+    /// Leaves `batch` empty.
+    pub fn send_batch(&self, batch: &mut InputBatch) {
+        if !batch.frames.is_empty() && self.frame_bytes.load(Ordering::Relaxed) >= MAX_QUEUED_FRAME_BYTES {
+            batch.frames = FrameBatch::default();
+        }
+        if !batch.frames.is_empty() || !batch.requests.is_empty() {
+            self.frame_bytes.fetch_add(batch.frames.bytes.len(), Ordering::Relaxed);
+            self.request_bytes.fetch_add(batch.request_bytes, Ordering::Relaxed);
+            self.inbox.send_input(Mail::Batch(mem::take(batch)));
+        }
+    }
+
+    pub fn release_frames(&self, frames: &FrameBatch) {
+        self.frame_bytes.fetch_sub(frames.bytes.len(), Ordering::Relaxed);
+    }
+
+    pub fn release_requests<'a>(&self, requests: impl Iterator<Item = &'a QueuedRequest>) {
+        self.request_bytes.fetch_sub(requests.map(|request| request.byte_count).sum(), Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::client::Request;
+
+    use super::*;
+    use crate::shard::Route;
+
+    #[test]
+    fn mailbox_of_a_stalled_shard_is_bounded_until_it_is_read() {
+        let (mailbox, mut batch, mut mail) =
+            (Mailbox::new(&MemoryBudget::default()), InputBatch::default(), Vec::new());
+        let text = " ".repeat(1 << 20);
+        for _ in 0..40 {
+            batch.frames.push_frame(NodeId(2), text.as_bytes());
+            if mailbox.has_room_after(&batch) {
+                let request = Request { request_id: 1, body: RequestBody::Admin(text.clone()) };
+                let request =
+                    ClientRequest { connection: ConnectionId(1), operator: None, route: Route::Shard(0), request };
+                batch.push_request(Instant::now(), request);
+            }
+            mailbox.send_batch(&mut batch);
+        }
+        mailbox.inbox.take_inputs(&mut mail);
+        assert_eq!(mail.len(), 32);
+        let Mail::Batch(InputBatch { frames, requests, .. }) = mail.swap_remove(0) else { panic!("expected a batch") };
+        assert!(frames.iter().eq([(NodeId(2), text.as_bytes())]) && !mailbox.has_room_after(&batch));
+        mailbox.release_frames(&frames);
+        mailbox.release_requests(requests.iter());
+        assert!(mailbox.has_room_after(&batch));
+        mailbox.send_batch(&mut InputBatch { frames, ..batch });
+        assert!(!mailbox.inbox.prepare_to_wait());
+    }
+}

@@ -1,0 +1,181 @@
+//! The event loop of a shard's own thread.
+
+use std::{
+    collections::VecDeque,
+    mem,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::anyhow;
+use vatline_model::{
+    ConnectionId, ErrorCode, Failure, NodeId,
+    client::{RequestBody, Response, ResponseBody},
+};
+
+use super::mail::{FrameBatch, InputBatch, Mail, Mailbox, Output, QueuedRequest};
+use crate::{
+    inbox::Inbox,
+    pacing::Pacer,
+    shard::{ClientRequest, Outlet, Route, Shard, ShardEvent, ShardPlan},
+};
+
+/// The time per iteration for requests, after which they yield to frames, timers and the flush.
+const REQUEST_TIME_BUDGET: Duration = Duration::from_millis(2);
+/// The requests between two readings of the clock.
+const REQUEST_QUANTUM: usize = 16;
+/// Timers within this time share a wake-up, as they do in `epoll`.
+const MIN_WAIT_TIME: Duration = Duration::from_millis(1);
+/// The granularity of the timeouts outside the node, such as that of a confirmation.
+const MAX_WAIT_TIME: Duration = Duration::from_millis(100);
+
+pub struct ShardLoop {
+    id: NodeId,
+    /// By shard index.
+    mailboxes: Arc<[Mailbox]>,
+    /// What the next flush sends to each other shard.
+    batches: Vec<InputBatch>,
+    host_inbox: Inbox<Output>,
+    /// What the next flush sends to the host.
+    frames: FrameBatch,
+    responses: Vec<(ConnectionId, Response)>,
+}
+
+impl Outlet for ShardLoop {
+    fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: &[u8]) {
+        if recipient.host() != sender.host() {
+            self.frames.push_frame(recipient, frame);
+        } else if let Some(batch) = self.batches.get_mut(usize::from(recipient.shard_index())) {
+            batch.frames.push_frame(sender, frame);
+        }
+    }
+
+    fn send_response(&mut self, connection: ConnectionId, response: Response) {
+        self.responses.push((connection, response));
+    }
+
+    fn send_event(&mut self, event: ShardEvent) {
+        self.flush(Instant::now(), Duration::ZERO);
+        self.host_inbox.send_input(Output::Event(event));
+    }
+
+    fn flush(&mut self, _now: Instant, client_interval: Duration) {
+        if !self.frames.is_empty() || !self.responses.is_empty() {
+            let (frames, responses) = (mem::take(&mut self.frames), mem::take(&mut self.responses));
+            self.host_inbox.send_input(Output::Batch { sender: self.id, frames, responses, client_interval });
+        }
+        self.mailboxes.iter().zip(&mut self.batches).for_each(|(mailbox, batch)| mailbox.send_batch(batch));
+    }
+}
+
+impl ShardLoop {
+    pub fn new(id: NodeId, mailboxes: Arc<[Mailbox]>, host_inbox: Inbox<Output>) -> Self {
+        let batches = mailboxes.iter().map(|_| InputBatch::default()).collect();
+        Self { id, mailboxes, batches, host_inbox, frames: FrameBatch::default(), responses: Vec::new() }
+    }
+
+    fn mailbox(&self) -> &Mailbox {
+        &self.mailboxes[usize::from(self.id.shard_index())]
+    }
+
+    /// Recovers the shard, reports that to `recovery_sender`, and runs it until it is stopped or fails.
+    pub fn run(mut self, plan: ShardPlan, recovery_sender: &mpsc::Sender<anyhow::Result<()>>) {
+        let _span = tracing::error_span!("shard", index = self.id.shard_index()).entered();
+        self.mailbox().register_thread();
+        let own_thread = thread::current();
+        // A send fails if another shard has failed first.
+        let mut shard = match plan.recover_shard(Inbox::new(move || own_thread.unpark())) {
+            Ok(shard) => shard,
+            Err(error) => return drop(recovery_sender.send(Err(error))),
+        };
+        let _ = recovery_sender.send(Ok(()));
+        while self.mailbox().inbox.prepare_to_wait() {
+            thread::park();
+        }
+        if let Err(error) = self.run_event_loop(&mut shard) {
+            self.host_inbox.send_input(Output::Failed(error));
+        }
+        self.mailbox().inbox.close();
+        shard.close();
+    }
+
+    fn run_event_loop(&mut self, shard: &mut Shard) -> anyhow::Result<()> {
+        let (mut mail, mut requests, mut pacer) = (Vec::new(), VecDeque::new(), Pacer::new(Instant::now()));
+        loop {
+            let now = Instant::now();
+            pacer.begin_iteration(now);
+            shard.handle_inputs(self)?;
+            self.mailbox().inbox.take_inputs(&mut mail);
+            for mail in mail.drain(..) {
+                match mail {
+                    Mail::Batch(batch) => {
+                        for (sender, frame) in batch.frames.iter() {
+                            if let Err(error) = shard.handle_frame(now, sender, frame) {
+                                tracing::warn!(%sender, %error, "ignoring the rest of a frame");
+                            }
+                        }
+                        self.mailbox().release_frames(&batch.frames);
+                        requests.extend(batch.requests);
+                    }
+                    Mail::Notice(notice) => shard.handle_notice(notice),
+                    Mail::Stop => return Ok(()),
+                }
+            }
+            self.handle_requests(shard, &mut requests);
+            shard.run_iteration(&mut pacer, self)?;
+            let pause = pacer.end_iteration(Instant::now());
+            if !pause.is_zero() {
+                thread::sleep(pause);
+            }
+            let timeout = if requests.is_empty() { shard.prepare_to_wait() } else { Duration::ZERO };
+            if !timeout.is_zero() && self.mailbox().inbox.prepare_to_wait() {
+                thread::park_timeout(timeout.clamp(MIN_WAIT_TIME, MAX_WAIT_TIME));
+            }
+        }
+    }
+
+    fn handle_requests(&mut self, shard: &mut Shard, requests: &mut VecDeque<QueuedRequest>) {
+        let mut deadline = None;
+        while !requests.is_empty()
+            && let now = Instant::now()
+            && now < *deadline.get_or_insert(now + REQUEST_TIME_BUDGET)
+        {
+            let count = requests.len().min(REQUEST_QUANTUM);
+            self.mailbox().release_requests(requests.range(..count));
+            requests
+                .drain(..count)
+                .for_each(|queued| self.handle_request(shard, now, queued.arrived_at, queued.request));
+        }
+    }
+
+    fn handle_request(&mut self, shard: &mut Shard, now: Instant, arrived_at: Instant, mut request: ClientRequest) {
+        if let Route::Timeline(timeline) = request.route
+            && let Some(other) = shard.find_serving_shard(timeline)
+            && let Some(batch) = self.batches.get_mut(usize::from(other.shard_index()))
+        {
+            return batch
+                .push_request(arrived_at, ClientRequest { route: Route::Shard(other.shard_index()), ..request });
+        }
+        if let RequestBody::TimedCall { timeout_ms, .. } = &mut request.request.body {
+            let wait_ms = u32::try_from((now - arrived_at).as_millis()).unwrap_or(u32::MAX);
+            if wait_ms > *timeout_ms {
+                let message =
+                    format!("the call has waited wait_ms={wait_ms} for its shard, with timeout_ms={timeout_ms}");
+                let body = ResponseBody::Refused(Failure::new(ErrorCode::Timeout, message));
+                return self
+                    .send_response(request.connection, Response { request_id: request.request.request_id, body });
+            }
+            *timeout_ms = (*timeout_ms - wait_ms).max(1);
+        }
+        shard.handle_request(now, request);
+    }
+}
+
+impl Drop for ShardLoop {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.host_inbox.send_input(Output::Failed(anyhow!("the thread of shard={} panicked", self.id)));
+        }
+    }
+}
