@@ -18,13 +18,17 @@ fn restart_with_shards(cluster: &TestCluster, shard_count: u8) {
     });
 }
 
-/// Deposits 1 into each of `accounts`, and checks their balances and that the record has every deposit so far.
+/// Deposits 1 into each of `accounts`, and checks their balances and that the record has every deposit, also the opening one.
 fn deposit_into_all(cluster: &TestCluster, accounts: &[String], expected_balance: usize) {
     for account in accounts {
         cluster.run(&["call", account, "deposit", "1"]);
         assert_eq!(cluster.call(1, account, "getBalance", json!([])).1["result"], expected_balance);
         let record = cluster.run(&["record", account, "--json"]);
-        assert_eq!(record.lines().filter(|line| line.contains("\"deposit\"")).count(), expected_balance, "{record}");
+        assert_eq!(
+            record.lines().filter(|line| line.contains("\"deposit\"")).count(),
+            expected_balance + 1,
+            "{record}"
+        );
     }
 }
 
