@@ -340,15 +340,15 @@ impl Directory {
 
     /// Returns true if this host and `other_hosts` are a majority of the directory, or of a timeline on this host.
     pub fn has_timeline_majority(&self, other_hosts: &[NodeId]) -> bool {
-        let own_node = self.context.node_id;
-        self.context.map.live_assignments().any(|(timeline, assignment)| {
+        let (map, own_node) = (&self.context.map, self.context.node_id);
+        let hosted =
+            map.distinct_assignments().filter(|other| !other.is_abandoned && other.is_on_host(own_node.host()));
+        map.get_assignment(TimelineId::DIRECTORY).into_iter().chain(hosted).any(|assignment| {
             // The peers of a replica check its disk. Without one, only a verified map is known not to be from an old disk.
             let is_checked = assignment.hosts().contains(&own_node) || self.hosting.is_map_verified();
             let is_counted = |host: &&NodeId| (is_checked && **host == own_node.host()) || other_hosts.contains(host);
-            (timeline == TimelineId::DIRECTORY || assignment.is_on_host(own_node.host())) && {
-                let assignment = assignment.without_shards();
-                2 * assignment.hosts().iter().filter(is_counted).count() > assignment.hosts().len()
-            }
+            let assignment = assignment.without_shards();
+            2 * assignment.hosts().iter().filter(is_counted).count() > assignment.hosts().len()
         })
     }
 

@@ -17,7 +17,6 @@ mod frame;
 mod held_outputs;
 mod keys;
 mod node;
-mod placement_samples;
 mod request;
 
 pub use api::*;

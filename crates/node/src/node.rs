@@ -1,6 +1,6 @@
 //! The composition of the layers.
 
-use std::{cell::RefCell, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
@@ -26,7 +26,6 @@ use crate::{
     frame::{Message, Outbox, decode_frame},
     held_outputs::HeldOutputs,
     keys::KeyTable,
-    placement_samples::PlacementSamples,
     request::{AuthorizedRequest, authorize_request, build_absence_response, export_response, get_claimed_vat},
 };
 
@@ -64,7 +63,6 @@ pub struct Node {
     /// Virtual time would pass while another thread works, so deploys are loaded on this one.
     is_time_virtual: bool,
     has_copy_flag: bool,
-    placement_samples: RefCell<PlacementSamples>,
 }
 
 impl Node {
@@ -110,7 +108,6 @@ impl Node {
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
             pending_deploy: None,
-            placement_samples: RefCell::default(),
             has_copy_flag,
         };
         node.deliver_timeline_events(now);

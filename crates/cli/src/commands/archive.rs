@@ -60,7 +60,7 @@ async fn create_id(client: &Client, nodes: &[NodeId]) -> anyhow::Result<()> {
         states.is_empty(),
         "nodes {} do not see the file that node={writer} has written to the archive's directory; mount the same volume on \
          every node, and repeat the command",
-        format_list(&Vec::from_iter(states.iter().map(|(node, _)| node)), 12)
+        format_list(&NodeId::list_hosts::<Vec<_>>(&Vec::from_iter(states.iter().map(|(node, _)| *node))), 12)
     );
     run_step(client, &[writer], ArchiveIdStep::Commit(id)).await.map(drop)
 }

@@ -13,8 +13,8 @@ fn restart_with_shards(cluster: &TestCluster, shard_count: u8) {
     assert!(command.env("VATLINE_SHARDS", shard_count.to_string()).output().unwrap().status.success());
     wait_until(|| {
         let status = cluster.run_json(&["status"]);
-        let mut counts = status["nodes"].as_array().unwrap().iter().map(|node| node["shard_count"].as_u64().unwrap());
-        counts.all(|count| count >= shard_count.into()) && status["moving_timeline_count"] == 0
+        status["nodes"].as_array().unwrap().iter().all(|node| node["active_shard_count"] == shard_count)
+            && status["moving_timeline_count"] == 0
     });
 }
 

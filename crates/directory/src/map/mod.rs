@@ -156,6 +156,11 @@ impl ClusterMap {
         (0..).map(TimelineId).zip(self.assignments.iter().map(Arc::as_ref))
     }
 
+    /// Iterates over the assignments of all timelines, without repetitions and in no order.
+    pub fn distinct_assignments(&self) -> impl Iterator<Item = &Assignment> {
+        self.assignment_counts.keys().map(Arc::as_ref)
+    }
+
     /// Leaves out abandoned spares.
     pub fn live_assignments(&self) -> impl Iterator<Item = (TimelineId, &Assignment)> {
         self.assignments().filter(|(_, assignment)| !assignment.is_abandoned)

@@ -102,6 +102,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             state: membership.state,
             is_reachable: answer.is_some(),
             shard_count,
+            active_shard_count: map.get_shard_counts(membership.member.id).active,
             replica_count: timelines.len() as u32,
             affected_timelines: if answer.is_some() { Vec::new() } else { timelines.iter().collect() },
             version: answer.map(|answer| answer.version.clone()),

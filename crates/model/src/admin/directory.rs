@@ -269,6 +269,8 @@ pub struct NodeStatus {
     /// Whether each of its shards has answered.
     pub is_reachable: bool,
     pub shard_count: u8,
+    /// Excludes the shards that are left from a higher count.
+    pub active_shard_count: u8,
     /// The number of replicas that are placed on the node.
     pub replica_count: u32,
     /// If the node is unreachable, the timelines that have a replica on it.

@@ -43,11 +43,6 @@ impl Replicator {
         timelines
     }
 
-    /// Iterates over at least one hosted timeline of each membership.
-    pub fn iter_sample_timelines(&self) -> impl Iterator<Item = TimelineId> {
-        self.replicas.keys().copied().chain(self.context.idle.groups.values().filter_map(TimelineSet::first))
-    }
-
     pub fn count_replicas(&self) -> usize {
         self.replicas.len() + self.unloaded_replicas.len()
     }

@@ -16,7 +16,7 @@ impl Shard {
     /// Moves the turns of its last replicas from the log to the record.
     pub(super) fn prepare_removal(&mut self) {
         let replicator = self.node.replicator();
-        if replicator.iter_turn_counts().next().is_none() && replicator.iter_detached_runs().next().is_some() {
+        if replicator.count_replicas() == 0 && replicator.iter_detached_runs().next().is_some() {
             self.node.request_checkpoint();
         }
     }
