@@ -54,3 +54,33 @@ follows from the stored membership without a new format. At most one host has tw
 - A shard whose map is unverified does not give it to another shard of its host. Two copies from one old disk would verify each other.
 - A report of one shard makes the directory ping all. A host is dead if any shard stays silent, and returns only when all ask for it, so one hung
   thread cannot make it alternate between the states.
+
+## Threads and connections
+
+| Option | Assessment (reasoning) |
+|---|---|
+| Connections per shard | The packets of several processes per machine, which were the problem. To compare it, run several nodes of one shard each on every machine |
+| Each connection belongs to one shard, which forwards for the others | One packet per host, but a long step of that shard delays the others' heartbeats, and every forwarded frame waits for two paced loops |
+| **One thread owns all sockets** | Chosen. One write per peer and round, and no system call or TLS on the shards' threads. It adds two wake-ups to each trip, and can saturate on a very large machine, so the default count ends at 16 |
+
+A host with one shard runs it on the sockets' thread, through the same two traits, so a small machine has no queue and no further wake-up.
+
+Clients know only hosts, and their routing is unchanged. The host passes a request to the shard that the placement function selects. During a move, that shard
+passes it once to the one that still serves. A table of leaders on the host was rejected: shards apply map versions at different times, so a late update
+could leave an entry wrong for good.
+
+## Lowering the count
+
+A surplus shard has a record that no other node may have, so it cannot simply stop. It runs until a start finds it without replicas, unstored turns or spooled
+ones. That start copies its record to the first shard and deletes it. A marker file written while running was rejected, because a late announcement of an earlier
+process can give the shard a replica again.
+
+Dividing `record.max_bytes` equally would have expired five sixths of an existing record at the first start with six shards. So a shard may also use what the
+others leave unused.
+
+## Checks
+
+- 400 seeds of `vatline-simulator --shards` had no violation. Its first run failed for lack of progress, because the simulated clients addressed shards from a
+  stale placement. The simulator now routes requests as the server does.
+- `vatline-faults local --shards 3,2,1` and `--shards 3,2,2` had no violation in one run each, over 15 kinds of fault. Each restart there can change a count.
+- `VATLINE_SHARDS=2` runs any test of real processes on shards.

@@ -11,7 +11,12 @@ use std::{
 use rustc_hash::FxHashMap;
 use vatline_model::{
     IdleVats, NodeId, TimelineId, TimelineSet,
-    admin::{directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus}, record::RecordReport, replication::DiskState, server::combine_reports},
+    admin::{
+        directory::{ClusterStatus, FailureTolerance, MemberState, NodeStatus},
+        record::RecordReport,
+        replication::DiskState,
+        server::combine_reports,
+    },
 };
 
 use crate::{
