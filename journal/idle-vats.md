@@ -42,3 +42,23 @@ So the CPU time of one group per vat remains.
   their next leaders had no row history for its snapshot. A read now keeps its vat active for the retention of that history, or for 30 s if the query is long.
 - By reading: after a restart, a voter dropped a pre-vote that overtook the answers to its own survey, which would add a backoff of 240 ms to first calls.
   It now answers when the survey ends.
+- A backup of 150,000 vats had not ended after 4 minutes. A profile showed that the check of the operator's credential visited every replica, once for each
+  vat that the backup read. It now visits one for each set of nodes.
+- The repair of an empty disk overloaded one leader. Both healthy nodes activated every vat, and a follower took a repair for finished at its change of
+  membership. The slower node had 65,000 active replicas and a saturated protocol thread. Each node now activates the vats that it will lead, and counts
+  its waiting snapshots. It then had 12,000. The rate hardly changed.
+- 512 instead of 64 concurrent snapshots of small vats showed no gain, in one run that shared its cores with tests, and were reverted. The recipient's
+  compaction thread used the most CPU time, so one checkpoint job for every 128 snapshots is the next suspect.
+
+## Measurements
+
+Each ran once or twice, on a debug build, with 3 nodes and the client on 4 cores of a machine whose load average was 20 to 75. They are indications only.
+Nothing ran with 2 million vats.
+
+| Case | Result |
+|---|---|
+| Restart of all nodes with 250,000 vats | 40 of 40 calls committed at the first try, after 7 s. 412 to 478 MiB resident |
+| 100,000 vats with a budget of 256 MiB | All calls committed. 172 to 197 MiB resident, and 120 to 139 MiB after a restart |
+| Backup of 150,000 vats of 1 KB | 66 s. The command sends one request for each vat |
+| `bench idle-vats --vats 150000 --active-fraction 0.13 --rate 3000 --duration 15 --pause 15` | No violation. First calls had a p99 of 198 and 148 ms, and later calls of 106 and 58 ms |
+| Empty disk with 150,000 vats | About 900 vats a second at first, and 300 after two thirds |
