@@ -61,7 +61,7 @@ follows from the stored membership without a new format. At most one host has tw
 |---|---|
 | Connections per shard | The packets of several processes per machine, which were the problem. To compare it, run several nodes of one shard each on every machine |
 | Each connection belongs to one shard, which forwards for the others | One packet per host, but a long step of that shard delays the others' heartbeats, and every forwarded frame waits for two paced loops |
-| **One thread owns all sockets** | Chosen. One write per peer and round, and no system call or TLS on the shards' threads. It adds two wake-ups to each trip, and can saturate on a very large machine, so the default count ends at 16 |
+| **One thread owns all sockets** | Chosen. One write per peer and round, and no system call or TLS on the shards' threads. It adds two wake-ups to each trip, and can saturate on a very large machine, so the detected count ends at 16 |
 
 A host with one shard runs it on the sockets' thread, through the same two traits, so a small machine has no queue and no further wake-up.
 
@@ -84,3 +84,5 @@ others leave unused.
   stale placement. The simulator now routes requests as the server does.
 - `vatline-faults local --shards 3,2,1` and `--shards 3,2,2` had no violation in one run each, over 15 kinds of fault. Each restart there can change a count.
 - `VATLINE_SHARDS=2` runs any test of real processes on shards.
+  Its first run found what the fault tests had not: `rotate` compared shards with hosts, and so refused to run while one node was down. Some tests that name the
+  files of the first shard also fail there. Until all pass, the default count stays 1.

@@ -38,7 +38,7 @@ pub struct Config {
     pub founding_permit_file: PathBuf,
     /// `None` derives it from the machine.
     pub memory_limit_bytes: Option<usize>,
-    /// `None` is 1 for an embedded node. `vatline node` uses [`Self::detect_shard_count`].
+    /// See [`Self::detect_shard_count`].
     pub shard_count: Option<u8>,
     pub security: SecurityConfig,
     pub http: HttpConfig,
@@ -350,7 +350,7 @@ impl Config {
         let Self { network, replication, storage, execution, placement, http, .. } = self;
         let (second, hour) = (Duration::from_secs(1), Duration::from_secs(3600));
         check_range("node_id", self.node_id.0, 1..=vatline_directory::MAX_NODE_ID)?;
-        check_range("shard_count", self.shard_count.unwrap_or(1), 1..=NodeId::MAX_SHARD_COUNT)?;
+        check_range("shard_count", self.shard_count.unwrap_or(1), 0..=NodeId::MAX_SHARD_COUNT)?;
         check_range("network.peer_timeout", network.peer_timeout, second / 2..=hour)?;
         check_range("network.keepalive_interval", network.keepalive_interval, second..=hour)?;
         check_range("network.warm_connections_per_second", network.warm_connections_per_second, 0..=1000)?;

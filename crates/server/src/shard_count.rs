@@ -7,28 +7,31 @@ use vatline_model::NodeId;
 
 use crate::config::Config;
 
+/// 0 lets a node use all cores of its machine. It becomes the default when all tests of real processes pass with
+/// `VATLINE_SHARDS=2`; see `journal/shards.md`.
+const DEFAULT_COUNT: u8 = 1;
 /// One thread serves the sockets of all shards.
-const MAX_DEFAULT_COUNT: usize = 16;
+const MAX_DETECTED_COUNT: usize = 16;
 const MIN_MEMORY_BYTES_PER_SHARD: usize = 512 << 20;
 
 /// A quarter of the cores is left to the threads for sockets, logs and checkpoints.
-fn compute_default_count(core_count: usize, local_node_count: usize, memory_limit_bytes: usize) -> u8 {
+fn compute_machine_count(core_count: usize, local_node_count: usize, memory_limit_bytes: usize) -> u8 {
     let count = core_count * 3 / 4 / local_node_count;
-    count.min(memory_limit_bytes / MIN_MEMORY_BYTES_PER_SHARD).clamp(1, MAX_DEFAULT_COUNT) as u8
+    count.min(memory_limit_bytes / MIN_MEMORY_BYTES_PER_SHARD).clamp(1, MAX_DETECTED_COUNT) as u8
 }
 
 impl Config {
-    /// Returns `shard_count`, or else this node's share of the cores that its affinity and its control group allow.
+    /// Returns `shard_count`, or if that is 0, this node's share of the cores that its affinity and its control group allow.
     pub fn detect_shard_count(&self) -> u8 {
-        self.shard_count.unwrap_or_else(|| {
+        Some(self.shard_count.unwrap_or(DEFAULT_COUNT)).filter(|&count| count > 0).unwrap_or_else(|| {
             let core_count = thread::available_parallelism().map_or(1, usize::from);
-            compute_default_count(core_count, self.count_local_nodes(), self.get_memory_limit_bytes())
+            compute_machine_count(core_count, self.count_local_nodes(), self.get_memory_limit_bytes())
         })
     }
 
     /// A shard runs for as long as it has a data directory.
     pub(crate) fn read_shard_counts(&self) -> std::io::Result<ShardCounts> {
-        let active = self.shard_count.unwrap_or(1);
+        let active = self.detect_shard_count();
         for shard_index in (active..NodeId::MAX_SHARD_COUNT).rev() {
             if self.data_directory.is_dir() && self.get_shard_directory(shard_index).try_exists()? {
                 return Ok(ShardCounts { active, running: shard_index + 1 });
@@ -71,7 +74,7 @@ mod tests {
             (8, 1, 256, 1),
             (96, 1, 1 << 20, 16),
         ] {
-            assert_eq!(compute_default_count(core_count, local_node_count, memory_mib << 20), expected);
+            assert_eq!(compute_machine_count(core_count, local_node_count, memory_mib << 20), expected);
         }
     }
 }

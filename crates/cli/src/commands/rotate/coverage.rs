@@ -49,9 +49,7 @@ async fn read_catalog(client: &Client, nodes: &[NodeId], first_timeline: Timelin
 
 /// During a move either configuration can be in force, and a node confirms its secrets with the hosts of both together.
 fn is_covered(replicas: &[NodeId], destination: &[NodeId], nodes: &[NodeId]) -> bool {
-    let hosts: Vec<_> =
-        replicas.iter().chain(destination.iter().filter(|node| !replicas.contains(node))).copied().collect();
-    [replicas, destination, &hosts].iter().all(|members| {
+    [replicas, destination, &[replicas, destination].concat()].map(NodeId::list_hosts::<Vec<_>>).iter().all(|members| {
         members.is_empty()
             || 2 * members.iter().filter(|node| nodes.binary_search(node).is_ok()).count() > members.len()
     })
@@ -60,6 +58,13 @@ fn is_covered(replicas: &[NodeId], destination: &[NodeId], nodes: &[NodeId]) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_covers_the_replicas_of_all_its_shards() {
+        let [replicas, destination] = [1, 2].map(|shard_index| [1, 2, 3].map(|id| NodeId(id).with_shard(shard_index)));
+        assert!(is_covered(&replicas, &destination, &[1, 3].map(NodeId)));
+        assert!(!is_covered(&replicas, &destination, &[NodeId(1)]));
+    }
 
     #[test]
     fn a_moving_timeline_needs_a_majority_of_each_configuration() {
