@@ -67,6 +67,19 @@ fn each_kind_keeps_80_percent_at_five_times_the_capacity_and_its_p99_is_back_wit
     assert!(after <= before * 3 / 2, "before={before:?} after={after:?}");
 }
 
+#[test]
+#[ignore = "fails for a known issue, after a minute"]
+fn known_issue_each_kind_keeps_80_percent_for_20_s_at_five_times_the_capacity() {
+    let options =
+        PeakOptions { burst_factor: Some(5), burst_seconds: 20, seconds: 22, ..create_furlong_mix(9, 20, 7000) };
+    let run = run_peak_scenario(1, &options).unwrap();
+    for kind in [RequestKind::Single, RequestKind::HotPurchase, RequestKind::ColdPurchase, RequestKind::Query] {
+        let counts = run.count_successes(kind);
+        let (capacity_rate, burst_rate) = ((counts[0] + counts[1]) / 2, counts[2..].iter().sum::<usize>() / 20);
+        assert!(burst_rate * 10 >= capacity_rate * 8, "kind={kind:?} counts={counts:?}");
+    }
+}
+
 fn assert_no_refusal(options: PeakOptions) {
     // The clients repeat a request whose leader has moved, so the nodes count the refusals.
     let run = run_peak_scenario(1, &PeakOptions { abandon_refused: false, ..options }).unwrap();

@@ -168,7 +168,6 @@ impl Shape {
                 hot_objects: vec![Storage::Field; MAX_HOT_OBJECT_COUNT],
                 has_skewed_popularity: true,
                 reset_rate: 20.0,
-                retry_seconds: 10.0,
                 accounts_per_vat: 30,
                 ..plain
             },
