@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Usage: scripts/build-with-pgo.sh
+# Usage: scripts/build-release.sh
 #
 # Builds `vatline` with profile-guided optimization, and prints the path of the binary. It builds twice, and in between
-# records a profile of a local cluster under the full Furlong mix, on a small data set. Only the Rust code is profiled.
-# See journal/efficiency.md for the gain.
+# records a profile of local clusters under several loads. Furlong is not among them, since it measures the result.
+# Only the Rust code is profiled. See journal/profile-guided-builds.md for the gain.
 #
 # It needs an llvm-profdata of the compiler's LLVM version: `rustup component add llvm-tools`, or set LLVM_PROFDATA.
 # BASE_PORT is the first port of the training cluster.
@@ -30,11 +30,27 @@ build_binary() {
     --target-dir "$target_directory" --manifest-path "$repository/Cargo.toml"
 }
 
+# train_cluster BENCHMARK...: runs each `vatline bench` command line on one new cluster.
+train_cluster() {
+  local benchmark arguments
+  "$vatline" cluster start --nodes 6 ${BASE_PORT:+--base-port "$BASE_PORT"} >&2
+  for benchmark in "$@"; do
+    read -ra arguments <<<"$benchmark"
+    "$vatline" bench "${arguments[@]}" >/dev/null
+  done
+  "$vatline" cluster stop >&2
+  rm -rf "$VATLINE_CLUSTER"
+}
+
 build_binary "-Cprofile-generate=$work_directory/profiles"
-"$vatline" cluster start --nodes 9 ${BASE_PORT:+--base-port "$BASE_PORT"} >&2
-"$vatline" bench furlong --scale 0.05 --seed 999 --rate 30000 --duration 20 >&2
-"$vatline" cluster stop >&2
-rm -rf "$VATLINE_CLUSTER"
+# The rates keep an instrumented cluster busy, and below its capacity.
+core_count=$(($(nproc) < 12 ? $(nproc) : 12))
+train_cluster "calls --vats 5000 --rate $((4000 * core_count)) --duration 20" \
+  "hot-object --rate $((200 * core_count)) --duration 8" \
+  "width --only http,queries,messages,audit --audit-accounts 20000 --audit-rate $((300 * core_count))"
+for shape in stale-reads retry-burst popular-query; do
+  train_cluster "contention --shape $shape --no-burst"
+done
 "$llvm_profdata" merge --output "$work_directory/merged.profdata" "$work_directory/profiles"
 build_binary "-Cprofile-use=$work_directory/merged.profdata"
 echo "$vatline"
