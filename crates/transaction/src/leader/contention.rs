@@ -93,7 +93,8 @@ impl Contention {
         }
         let state = self.rows.entry(key.clone()).or_default();
         if now.monotonic > state.updated_at + if state.is_hot { HOT_TIMEOUT } else { CONFLICT_WINDOW } {
-            *state = RowState { total_count: state.total_count, ..RowState::default() };
+            let RowState { total_count, counts_by_second, updated_at, .. } = *state;
+            *state = RowState { total_count, counts_by_second, updated_at, ..RowState::default() };
         }
         columns.retain(|column| state.columns.binary_search(column).is_err());
         if !columns.is_empty() {
