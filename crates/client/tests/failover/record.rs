@@ -67,6 +67,7 @@ async fn a_stale_replica_does_not_end_the_search_of_the_archive() {
     let mut handle_poll = cluster.state.lock().admin_handler.take().unwrap();
     cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
         AdminRequest::Record(RecordRequest::FindCall { .. }) => Ok(json!({"matches": [], "has_archive": true})),
+        AdminRequest::Record(RecordRequest::ListEpochs { .. }) => Ok(json!((node == 2).then_some(["1-1", "2-2"]))),
         AdminRequest::Record(RecordRequest::Read(request)) => {
             let replica = Some(ReplicaProgress { turn_count: node.min(2).into(), pending_turn_count: 0 });
             Ok(json!(RecordPage { next_index: request.from_index.max(2), replica, ..RecordPage::default() }))
