@@ -119,6 +119,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: The node {{ $labels.instance }} cannot upload to the archive. Its log names the cause.
+      - alert: VatlineRestorablePointOld
+        expr: vatline_archive_restorable_point_age_seconds > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: A restore would lose over a minute. Uploads fail, or a timeline of {{ $labels.instance }} is unavailable.
       - alert: VatlineArchiveSpoolFilling
         expr: vatline_archive_spooled_bytes / vatline_archive_max_spool_bytes > 0.6
         labels: { severity: page }

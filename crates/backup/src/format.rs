@@ -15,7 +15,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use vatline_model::{
     TimelineId, Timestamp,
-    admin::{directory::DeployedCode, replication::ChainPosition},
+    admin::{
+        directory::{CatalogTimeline, DeployedCode},
+        replication::ChainPosition,
+        rollback::HistoryId,
+    },
 };
 
 pub(crate) const MANIFEST_NAME: &str = "manifest.json";
@@ -36,6 +40,18 @@ pub struct Manifest {
     pub timelines: Vec<TimelineRecord>,
     pub chunks: Vec<ChunkRecord>,
     pub code: Option<DeployedCode>,
+    /// `None` in the backups of releases up to 0.3.0, whose checksums do not cover it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
+}
+
+/// What a recovery needs in order to continue a backup from the archive.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub cluster_id: String,
+    pub history: HistoryId,
+    /// Those of which no replica existed.
+    pub unstarted_timelines: Vec<(TimelineId, CatalogTimeline)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,6 +78,10 @@ pub(crate) struct ManifestFile {
 }
 
 impl Manifest {
+    pub fn get_position(&self, timeline: TimelineId) -> ChainPosition {
+        self.timelines.get(timeline.0 as usize).map(|record| record.position).unwrap_or_default()
+    }
+
     pub fn count_rows(&self) -> u64 {
         self.timelines.iter().map(|timeline| timeline.row_count).sum()
     }

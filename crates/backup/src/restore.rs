@@ -9,13 +9,15 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use object_store::{ObjectStore, ObjectStoreExt};
+use rayon::prelude::*;
 use vatline_directory::RestoredMap;
-use vatline_model::{Key, KeySpace, NodeId, Row, TimelineId, admin::directory::Member};
+use vatline_model::{Key, KeySpace, NodeId, Row, RowUpdate, TimelineId, admin::directory::Member};
 use vatline_replication::RestoredReplicas;
 use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, DiskCondition, LogSequence, StateStore};
 
 use crate::{
     Location, Manifest,
+    archive::Recovery,
     format::{MANIFEST_NAME, ManifestFile, decode_chunk},
     location::{convert_error, read_object},
 };
@@ -60,9 +62,13 @@ impl Backup {
         self.file.is_authenticated_by(cluster_key)
     }
 
-    /// Reads every row. `report_progress` is called after each chunk.
-    pub async fn verify(&self, report_progress: &dyn Fn()) -> Result<()> {
-        self.visit_rows(report_progress, |_, _| Ok(())).await
+    /// Reads every row, and every entry of `recovery`. `report_progress` is called after each chunk and each object.
+    pub async fn verify(&self, recovery: Option<&Recovery>, report_progress: &dyn Fn()) -> Result<()> {
+        self.visit_rows(report_progress, |_, _| Ok(())).await?;
+        if let Some(recovery) = recovery {
+            recovery.replay(report_progress, |_| Ok(())).await?;
+        }
+        Ok(())
     }
 
     async fn visit_rows(
@@ -98,9 +104,10 @@ impl Backup {
         cluster_id: &str,
         nodes: &[RestoredNode],
         is_closed: bool,
+        recovery: Option<&Recovery>,
         report_progress: &dyn Fn(),
     ) -> Result<Option<Row>> {
-        let manifest = self.manifest();
+        let manifest = recovery.map_or(self.manifest(), |recovery| &recovery.manifest);
         let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
         let replica_counts: Vec<_> = manifest.timelines.iter().map(|record| record.requested_replica_count).collect();
         let mut map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
@@ -108,24 +115,36 @@ impl Backup {
             map.close_cluster();
         }
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
-        let (mut claimed_timelines, mut root_row) = (BTreeSet::new(), None);
+        let mut claimed_timelines = BTreeSet::new();
         self.visit_rows(report_progress, |timeline, rows| {
-            if let Some(code) = manifest.code.as_ref().filter(|code| code.root.timeline == timeline)
-                && let Some((_, row)) = rows.iter().find(|(key, _)| *key == Key::from_object(code.root.object))
-            {
-                root_row = Some(row.clone());
-            }
             claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
             writer.write_rows(map.get_replicas(timeline), timeline, &rows)
         })
         .await?;
+        let mut positions = Vec::from_iter(manifest.timelines.iter().map(|record| record.position));
+        writer.apply_updates(&map, &[])?;
+        if let Some(recovery) = recovery {
+            let write_updates = |updates: Vec<(TimelineId, Vec<(Key, RowUpdate)>)>| {
+                let claims =
+                    updates.iter().filter(|(_, rows)| rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)));
+                claimed_timelines.extend(claims.map(|(timeline, _)| timeline));
+                writer.apply_updates(&map, &updates)
+            };
+            positions = recovery.replay(report_progress, write_updates).await?;
+        }
+        let read_root = |root: vatline_model::Reference| {
+            writer.stores[&map.get_replicas(root.timeline)[0]]
+                .store
+                .get_row(root.timeline, &Key::from_object(root.object))
+        };
+        let root_row = manifest.code.as_ref().map(|code| read_root(code.root)).transpose()?;
         let directory_rows = map.encode_rows(|timeline| claimed_timelines.contains(&timeline));
         writer.write_rows(map.get_replicas(TimelineId::DIRECTORY), TimelineId::DIRECTORY, &directory_rows)?;
 
         let node_ids = members.iter().map(|member| member.id);
         let replicas = RestoredReplicas::new(node_ids, manifest.cut, crate::generate_random_number());
         for timeline in (0..map.get_timeline_count()).map(TimelineId) {
-            let position = manifest.timelines.get(timeline.0 as usize).map(|record| record.position);
+            let position = positions.get(timeline.0 as usize).copied();
             let hosts = map.get_replicas(timeline);
             for &node in hosts {
                 let checkpoint = &mut writer.stores.get_mut(&node).expect("the map has only these nodes").checkpoint;
@@ -170,6 +189,17 @@ impl StoreWriter {
             Ok((member.id, BufferedStore { store, checkpoint: Checkpoint::new(LogSequence::FIRST), byte_count: 0 }))
         };
         Ok(Self { stores: nodes.iter().map(open_store).collect::<Result<_>>()?, byte_count: 0 })
+    }
+
+    /// Writes the buffered rows and `updates` to all stores in parallel. No key may be in both.
+    fn apply_updates(&mut self, map: &RestoredMap, updates: &[(TimelineId, Vec<(Key, RowUpdate)>)]) -> Result<()> {
+        self.byte_count = 0;
+        self.stores.par_iter_mut().try_for_each(|(node, store)| {
+            for (timeline, rows) in updates.iter().filter(|(timeline, _)| map.get_replicas(*timeline).contains(node)) {
+                store.checkpoint.rows.extend(rows.iter().map(|(key, update)| (*timeline, key.clone(), update.clone())));
+            }
+            store.flush_checkpoint().map(drop)
+        })
     }
 
     fn write_rows(&mut self, nodes: &[NodeId], timeline: TimelineId, rows: &[(Key, Row)]) -> Result<()> {

@@ -19,7 +19,7 @@ use vatline_model::{Key, KeySpace, Row, TimelineId, admin::backup::BackupRequest
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
     cut::BackupMode,
-    format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Page, encode_chunk},
+    format::{CHUNK_DIRECTORY, MANIFEST_NAME, ManifestFile, Origin, Page, encode_chunk},
     location::convert_error,
     pins::Pins,
     salvage::{DescribeRun, SalvageReport, resolve_transactions},
@@ -38,6 +38,7 @@ const RESOLVED_SPACES: &[KeySpace] = &[KeySpace::Prepared, KeySpace::Acceptor, K
 const INSPECTED_SPACES: &[KeySpace] = &[KeySpace::TurnEpoch, KeySpace::Mirror, KeySpace::Stream, KeySpace::ClassCount];
 
 pub struct BackupOptions {
+    pub cluster_id: String,
     /// Authenticates the manifest.
     pub cluster_key: [u8; 32],
     /// The text of `cluster.key`, which a backup in a directory then holds, readable by its owner alone.
@@ -148,6 +149,12 @@ async fn attempt_backup(
 ) -> Result<TakenBackup> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let cut = pins.choose_cut(options.mode).await?;
+    let history = match cut.list_salvaged_timelines()[..] {
+        [] => {
+            pins.read_page(TimelineId::DIRECTORY, &cut.timelines[0], &Key::new(KeySpace::Stream), false).await?.history
+        }
+        _ => Default::default(),
+    };
     let renew_pins = async {
         loop {
             sleep(RENEWAL_INTERVAL).await;
@@ -173,6 +180,9 @@ async fn attempt_backup(
         writer.delete_chunks().await;
     }
     let (((timelines, mut commit_rows), salvaged_runs), salvaged_timelines) = (result?, cut.list_salvaged_timelines());
+    let unstarted = cut.find_timelines(|_, timeline| timeline.source == Source::Uncreated);
+    let unstarted_timelines =
+        unstarted.into_iter().map(|id| (id, cut.timelines[id.0 as usize].entry.clone())).collect();
     let mut manifest = Manifest {
         start_time_ms,
         cut: cut.timestamp,
@@ -180,6 +190,7 @@ async fn attempt_backup(
         timelines,
         chunks: Vec::new(),
         code: cut.code,
+        origin: Some(Origin { cluster_id: options.cluster_id.clone(), history, unstarted_timelines }),
     };
     let mut salvage_report = None;
     if !manifest.salvaged_timelines.is_empty() {

@@ -50,6 +50,7 @@ async fn assert_backup_succeeds(mut override_reply: impl FnMut(u32, &AdminReques
     }));
     let directory = tempfile::TempDir::new().unwrap();
     let options = BackupOptions {
+        cluster_id: String::new(),
         cluster_key: [0; 32],
         stored_key_file: None,
         mode: BackupMode::Complete,

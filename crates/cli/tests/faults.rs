@@ -108,3 +108,8 @@ async fn promises_hold_while_restarts_change_the_shard_counts() {
     let local = LocalOptions { node_count: 5, base_port: None, shard_counts: vec![3, 2, 1] };
     assert_promises_hold_on(local, LOAD, &[KillLeader, KillAll, Backup]).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recoveries_to_random_times_match_the_history() {
+    assert_promises_hold_with(5, LOAD, &[Recover, KillLeader, Recover, Move, Deploy, Recover]).await;
+}

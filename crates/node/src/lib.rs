@@ -22,5 +22,5 @@ mod request;
 pub use api::*;
 pub use node::Node;
 pub use vatline_directory::{CredentialId, NodeProfile, ShardCounts, select_shard_index};
-pub use vatline_replication::{CheckpointJob, ExportJob, HistoryRun, Replicator};
+pub use vatline_replication::{ArchiveCapture, ArchiveCursor, CheckpointJob, ExportJob, HistoryRun, Replicator};
 pub use vatline_transaction::{BackgroundJob, Fetched, JobId, JobResult, Needs};

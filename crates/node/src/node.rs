@@ -15,7 +15,7 @@ use vatline_model::{
     client::{Request, Response, ResponseBody},
     decode_test_format, encode_test_format,
 };
-use vatline_replication::{BackupReply, ExportJob, Replicator};
+use vatline_replication::{ArchiveCapture, ArchiveCursor, BackupReply, ExportJob, Replicator};
 use vatline_storage::{DiskCondition, LogSequence};
 use vatline_transaction::{ClientRequest, Host, JobId, JobResult, Needs, Output, Requester, Transactions};
 use vatline_value::KeyRing;
@@ -495,6 +495,11 @@ impl Node {
     /// Sets what the cluster's status says of this node's record.
     pub fn set_record_report(&mut self, report: vatline_model::admin::record::RecordReport) {
         self.directory.set_record_report(report);
+    }
+
+    /// See [`Replicator::capture_archive`].
+    pub fn capture_archive(&mut self, now: Now, cursor: &mut ArchiveCursor, is_full: bool) -> ArchiveCapture {
+        self.replicator.capture_archive(now, cursor, is_full, |clock| self.transactions.advance_clock(now, clock))
     }
 
     /// For reading the turns that are in memory.

@@ -5,10 +5,10 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use vatline_model::{Key, RowUpdate, TimelineId};
-use vatline_storage::{Checkpoint, LogHandle, StateStore, StorageError};
+use vatline_storage::{Checkpoint, LogHandle, LogSequence, StateStore, StorageError};
 
 use crate::{
-    HistoryRun,
+    HistoryEntry, HistoryRun,
     entry::{WriteKind, decode_writes, fold_write, split_writes},
     entry_log::EntryRun,
     record::{StoredReplica, encode_metadata},
@@ -53,6 +53,10 @@ struct WriteAccumulator<'a> {
 }
 
 impl<'a> WriteAccumulator<'a> {
+    fn new(hash_seed: u64) -> Self {
+        Self { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() }
+    }
+
     fn fold_writes(
         &mut self,
         timeline: TimelineId,
@@ -87,6 +91,14 @@ impl<'a> WriteAccumulator<'a> {
     }
 }
 
+/// Returns the effect of consecutive `entries` on the rows that precede the first, in order of key.
+pub fn fold_entries<'a>(entries: impl IntoIterator<Item = HistoryEntry<'a>>, hash_seed: u64) -> Vec<(Key, RowUpdate)> {
+    let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+    let writes = entries.into_iter().flat_map(|entry| decode_writes(entry.data));
+    WriteAccumulator::new(hash_seed).fold_writes(TimelineId::default(), writes, &mut checkpoint);
+    checkpoint.rows.into_iter().map(|(_, key, update)| (key, update)).collect()
+}
+
 impl CheckpointJob {
     /// Returns `Some` in the first job after a missed rollback. These runs, and those of all earlier jobs, must no longer be served.
     pub fn abandoned_runs(&self) -> Option<impl Iterator<Item = (TimelineId, HistoryRun)>> {
@@ -103,8 +115,7 @@ impl CheckpointJob {
         let Self { mut checkpoint, runs, run_store_ids, snapshot_writes, replicas, released_pins, hash_seed, .. } =
             self;
         drop(released_pins);
-        let mut accumulator =
-            WriteAccumulator { rows: HashMap::with_hasher(FixedState::with_seed(hash_seed)), sorted: Vec::new() };
+        let mut accumulator = WriteAccumulator::new(hash_seed);
         for ((_, run), store_id) in runs.iter().zip(run_store_ids) {
             let writes = run.payloads().flat_map(|payload| decode_writes(payload.data));
             accumulator.fold_writes(store_id, writes, &mut checkpoint);

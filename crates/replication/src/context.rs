@@ -70,6 +70,8 @@ pub(crate) struct Context {
     pub is_disk_stalled: bool,
     /// The highest fence that this node has put into an entry. No other entry of its own is ahead of its hybrid clock.
     pub logged_fence: Timestamp,
+    /// That of the latest capture for the archive. It binds the unloaded replicas too.
+    pub archive_fence: Timestamp,
     pub is_stopping: bool,
     /// The row reads and log records that the last tick has seen.
     operation_count: u64,
@@ -152,6 +154,7 @@ impl Context {
             sync_progress: SyncProgress::default(),
             is_disk_stalled: false,
             logged_fence: Timestamp::default(),
+            archive_fence: Timestamp::default(),
             is_stopping: false,
             operation_count: 0,
             idle_time: Duration::ZERO,

@@ -75,6 +75,14 @@ pub(crate) fn count_turns(data: &[u8]) -> u64 {
     if let Payload::Batch(batch) = Payload::decode(data) { batch.get_turn_count() } else { 0 }
 }
 
+/// Returns the clock of the payload `data`, if that has a turn or a write.
+pub(crate) fn get_content_clock(data: &[u8]) -> Option<Timestamp> {
+    match Payload::decode(data) {
+        Payload::Batch(batch) if !batch.is_empty() => Some(batch.clock),
+        _ => None,
+    }
+}
+
 pub(crate) fn encode_membership(membership: &Membership) -> Vec<u8> {
     postcard::to_extend(membership, vec![MEMBERSHIP_TAG]).expect("a membership is serializable")
 }

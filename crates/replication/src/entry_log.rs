@@ -420,6 +420,21 @@ impl EntryLog {
         self.sealed.iter()
     }
 
+    pub fn get_checkpointed_state(&self) -> &AppliedState {
+        &self.find_run(self.checkpointed_index + 1).base
+    }
+
+    /// Copies the applied entries after `start`, or after the last checkpoint if `start` is no later state of this log.
+    pub fn copy_applied_entries(&self, start: &AppliedState) -> EntryRun {
+        let is_in_log = (self.checkpointed_index + 1..=self.applied.index).contains(&start.index)
+            && self.get_term(start.index) == Some(start.term);
+        let mut run = EntryRun::new(if is_in_log { start } else { self.get_checkpointed_state() }.clone());
+        let indexes = run.base.index + 1..=self.applied.index;
+        run.data.reserve_exact(self.entries(indexes.clone()).map(|(_, data)| data.len()).sum());
+        self.entries(indexes).for_each(|(term, data)| run.put_entry(run.last_index() + 1, term, data));
+        run
+    }
+
     pub fn count_unapplied_turns(&self) -> u64 {
         self.unapplied_payloads().map(|payload| count_turns(payload.data)).sum()
     }

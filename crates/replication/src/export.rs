@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{
     Key, KeyRange, KeySpace, RowUpdate, ScanPage, TimelineId, Timestamp,
-    admin::{backup::RowPage, replication::ChainPosition},
+    admin::{backup::RowPage, replication::ChainPosition, rollback::HistoryId},
 };
 use vatline_storage::{MemoryStore, StateReader};
 
@@ -39,6 +39,7 @@ pub(crate) struct Overlay {
 
 /// Reads one page. It can take as long as a checkpoint, so it does not belong on the protocol thread.
 pub struct ExportJob {
+    pub(crate) history: HistoryId,
     pub(crate) timeline: TimelineId,
     pub(crate) cut: Timestamp,
     /// Holds the rows as of some entry of `runs` within the cut, or as of their base. The id is that of their
@@ -75,7 +76,13 @@ impl ExportJob {
             [self.offset, self.offset.saturating_add(MAX_PART_BYTES)].map(|offset| offset.min(encoded.len()));
         let (position, remaining_bytes) = (overlay.position, encoded.len() - end);
         *cached_overlay = (!is_last || remaining_bytes > 0).then_some(overlay);
-        RowPage { position, rows: Bytes::from(encoded).slice(start..end), remaining_bytes, is_last }
+        RowPage {
+            history: self.history,
+            position,
+            rows: Bytes::from(encoded).slice(start..end),
+            remaining_bytes,
+            is_last,
+        }
     }
 
     /// Also returns true if no row follows the page.
@@ -131,6 +138,7 @@ mod tests {
         let mut joined = Vec::new();
         loop {
             let job = ExportJob {
+                history: HistoryId::default(),
                 timeline: TimelineId(1),
                 cut: Timestamp::default(),
                 view: None,

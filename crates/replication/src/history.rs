@@ -13,7 +13,7 @@ use vatline_model::{
 
 use crate::{
     Membership, StartError,
-    entry::{Payload, WriteBatch, count_turns},
+    entry::{Payload, WriteBatch, count_turns, get_content_clock},
     entry_log::{AppliedState, EntryRun, chain_digest, format_digest},
     record::encode_metadata,
     replicator::decode_metadata,
@@ -30,6 +30,15 @@ pub struct TurnBatch<'a> {
     pub turns: &'a [u8],
     pub end: ChainPosition,
     pub end_clock: Timestamp,
+}
+
+/// One entry, or all fragments of a batch.
+#[derive(Clone, Copy)]
+pub struct HistoryEntry<'a> {
+    pub end: ChainPosition,
+    /// `None` if the entry has no turn and no write.
+    pub clock: Option<Timestamp>,
+    pub(crate) data: &'a [u8],
 }
 
 /// A part of what one replica has in memory.
@@ -108,6 +117,15 @@ impl HistoryRun {
 
     pub fn count_turns(&self) -> u64 {
         self.0.payloads().map(|payload| count_turns(payload.data)).sum()
+    }
+
+    /// It hashes the entries.
+    pub fn entries(&self) -> impl Iterator<Item = HistoryEntry<'_>> {
+        let mut state = self.0.base.clone();
+        self.0.payloads().map(move |payload| {
+            state.apply_payload(payload);
+            HistoryEntry { end: state.get_position(), clock: get_content_clock(payload.data), data: payload.data }
+        })
     }
 
     /// Iterates over the entries that have turns. It hashes all entries.

@@ -40,13 +40,16 @@ mod row_cache;
 mod sync_progress;
 mod turn_epochs;
 
-pub use checkpoint_job::CheckpointJob;
+pub use checkpoint_job::{CheckpointJob, fold_entries};
 pub use config::Config;
 pub use export::ExportJob;
-pub use history::{HistoryRun, RecentHistory, TurnBatch, compute_turn_digest};
+pub use history::{HistoryEntry, HistoryRun, RecentHistory, TurnBatch, compute_turn_digest};
 pub use membership::{GroupMember, Incarnation, Membership, ReplicaId};
 pub use message::Message;
 pub use replica::ReplicaStatus;
-pub use replicator::{BackupReply, Replicator, StartError};
+pub use replicator::{
+    BackupReply, Replicator, StartError,
+    archive::{ArchiveCapture, ArchiveCursor, CaptureHeader, ReplicaReport, ReplicaRole},
+};
 pub use restore::RestoredReplicas;
 pub use turn_epochs::decode_epoch_ends;

@@ -8,17 +8,20 @@ use std::{
     path::PathBuf,
     sync::{Mutex, MutexGuard},
     thread::JoinHandle,
+    time::Duration,
 };
 
 use anyhow::Context;
 use vatline_backup::archive::{Archiver, Options};
-use vatline_model::TimelineId;
-use vatline_node::HistoryRun;
+use vatline_model::{NodeId, Now};
+use vatline_node::{ArchiveCursor, Node};
 
 use crate::{
     config::{ArchiveConfig, Config},
     files::{read_text_file, replace_json_file},
 };
+
+const CAPTURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -44,6 +47,7 @@ struct State {
 }
 
 pub struct NodeArchive {
+    node: NodeId,
     cluster_id: String,
     data_directory: PathBuf,
     /// Holds the last [`ArchiveConfig`] until all its turns are uploaded.
@@ -55,6 +59,7 @@ pub struct NodeArchive {
 impl NodeArchive {
     pub fn start(config: &Config) -> anyhow::Result<Self> {
         let archive = Self {
+            node: config.node_id,
             cluster_id: config.cluster_id.clone(),
             data_directory: config.data_directory.clone(),
             config_path: config.data_directory.join(format!("archive-{}.json", config.cluster_id)),
@@ -88,16 +93,14 @@ impl NodeArchive {
             .map(|running| running.config.clone())
     }
 
-    /// Passes the `runs` of a checkpoint to [`Archiver::spool_runs`], if they belong in an archive.
-    pub fn spool_runs(&self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> anyhow::Result<bool> {
+    /// Makes the captures before a checkpoint durable. It can wait for space; if it returns false, the node is stopping.
+    pub fn prepare_checkpoint(&self, has_runs: bool) -> anyhow::Result<bool> {
         let running = self.lock_state().running.as_ref().map(|running| (running.archiver.clone(), running.phase));
-        let (Some((archiver, phase)), mut runs) = (running, runs.peekable()) else { return Ok(true) };
+        let Some((archiver, phase)) = running else { return Ok(true) };
+        archiver.spool_captures()?;
         match phase {
-            Phase::Configured => return archiver.spool_runs(runs),
-            Phase::AwaitingCheckpoint if runs.peek().is_some() => {
-                if !archiver.spool_runs(runs)? {
-                    return Ok(false);
-                }
+            Phase::Configured => return Ok(archiver.wait_for_space()),
+            Phase::AwaitingCheckpoint if has_runs => {
                 archiver.request_upload();
                 self.lock_state().running.iter_mut().for_each(|running| running.phase = Phase::Flushing);
             }
@@ -148,6 +151,7 @@ impl NodeArchive {
     fn start_archiver(&self, config: ArchiveConfig, phase: Phase) -> anyhow::Result<()> {
         replace_json_file(&self.config_path, &config)?;
         let options = Options {
+            node: self.node,
             cluster_id: self.cluster_id.clone(),
             // A restored cluster has a new id, so its turns never mix with those of the original.
             location: config.location.join(&self.cluster_id),
@@ -156,8 +160,10 @@ impl NodeArchive {
             max_spool_bytes: if phase == Phase::Configured { config.max_spool_bytes } else { u64::MAX },
             overflow_policy: config.when_full,
         };
-        let (archiver, thread) = Archiver::start(&self.data_directory, options).context("cannot use the archive")?;
+        // The lock keeps further captures from the previous archiver.
         let mut state = self.lock_state();
+        state.running.iter().try_for_each(|previous| previous.archiver.spool_captures())?;
+        let (archiver, thread) = Archiver::start(&self.data_directory, options).context("cannot use the archive")?;
         if state.is_stopped {
             archiver.stop();
         }
@@ -167,5 +173,32 @@ impl NodeArchive {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+/// Takes the captures on the protocol thread.
+#[derive(Default)]
+pub struct CaptureSchedule {
+    cursor: ArchiveCursor,
+    last_capture_time: Duration,
+    next_check_time: Duration,
+}
+
+impl CaptureSchedule {
+    /// Captures if the interval has passed, or if a checkpoint follows.
+    #[inline]
+    pub fn poll_capture(&mut self, now: Now, node: &mut Node, archive: &NodeArchive, precedes_checkpoint: bool) {
+        if now.monotonic < self.next_check_time && !precedes_checkpoint {
+            return;
+        }
+        self.next_check_time = now.monotonic + CAPTURE_CHECK_INTERVAL;
+        let state = archive.lock_state();
+        let Some(RunningArchive { archiver, phase, .. }) = &state.running else { return };
+        let is_due =
+            archiver.get_capture_interval().is_some_and(|interval| now.monotonic >= self.last_capture_time + interval);
+        if *phase != Phase::Flushing && (precedes_checkpoint || (is_due && *phase == Phase::Configured)) {
+            self.last_capture_time = now.monotonic;
+            archiver.queue_capture(|is_full| node.capture_archive(now, &mut self.cursor, is_full));
+        }
     }
 }

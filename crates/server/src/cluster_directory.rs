@@ -225,7 +225,7 @@ impl ClusterDirectory {
         write_known_members(&path, &self.read_cluster_id()?, members)
     }
 
-    pub(crate) fn read_cluster_id(&self) -> anyhow::Result<String> {
+    pub fn read_cluster_id(&self) -> anyhow::Result<String> {
         Ok(self.read_founding()?.cluster_id)
     }
 

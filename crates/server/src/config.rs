@@ -268,7 +268,7 @@ pub struct ArchiveConfig {
 }
 
 fn get_default_upload_interval() -> Duration {
-    Duration::from_secs(300)
+    Duration::from_secs(1)
 }
 
 fn get_default_max_spool_bytes() -> u64 {

@@ -146,7 +146,7 @@ fn update_store(
                     );
                 }
                 record.append_history(checkpoint.history_runs()).context("cannot write the record")?;
-                if !archive.spool_runs(checkpoint.history_runs())? {
+                if !archive.prepare_checkpoint(checkpoint.history_runs().next().is_some())? {
                     return Ok(());
                 }
                 checkpoint.execute(store, log).context("cannot apply a checkpoint")?;

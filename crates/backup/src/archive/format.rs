@@ -1,88 +1,182 @@
-//! The bytes and the names of archived objects and of spool files.
+//! The bytes and the names of archived objects. A spool file has the format of an object.
 //!
 //! ```text
-//! block      = length:u32le blake3:32 payload       the hash covers the payload, which is LZ4 after its size as a u32le
-//! object     = "VLARCH01" block*                    each block is a `HistoryRun`, and none leaves a gap
-//! spool file = "VLSPOOL1" block block*              the first block is a `Vec<BlockRecord>` in postcard
-//! name       = <timeline>/<last entry>-<first entry>-<last turn>[-<earliest>-<latest>[-<first turn>-<epoch>]]
+//! block  = length:u32le blake3:32 payload     the hash covers the payload, which is LZ4 after its size as a u32le
+//! object = "VLARCH02" block block*            an `Index` in postcard, and a `HistoryRun` for each of its `blocks`
+//! name   = log/<node>/<series>/<sequence / 1024>/<sequence>
 //! ```
 //!
-//! The numbers after the timeline have 20 decimal digits. Release 0.1.0 did not name the timestamps of the turns, and
-//! releases up to 0.3.0 not the first turn and the epoch of the last one.
+//! A **series** has the objects that one node has uploaded since a start, numbered from 0 without gaps.
+
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use vatline_model::{TimelineId, Timestamp, admin::record::TurnId};
-use vatline_replication::HistoryRun;
+use vatline_model::{NodeId, TimelineId, Timestamp, TurnView, admin::record::TurnId, admin::rollback::HistoryId};
+use vatline_replication::{CaptureHeader, HistoryRun, ReplicaReport};
 
-pub const OBJECT_MAGIC: &[u8; 8] = b"VLARCH01";
-pub const SPOOL_MAGIC: &[u8; 8] = b"VLSPOOL1";
+pub const OBJECT_MAGIC: &[u8; 8] = b"VLARCH02";
 pub const BLOCK_HEADER_BYTES: usize = 4 + blake3::OUT_LEN;
+/// The start of an object that [`get_head_bytes`] needs.
+pub const PREFIX_BYTES: usize = OBJECT_MAGIC.len() + 4;
+pub const LOG_DIRECTORY: &str = "log";
+pub const OBJECTS_PER_DIRECTORY: u64 = 1024;
+/// An object whose sequence is a multiple of this has the reports of all replicas of its node.
+pub const FULL_REPORT_INTERVAL: u64 = 256;
 
-/// Consecutive entries of one timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Extent {
-    pub first_entry_index: u64,
-    pub last_entry_index: u64,
-    /// The number of turns of the timeline up to the last entry.
-    pub last_turn_index: u64,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ObjectId {
+    pub node: NodeId,
+    pub series: u64,
+    pub sequence: u64,
 }
 
-/// Describes a block of a spool file.
+impl ObjectId {
+    pub fn to_path(self) -> Path {
+        let Self { node: NodeId(node), series, sequence } = self;
+        format!("{LOG_DIRECTORY}/{node}/{series}/{}/{sequence}", sequence / OBJECTS_PER_DIRECTORY).into()
+    }
+
+    #[must_use]
+    pub fn with_sequence(self, sequence: u64) -> Self {
+        Self { sequence, ..self }
+    }
+
+    /// Returns the last object up to this one that has all reports.
+    #[must_use]
+    pub fn get_full_predecessor(self) -> Self {
+        self.with_sequence(self.sequence - self.sequence % FULL_REPORT_INTERVAL)
+    }
+}
+
+/// Describes some runs of one timeline.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub first_entry_index: u64,
+    pub last_entry_index: u64,
+    /// The runs have every turn from this one to `last_turn`. `None` if they may have a gap.
+    pub first_turn_index: Option<u64>,
+    /// Its index is the timeline's turn count. Its epoch is 0 if the runs have no turn.
+    pub last_turn: TurnId,
+    /// The bounds of the times of the turns.
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+    /// `None` if the runs are of several.
+    pub history: Option<HistoryId>,
+}
+
+impl Span {
+    fn from_run(run: &HistoryRun, history: HistoryId) -> Self {
+        let start = run.get_start();
+        let mut span = Self {
+            first_entry_index: start.entry_index + 1,
+            last_entry_index: run.get_last_entry_index(),
+            first_turn_index: Some(start.turn_count + 1),
+            last_turn: TurnId { index: start.turn_count, epoch: 0 },
+            earliest: Timestamp(u64::MAX),
+            latest: Timestamp(0),
+            history: Some(history),
+        };
+        for batch in run.turn_batches() {
+            span.last_turn = TurnId { index: batch.end.turn_count, epoch: TurnView::decode_epoch(batch.turns) };
+            for time in TurnView::decode_all(batch.turns).map(|turn| turn.get_time()) {
+                (span.earliest, span.latest) = (span.earliest.min(time), span.latest.max(time));
+            }
+        }
+        span
+    }
+
+    pub fn has_turns(&self) -> bool {
+        self.earliest <= self.latest
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        let is_contiguous = (self.first_entry_index..=self.last_entry_index + 1).contains(&other.first_entry_index)
+            && self.history == other.history
+            && other.first_turn_index.is_some();
+        *self = Self {
+            first_entry_index: self.first_entry_index.min(other.first_entry_index),
+            last_entry_index: self.last_entry_index.max(other.last_entry_index),
+            first_turn_index: self.first_turn_index.filter(|_| is_contiguous),
+            last_turn: if other.last_turn.index > self.last_turn.index { other.last_turn } else { self.last_turn },
+            earliest: self.earliest.min(other.earliest),
+            latest: self.latest.max(other.latest),
+            history: self.history.filter(|_| self.history == other.history),
+        };
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BlockRecord {
     pub timeline: TimelineId,
-    pub extent: Extent,
-    pub turn_count: u64,
+    pub span: Span,
+    /// No earlier entry of the timeline has content.
+    pub is_first: bool,
     pub byte_count: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ObjectName {
-    pub extent: Extent,
-    /// The bounds of the timestamps of the turns.
-    pub earliest: Timestamp,
-    pub latest: Timestamp,
-    /// The index of the first turn, and the epoch of the last one.
-    pub turn_bounds: Option<(u64, u64)>,
+impl BlockRecord {
+    /// Appends the block of `run` to `blocks`.
+    pub fn encode_run(blocks: &mut Vec<u8>, timeline: TimelineId, run: &HistoryRun, history: HistoryId) -> Self {
+        let (span, is_first) = (Span::from_run(run, history), run.get_start().digest == 0);
+        Self { timeline, span, is_first, byte_count: append_block(blocks, &run.encode()) }
+    }
 }
 
-impl ObjectName {
-    /// Returns the name of an object whose turns can have any timestamp.
-    pub fn from_extent(extent: Extent) -> Self {
-        Self { extent, earliest: Timestamp(0), latest: Timestamp(u64::MAX), turn_bounds: None }
+/// The runs of one timeline in 16 consecutive objects, or in 16 consecutive summaries of the level below.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SummaryRecord {
+    pub timeline: TimelineId,
+    pub span: Span,
+    /// A bit for each of the 16 that has a run.
+    pub child_mask: u16,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Index {
+    pub header: CaptureHeader,
+    /// The changes since the previous object, unless the header says that they are full.
+    pub reports: Vec<(TimelineId, Option<ReplicaReport>)>,
+    pub blocks: Vec<BlockRecord>,
+    /// The summaries that end with this object, from level 1 up. Each is in order of timeline.
+    pub summaries: Vec<Vec<SummaryRecord>>,
+    /// The offset of the first run.
+    #[serde(skip)]
+    pub head_bytes: usize,
+}
+
+impl Index {
+    /// Returns the part of the object that precedes its runs.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut head = OBJECT_MAGIC.to_vec();
+        append_block(&mut head, &postcard::to_stdvec(self).expect("an index is serializable"));
+        head
     }
 
-    pub fn get_last_turn(self) -> TurnId {
-        TurnId { index: self.extent.last_turn_index, epoch: self.turn_bounds.map_or(0, |(_, epoch)| epoch) }
+    /// `object` can end after its index.
+    pub fn decode(object: &[u8]) -> Result<Self> {
+        let payload = split_block(&mut strip_magic(object, OBJECT_MAGIC)?)?;
+        Ok(Self { head_bytes: get_head_bytes(object)?, ..postcard::from_bytes(&decompress_payload(payload)?)? })
     }
 
-    /// Names sort by their last entry, so that a listing can start at the objects that reach a given entry.
-    pub fn to_path(self, timeline: TimelineId) -> Path {
-        let Extent { first_entry_index, last_entry_index, last_turn_index } = self.extent;
-        let mut path = format!("{timeline}/{last_entry_index:020}-{first_entry_index:020}-{last_turn_index:020}");
-        if self != Self::from_extent(self.extent) {
-            path += &format!("-{:020}-{:020}", self.earliest.0, self.latest.0);
-        }
-        if let Some((first_turn_index, epoch)) = self.turn_bounds {
-            path += &format!("-{first_turn_index:020}-{epoch:020}");
-        }
-        path.into()
+    /// Returns false for a block that was captured before the rollback that the object follows.
+    pub fn is_current(&self, block: &BlockRecord) -> bool {
+        block.span.history == Some(self.header.history)
     }
 
-    pub fn from_path(path: &Path) -> Option<Self> {
-        let numbers: Vec<u64> = path.filename()?.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
-        let (&[last_entry_index, first_entry_index, last_turn_index], period) = numbers.split_first_chunk()?;
-        let extent = Extent { first_entry_index, last_entry_index, last_turn_index };
-        let (earliest, latest, turn_bounds) = match *period {
-            [] => return Some(Self::from_extent(extent)),
-            [earliest, latest] => (earliest, latest, None),
-            [earliest, latest, first_turn_index, epoch] => (earliest, latest, Some((first_turn_index, epoch))),
-            _ => return None,
-        };
-        Some(Self { extent, earliest: Timestamp(earliest), latest: Timestamp(latest), turn_bounds })
+    /// Iterates over the blocks with their positions in the object.
+    pub fn locate_blocks(&self) -> impl Iterator<Item = (&BlockRecord, Range<usize>)> {
+        self.blocks.iter().scan(self.head_bytes, |offset, block| {
+            *offset += block.byte_count;
+            Some((block, *offset - block.byte_count..*offset))
+        })
     }
+}
+
+/// Returns the size of the magic and the index of the object that starts with `prefix`.
+pub fn get_head_bytes(prefix: &[u8]) -> Result<usize> {
+    Ok(OBJECT_MAGIC.len() + get_block_bytes(strip_magic(prefix, OBJECT_MAGIC)?)?)
 }
 
 /// Appends a block to `output`, and returns its size.
@@ -112,9 +206,8 @@ pub fn split_run(remaining: &mut &[u8]) -> Result<HistoryRun> {
     Ok(HistoryRun::decode(&decompress_payload(split_block(remaining)?)?)?)
 }
 
-pub fn decode_object(object: &[u8]) -> Result<impl Iterator<Item = Result<HistoryRun>>> {
-    let mut remaining = strip_magic(object, OBJECT_MAGIC)?;
-    Ok(std::iter::from_fn(move || (!remaining.is_empty()).then(|| split_run(&mut remaining))))
+pub fn decode_runs(mut blocks: &[u8]) -> Result<Vec<HistoryRun>> {
+    std::iter::from_fn(|| (!blocks.is_empty()).then(|| split_run(&mut blocks))).collect()
 }
 
 pub fn decompress_payload(payload: &[u8]) -> Result<Vec<u8>> {

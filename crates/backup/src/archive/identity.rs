@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 use vatline_model::admin::record::{ArchiveIdState, ArchiveIdStep};
 use vatline_storage::sync_directory;
 
-use super::format::ObjectName;
+use super::{format::LOG_DIRECTORY, legacy};
 use crate::{Location, location::convert_error};
 
 const ID_FILE: &str = "id";
@@ -105,7 +105,8 @@ async fn read_id(store: &dyn ObjectStore, file_name: &str) -> Result<Option<Stri
 /// Returns true if the cluster has used `store` before, as under a release that wrote no id.
 async fn has_archive_files(store: &dyn ObjectStore) -> Result<bool> {
     let is_archive_file = |path: Path| {
-        ObjectName::from_path(&path).is_some()
+        path.prefix_matches(&LOG_DIRECTORY.into())
+            || legacy::parse_name(&path).is_some()
             || path.as_ref().rsplit_once('/').is_some_and(|(directory, _)| directory == LEGACY_MARKER_DIRECTORY)
     };
     store.list(None).try_any(async |object| is_archive_file(object.location)).await.map_err(convert_error)

@@ -5,19 +5,20 @@ use std::{io::ErrorKind, sync::Arc};
 use anyhow::{Context, Result};
 use object_store::ObjectStore;
 use tokio::runtime::Runtime;
-use vatline_model::{
-    TimelineId,
-    admin::record::{PageRequest, TurnId},
-};
+use vatline_model::admin::record::{PageRequest, TurnId};
 use vatline_replication::HistoryRun;
 
 use super::{
     Archiver,
-    format::{ObjectName, decode_object, split_run},
-    spool::{find_system_error, list_blocks},
-    upload::list_objects,
+    format::{Span, split_run},
+    search::{RunCursor, RunSearch},
+    spool::{SpoolFile, find_system_error},
 };
-use crate::{Location, location::read_object};
+use crate::Location;
+
+/// A lookup reads further consecutive runs until it has this many, or this many bytes.
+const MAX_RUN_COUNT: usize = 32;
+const MAX_RUN_BYTES: usize = 256 << 10;
 
 impl Archiver {
     pub fn get_location(&self) -> &Location {
@@ -27,20 +28,20 @@ impl Archiver {
     /// Returns the first spooled run that has the first turn of `request` or a later one.
     pub fn find_spooled_run(&self, request: &PageRequest) -> Result<Option<HistoryRun>> {
         let (timeline, turn_index) = (request.timeline, request.from_index);
-        for (path, byte_count) in self.shared.spool.list_files()? {
-            let blocks = match list_blocks(&path, byte_count) {
+        for (path, _) in self.shared.spool.list_files()? {
+            let (index, file) = match SpoolFile::open(&path).and_then(|file| Ok((file.read_index()?, file))) {
                 Err(error) if find_system_error(&error).is_some_and(|cause| cause.kind() != ErrorKind::NotFound) => {
                     return Err(error);
                 }
                 // A missing file has been uploaded, and the upload thread reports a damaged one.
-                result => result.unwrap_or_default(),
+                Err(_) => continue,
+                Ok(opened) => opened,
             };
-            let blocks = blocks.into_iter().filter(|block| {
-                let record = block.record;
-                record.timeline == timeline && record.turn_count > 0 && record.extent.last_turn_index >= turn_index
+            let blocks = index.locate_blocks().filter(|(block, _)| {
+                block.timeline == timeline && block.span.has_turns() && block.span.last_turn.index >= turn_index
             });
-            for block in blocks {
-                let run = split_run(&mut &block.read()?[..])?;
+            for (_, range) in blocks {
+                let run = split_run(&mut &file.read_range(range)?[..])?;
                 if !is_discarded(&run, request, turn_index) {
                     return Ok(Some(run));
                 }
@@ -61,29 +62,28 @@ fn is_discarded(run: &HistoryRun, request: &PageRequest, turn_index: u64) -> boo
 pub struct ArchivedRuns {
     /// The turns from the requested one to just before this one are outside the requested period.
     pub from_index: u64,
-    /// Those of the first object that has the turn `from_index` or a later one.
+    /// The first has the turn `from_index` or a later one.
     pub runs: Vec<HistoryRun>,
 }
 
-/// Reads the archive from a thread that can block. It keeps the last listing and object, which the next page needs too.
+/// Reads the archive from a thread that can block. It keeps the last listing, which the next page needs too.
 pub struct ArchiveLookup {
     archiver: Archiver,
     runtime: Runtime,
     store: Arc<dyn ObjectStore>,
-    timeline: TimelineId,
-    names: Vec<ObjectName>,
-    last_object: Option<(ObjectName, Vec<HistoryRun>)>,
+    search: RunSearch,
+    cursor: Option<RunCursor>,
 }
 
 impl ArchiveLookup {
     pub fn new(archiver: &Archiver) -> Result<Self> {
+        let store = archiver.get_location().open_store()?;
         Ok(Self {
             archiver: archiver.clone(),
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
-            store: archiver.get_location().open_store()?,
-            timeline: TimelineId::DIRECTORY,
-            names: Vec::new(),
-            last_object: None,
+            search: RunSearch::new(store.clone()),
+            store,
+            cursor: None,
         })
     }
 
@@ -92,66 +92,56 @@ impl ArchiveLookup {
     }
 
     pub fn find_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
-        // The last listing can lack new objects, and have deleted ones.
-        if self.timeline == request.timeline
-            && let Ok(found) = self.find_listed_runs(request)
-            && found.runs.first().is_some_and(|run| run.get_start().turn_count < found.from_index)
-        {
-            return Ok(found);
-        }
-        let names = self.runtime.block_on(async {
-            let identity = &self.archiver.shared.identity;
-            identity.verify_id(&*self.store).await?;
-            let names = list_objects(&*self.store, request.timeline, 0).await?;
-            identity.verify_id(&*self.store).await.map(|()| names)
-        });
-        self.names = names.with_context(|| format!("cannot list {}", self.archiver.get_location()))?;
-        (self.timeline, self.last_object) = (request.timeline, None);
-        self.find_listed_runs(request)
-    }
-
-    fn find_listed_runs(&mut self, request: &PageRequest) -> Result<ArchivedRuns> {
-        let (mut from_index, mut last_entry_index) = (request.from_index, 0);
-        for position in 0..self.names.len() {
-            let name @ ObjectName { extent, earliest, latest, turn_bounds } = self.names[position];
-            if extent.last_turn_index >= from_index {
-                // Without `turn_bounds`, only the object itself tells whether missing entries before it had turns.
-                let may_follow_gap = turn_bounds
-                    .map_or(extent.first_entry_index > last_entry_index + 1, |(first_index, _)| {
-                        first_index > from_index
-                    });
-                if request.filter.overlaps_period(earliest, latest)
-                    || may_follow_gap
-                    || !request.allows_turn(name.get_last_turn())
-                {
-                    let mut runs = self.read_runs(name)?;
-                    let has_turn = |run: &HistoryRun| {
-                        run.count_turns() > 0 && run.get_start().turn_count + run.count_turns() >= from_index
-                    };
-                    match runs.iter().position(|run| has_turn(run) && !is_discarded(run, request, from_index)) {
-                        Some(first) => return Ok(ArchivedRuns { from_index, runs: runs.split_off(first) }),
-                        None if runs.iter().any(has_turn) => continue,
-                        None => return Ok(ArchivedRuns { from_index, runs }),
-                    }
-                }
-                from_index = extent.last_turn_index + 1;
+        let Self { archiver, runtime, store, search, cursor: last_cursor } = self;
+        let found = runtime.block_on(async {
+            // The last listing can lack new objects, and have deleted ones.
+            if let Some(cursor) = last_cursor.clone().filter(|cursor| cursor.timeline == request.timeline)
+                && let Ok(found) = read_runs(search, cursor, request).await
+                && found.runs.first().is_some_and(|run| run.get_start().turn_count < found.from_index)
+            {
+                return Ok(found);
             }
-            last_entry_index = last_entry_index.max(extent.last_entry_index);
-        }
-        Ok(ArchivedRuns { from_index, runs: Vec::new() })
+            let identity = &archiver.shared.identity;
+            identity.verify_id(&**store).await?;
+            search.list_objects().await?;
+            let cursor = last_cursor.insert(search.open_cursor(request.timeline).await?).clone();
+            let found = read_runs(search, cursor, request).await?;
+            identity.verify_id(&**store).await.map(|()| found)
+        });
+        found.with_context(|| format!("cannot read {}", archiver.get_location()))
     }
+}
 
-    fn read_runs(&mut self, name: ObjectName) -> Result<Vec<HistoryRun>> {
-        if let Some((_, runs)) = self.last_object.as_ref().filter(|(last_name, _)| *last_name == name) {
-            return Ok(runs.clone());
+async fn read_runs(search: &mut RunSearch, mut cursor: RunCursor, request: &PageRequest) -> Result<ArchivedRuns> {
+    let mut found = ArchivedRuns { from_index: request.from_index, runs: Vec::new() };
+    let (mut next_index, mut byte_count) = (request.from_index, 0);
+    while found.runs.len() < MAX_RUN_COUNT && byte_count < MAX_RUN_BYTES {
+        let is_skipped = |span: &Span| {
+            if found.runs.is_empty()
+                && span
+                    .first_turn_index
+                    .is_some_and(|first_index| (first_index..=span.last_turn.index).contains(&next_index))
+                && !request.filter.overlaps_period(span.earliest, span.latest)
+                && request.allows_turn(span.last_turn)
+            {
+                next_index = span.last_turn.index + 1;
+                found.from_index = next_index;
+            }
+            !span.has_turns() || span.last_turn.index < next_index
+        };
+        let Some((_, runs)) = search.read_next_runs(&mut cursor, is_skipped).await? else { break };
+        for run in runs {
+            let (first_index, turn_count) = (run.get_start().turn_count + 1, run.count_turns());
+            if first_index > next_index && !found.runs.is_empty() {
+                return Ok(found);
+            } else if turn_count > 0
+                && first_index + turn_count > next_index
+                && !is_discarded(&run, request, next_index)
+            {
+                (next_index, byte_count) = (first_index + turn_count, byte_count + run.get_byte_count());
+                found.runs.push(run);
+            }
         }
-        let path = name.to_path(self.timeline);
-        let runs = self
-            .runtime
-            .block_on(read_object(&*self.store, &path))
-            .and_then(|object| decode_object(&object)?.collect());
-        let runs: Vec<_> = runs.with_context(|| format!("cannot use {}/{path}", self.archiver.get_location()))?;
-        self.last_object = Some((name, runs.clone()));
-        Ok(runs)
     }
+    Ok(found)
 }

@@ -1,10 +1,11 @@
-//! Every committed entry of every vat, kept after the nodes have dropped it.
+//! Every committed entry of every timeline, kept after the nodes have dropped it.
 //!
-//! 1. Before a checkpoint truncates the log, [`Archiver::spool_runs`] syncs its entries to a local file (`spool`).
-//! 2. A thread regroups the spooled runs by timeline, uploads those that no other replica has, and deletes the files
-//!    (`upload`). So commits do not wait for the archive until the spool is full.
-//! 3. [`TurnReader`] reads one timeline, and recomputes its digest chain (`reader`).
-//! 4. [`ArchiveLookup`] finds the runs that a page of the record needs (`lookup`).
+//! 1. Each second, and before each checkpoint, a node captures the new entries and the reports of its replicas, and syncs them
+//!    to a local file (`spool`).
+//! 2. A thread uploads the reports and the runs of its leaders as one object (`upload`). It drops the other runs when its peers
+//!    have uploaded them (`peers`). So commits do not wait for the archive until the spool is full.
+//! 3. [`Recovery`] finds the clock up to which the archive is complete (`progress`), and replays it on a backup (`replay`).
+//! 4. [`TurnReader`] and [`ArchiveLookup`] read one timeline (`search`).
 //!
 //! # Invariants
 //! - Every replica spools, so until its upload an entry has as many copies as it had in the logs.
@@ -12,43 +13,56 @@
 
 mod format;
 mod identity;
+mod legacy;
 mod lookup;
+mod peers;
+mod progress;
+mod prune;
 mod reader;
+mod recovery;
+mod replay;
+mod search;
+mod series;
 mod spool;
 #[cfg(test)]
 mod tests;
 mod upload;
 
 use std::{
-    collections::BTreeSet,
+    cell::RefCell,
+    collections::VecDeque,
+    mem,
     path::Path,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
 use identity::ArchiveIdentity;
 pub use identity::generate_archive_id;
 pub use lookup::{ArchiveLookup, ArchivedRuns};
+pub use prune::prune_archive;
 pub use reader::TurnReader;
+pub use recovery::{Recovery, RecoveryTarget};
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
 use vatline_model::{
-    TimelineId,
+    NodeId, Timestamp,
     admin::{
         backup::ArchiveReport,
         record::{ArchiveIdState, ArchiveIdStep},
     },
 };
-use vatline_replication::HistoryRun;
+use vatline_replication::{ArchiveCapture, CaptureHeader};
 
 use crate::Location;
 
-const UPLOAD_NICENESS: i32 = 10;
+const UPLOAD_NICENESS: i32 = 5;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const SPOOL_DIRECTORY: &str = "archive-spool";
 const NOT_POISONED: &str = "no holder of the lock panics";
 
@@ -66,6 +80,7 @@ pub enum OverflowPolicy {
 #[derive(Clone, Debug)]
 pub struct Options {
     pub cluster_id: String,
+    pub node: NodeId,
     /// The archive of this cluster alone.
     pub location: Location,
     pub upload_interval: Duration,
@@ -76,6 +91,9 @@ pub struct Options {
 struct Shared {
     options: Options,
     spool: Spool,
+    /// Held while a capture moves from the queue to the spool.
+    write_lock: Mutex<()>,
+    spool_request: Notify,
     identity: ArchiveIdentity,
     state: Mutex<State>,
     /// Notified when the spool has shrunk, or the archiver stops.
@@ -87,14 +105,94 @@ struct Shared {
 struct State {
     report: ArchiveReport,
     is_stopped: bool,
-    /// Those whose spooled runs have matched the archive up to its end, since this archiver started.
-    verified_timelines: BTreeSet<TimelineId>,
+    /// The captures that are not in the spool yet.
+    queue: VecDeque<ArchiveCapture>,
+    needs_full_capture: bool,
+    is_flush_requested: bool,
+    uploaded_header: CaptureHeader,
+    restorable_time: Timestamp,
 }
 
 impl Shared {
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect(NOT_POISONED)
     }
+
+    fn spool_captures(&self) -> Result<()> {
+        let _guard = self.write_lock.lock().expect(NOT_POISONED);
+        let Options { max_spool_bytes, overflow_policy, .. } = self.options;
+        loop {
+            let mut state = self.lock_state();
+            let Some(mut capture) = state.queue.pop_front() else { return Ok(()) };
+            if state.report.spooled_bytes >= max_spool_bytes
+                && overflow_policy == OverflowPolicy::DiscardTurns
+                && !capture.runs.is_empty()
+            {
+                let turn_count = capture.runs.drain(..).map(|(_, run)| run.count_turns()).sum::<u64>();
+                state.report.discarded_turns_total += turn_count;
+                tracing::error!(turn_count, max_spool_bytes, "the archive's spool is full; discarding turns");
+            }
+            drop(state);
+            if let Err(error) = self.write_capture(&capture) {
+                self.lock_state().queue.push_front(capture);
+                return Err(error.context("cannot spool turns for the archive"));
+            }
+            self.upload_request.notify_one();
+        }
+    }
+
+    fn write_capture(&self, capture: &ArchiveCapture) -> Result<()> {
+        let file = self.spool.write_file(capture)?;
+        // The file is counted before the upload can see it and subtract it.
+        let byte_count = file.byte_count;
+        self.lock_state().report.spooled_bytes += byte_count;
+        file.publish()
+    }
+
+    /// Returns true if the runs of followers must not wait for their leaders.
+    fn take_flush_request(&self) -> bool {
+        let mut state = self.lock_state();
+        mem::take(&mut state.is_flush_requested) || state.report.spooled_bytes >= self.options.max_spool_bytes / 2
+    }
+
+    fn report_success(&self) {
+        if mem::take(&mut self.lock_state().report.is_failing) {
+            tracing::info!("uploads to the archive have resumed");
+        }
+    }
+
+    async fn run_spooling(self: &Arc<Self>) -> ! {
+        loop {
+            self.spool_request.notified().await;
+            let shared = self.clone();
+            // The next checkpoint repeats a failed write, and stops the node if that fails too.
+            let _ = tokio::task::spawn_blocking(move || shared.spool_captures()).await;
+        }
+    }
+
+    async fn run_uploads(&self) -> ! {
+        let Options { location, node, .. } = &self.options;
+        loop {
+            let upload_series = async {
+                let (store, progress) = (location.open_store()?, RefCell::new(progress::Progress::for_node(*node)));
+                let uploader = upload::Uploader::start(self, &store, &progress).await?;
+                tokio::select! {
+                    result = uploader.run() => result,
+                    never = peers::follow_peers(self, &*store, &progress) => never,
+                }
+            };
+            if let Err(error) = upload_series.await
+                && !mem::replace(&mut self.lock_state().report.is_failing, true)
+            {
+                tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+fn convert_to_timestamp(time: SystemTime) -> Timestamp {
+    Timestamp(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64)
 }
 
 /// One node's writer of the archive. Clones share it.
@@ -109,11 +207,24 @@ impl Archiver {
         let (spool, spooled_bytes) = Spool::open(data_directory.join(SPOOL_DIRECTORY), &options.cluster_id)?;
         let (location, max_spool_bytes) = (options.location.to_string(), options.max_spool_bytes);
         let report = ArchiveReport { location, spooled_bytes, max_spool_bytes, ..ArchiveReport::default() };
+        let oldest_file = spool.list_files()?.into_iter().next();
+        let start_time = oldest_file.map_or(Ok(SystemTime::now()), |(path, _)| path.metadata()?.modified())?;
+        let state = State {
+            report,
+            is_stopped: false,
+            queue: VecDeque::new(),
+            needs_full_capture: false,
+            is_flush_requested: false,
+            uploaded_header: CaptureHeader::default(),
+            restorable_time: convert_to_timestamp(start_time),
+        };
         let shared = Arc::new(Shared {
             identity: ArchiveIdentity::new(data_directory, &options.location),
             options,
             spool,
-            state: Mutex::new(State { report, is_stopped: false, verified_timelines: BTreeSet::new() }),
+            write_lock: Mutex::new(()),
+            spool_request: Notify::new(),
+            state: Mutex::new(state),
             spool_change: Condvar::new(),
             upload_request: Notify::new(),
             stop_request: Notify::new(),
@@ -124,7 +235,8 @@ impl Archiver {
             vatline_storage::lower_thread_priority(UPLOAD_NICENESS);
             runtime.block_on(async {
                 tokio::select! {
-                    () = upload::run_uploads(&thread_shared) => {}
+                    never = thread_shared.run_spooling() => never,
+                    never = thread_shared.run_uploads() => never,
                     () = thread_shared.stop_request.notified() => {}
                 }
             });
@@ -134,44 +246,49 @@ impl Archiver {
         Ok((Self { shared }, thread))
     }
 
-    /// Makes `runs` durable, so that the log can drop them. It can wait for space; if it returns false, the archiver
-    /// was stopped meanwhile, and the log must keep them.
-    pub fn spool_runs(&self, runs: impl Iterator<Item = (TimelineId, HistoryRun)>) -> Result<bool> {
-        let runs: Vec<_> = runs.filter(|(timeline, _)| *timeline != TimelineId::DIRECTORY).collect();
-        if runs.is_empty() {
-            return Ok(true);
+    /// Returns `None` if the node need not capture at `upload_interval`, because nothing would be uploaded.
+    pub fn get_capture_interval(&self) -> Option<Duration> {
+        let state = self.shared.lock_state();
+        match state.needs_full_capture {
+            _ if state.report.is_failing || !state.queue.is_empty() => None,
+            true => Some(Duration::ZERO),
+            false => Some(self.shared.options.upload_interval),
         }
-        let Shared { options: Options { max_spool_bytes, overflow_policy, .. }, .. } = *self.shared;
-        let is_full = |state: &State| state.report.spooled_bytes >= max_spool_bytes;
-        let mut state = self.shared.lock_state();
-        if is_full(&state) && overflow_policy == OverflowPolicy::DiscardTurns {
-            let turn_count = runs.iter().map(|(_, run)| run.count_turns()).sum::<u64>();
-            state.report.discarded_turns_total += turn_count;
-            tracing::error!(turn_count, max_spool_bytes, "the archive's spool is full; discarding turns");
-            return Ok(true);
-        } else if is_full(&state) {
+    }
+
+    /// Queues the result of `capture`, whose argument says whether it must have full reports. It does not block.
+    pub fn queue_capture(&self, capture: impl FnOnce(bool) -> ArchiveCapture) {
+        let is_full = mem::take(&mut self.shared.lock_state().needs_full_capture);
+        let capture = capture(is_full);
+        self.shared.lock_state().queue.push_back(capture);
+        self.shared.spool_request.notify_one();
+    }
+
+    /// Makes the queued captures durable, so that the log can drop their entries.
+    pub fn spool_captures(&self) -> Result<()> {
+        self.shared.spool_captures()
+    }
+
+    /// Blocks while the spool is full and must refuse writes. Returns false if the archiver was stopped meanwhile.
+    pub fn wait_for_space(&self) -> bool {
+        let Options { max_spool_bytes, overflow_policy, .. } = self.shared.options;
+        let is_full = |state: &State| {
+            state.report.spooled_bytes >= max_spool_bytes && overflow_policy == OverflowPolicy::RefuseWrites
+        };
+        let state = self.shared.lock_state();
+        if is_full(&state) {
             tracing::error!(
                 max_spool_bytes,
                 "the archive's spool is full; checkpoints wait, and writes will be refused"
             );
-            let is_waiting = |state: &mut State| is_full(state) && !state.is_stopped;
-            if self.shared.spool_change.wait_while(state, is_waiting).expect(NOT_POISONED).is_stopped {
-                return Ok(false);
-            }
-        } else {
-            drop(state);
         }
-        let file = self.shared.spool.write_file(&runs).context("cannot spool turns for the archive")?;
-        // The file is counted before the upload thread can see it and subtract it.
-        let mut state = self.shared.lock_state();
-        state.report.spooled_bytes += file.byte_count;
-        let is_upload_due = state.report.spooled_bytes >= max_spool_bytes / 4;
-        drop(state);
-        file.publish().context("cannot spool turns for the archive")?;
-        if is_upload_due {
-            self.request_upload();
-        }
-        Ok(true)
+        !is_full(
+            &self
+                .shared
+                .spool_change
+                .wait_while(state, |state| is_full(state) && !state.is_stopped)
+                .expect(NOT_POISONED),
+        )
     }
 
     /// Blocks for the location.
@@ -182,13 +299,17 @@ impl Archiver {
             .block_on(self.shared.identity.run_step(step))
     }
 
-    /// Starts an upload without waiting for the interval.
+    /// Uploads the whole spool, without waiting for the leaders of its runs.
     pub fn request_upload(&self) {
+        self.shared.lock_state().is_flush_requested = true;
         self.shared.upload_request.notify_one();
     }
 
     pub fn get_report(&self) -> ArchiveReport {
-        self.shared.lock_state().report.clone()
+        let state = self.shared.lock_state();
+        let age =
+            Duration::from_nanos(convert_to_timestamp(SystemTime::now()).0.saturating_sub(state.restorable_time.0));
+        ArchiveReport { restorable_point_age_seconds: age.as_secs_f64(), ..state.report.clone() }
     }
 
     /// Interrupts any upload. The spool remains for the next start.

@@ -3,22 +3,18 @@
 //! A turn's digest is never read from the archive. It is recomputed from the entries, and each run must continue the
 //! digest of the one before. So if the last digest equals that of a live replica, no entry in between differs.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use object_store::ObjectStore;
 use vatline_model::{TimelineId, admin::replication::ChainPosition};
 use vatline_replication::HistoryRun;
 
-use super::{
-    format::{OBJECT_MAGIC, ObjectName, split_run, strip_magic},
-    upload::list_objects,
-};
-use crate::{Location, location::read_object};
+use super::{format::Span, search::RunSearch};
+use crate::Location;
 
 pub struct TurnReader {
     location: Location,
-    store: Arc<dyn ObjectStore>,
+    search: RunSearch,
     timeline: TimelineId,
     /// `None` starts with the oldest archived turn.
     from_turn_index: Option<u64>,
@@ -31,7 +27,7 @@ impl TurnReader {
     pub fn new(location: &Location, timeline: TimelineId, from_turn_index: Option<u64>) -> Result<Self> {
         Ok(Self {
             location: location.clone(),
-            store: location.open_store()?,
+            search: RunSearch::new(location.open_store()?),
             timeline,
             from_turn_index,
             position: None,
@@ -50,22 +46,21 @@ impl TurnReader {
         end: Option<ChainPosition>,
         mut visit: impl FnMut(&HistoryRun, RangeInclusive<u64>) -> Result<()>,
     ) -> Result<Option<u64>> {
-        let next_entry_index = self.position.map_or(0, |position| position.entry_index + 1);
-        let names = list_objects(&*self.store, self.timeline, next_entry_index).await;
-        for name @ ObjectName { extent, .. } in names.with_context(|| format!("cannot list {}", self.location))? {
-            let is_skipped = match self.position {
-                Some(position) => extent.last_entry_index <= position.entry_index || Some(position) == end,
-                None => Some(extent.last_turn_index) < self.from_turn_index,
+        let description = format!("cannot read {}", self.location);
+        self.search.list_objects().await.context(description.clone())?;
+        let mut cursor = self.search.open_cursor(self.timeline).await.context(description.clone())?;
+        loop {
+            let is_skipped = |span: &Span| match self.position {
+                Some(position) => span.last_entry_index <= position.entry_index || Some(position) == end,
+                None => Some(span.last_turn.index) < self.from_turn_index,
             };
-            if is_skipped {
-                continue;
-            }
-            let path = name.to_path(self.timeline);
+            let next = self.search.read_next_runs(&mut cursor, is_skipped).await;
+            let Some((path, runs)) = next.with_context(|| description.clone())? else { break };
             let describe_object = |location: &Location| format!("cannot use {location}/{path}");
-            let object = read_object(&*self.store, &path).await.with_context(|| describe_object(&self.location))?;
-            let mut remaining = strip_magic(&object, OBJECT_MAGIC).with_context(|| describe_object(&self.location))?;
-            while !remaining.is_empty() && (end.is_none() || self.position != end) {
-                let run = split_run(&mut remaining).with_context(|| describe_object(&self.location))?;
+            for run in runs {
+                if end.is_some() && self.position == end {
+                    break;
+                }
                 let start = run.get_start();
                 let is_continuous = match self.position {
                     Some(position) => start.entry_index <= position.entry_index,

@@ -1,26 +1,24 @@
-//! The local files, one per checkpoint, in which runs wait for their upload.
+//! The local files, one per capture, in which runs and reports wait for their upload.
 //!
 //! A file's name has the id of its cluster, since a restored cluster can inherit the directory.
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::atomic::{AtomicU64, Ordering},
 };
 
 use anyhow::{Context, Result, ensure};
-use vatline_model::TimelineId;
-use vatline_replication::HistoryRun;
+use vatline_replication::ArchiveCapture;
 use vatline_storage::sync_directory;
 
-use super::SPOOL_DIRECTORY;
-use super::format::{
-    BlockRecord, Extent, SPOOL_MAGIC, append_block, decompress_payload, get_block_bytes, split_block, strip_magic,
+use super::{
+    SPOOL_DIRECTORY,
+    format::{BlockRecord, Index, PREFIX_BYTES, get_head_bytes},
+    legacy,
 };
 
 const EXTENSION: &str = "spool";
@@ -40,13 +38,7 @@ pub struct WrittenFile<'a> {
     pub byte_count: u64,
 }
 
-pub struct SpooledBlock {
-    pub record: BlockRecord,
-    file: Arc<SpoolFile>,
-    offset: u64,
-}
-
-struct SpoolFile {
+pub struct SpoolFile {
     file: File,
     path: PathBuf,
 }
@@ -57,6 +49,9 @@ impl Spool {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         directory.parent().map_or(Ok(()), sync_directory)?;
         let spool = Self { directory, suffix: format_suffix(cluster_id), next_number: AtomicU64::new(0) };
+        for (path, _) in spool.list_files()? {
+            spool.convert_legacy_file(&path).with_context(|| format!("cannot upgrade {}", path.display()))?;
+        }
         let files = spool.list_files()?;
         let is_spool_file = |entry: &fs::DirEntry| entry.path().extension().is_some_and(|found| found == EXTENSION);
         if fs::read_dir(&spool.directory)?.flatten().filter(is_spool_file).count() > files.len() {
@@ -74,32 +69,40 @@ impl Spool {
         for entry in fs::read_dir(&self.directory)? {
             let path = entry?.path();
             if parse_file_number(&path, &self.suffix).is_some() {
-                files.push((path.clone(), path.metadata()?.len()));
+                match path.metadata() {
+                    // It has just been uploaded.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    metadata => files.push((path, metadata?.len())),
+                }
             }
         }
         files.sort();
         Ok(files)
     }
 
-    /// Only one thread may write.
-    pub fn write_file(&self, runs: &[(TimelineId, HistoryRun)]) -> Result<WrittenFile<'_>> {
-        let (mut head, mut blocks) = (SPOOL_MAGIC.to_vec(), Vec::new());
-        let append_run = |(timeline, run): &(TimelineId, HistoryRun)| {
-            let (start, turn_count) = (run.get_start(), run.count_turns());
-            let extent = Extent {
-                first_entry_index: start.entry_index + 1,
-                last_entry_index: run.get_last_entry_index(),
-                last_turn_index: start.turn_count + turn_count,
-            };
-            BlockRecord {
-                timeline: *timeline,
-                extent,
-                turn_count,
-                byte_count: append_block(&mut blocks, &run.encode()),
-            }
-        };
-        let records: Vec<_> = runs.iter().map(append_run).collect();
-        append_block(&mut head, &postcard::to_stdvec(&records)?);
+    /// A file whose index is damaged stays as it is, and the upload reports it.
+    fn convert_legacy_file(&self, path: &Path) -> Result<()> {
+        let mut magic = Vec::new();
+        File::open(path)?.take(legacy::SPOOL_MAGIC.len() as u64).read_to_end(&mut magic)?;
+        if magic == legacy::SPOOL_MAGIC
+            && let Ok(runs) = legacy::decode_spool_file(&fs::read(path)?)
+        {
+            let log_error = |error: &anyhow::Error| tracing::error!(?path, "a spooled run is damaged: {error:#}");
+            let runs =
+                runs.into_iter().filter_map(|(timeline, run)| Some((timeline, run.inspect_err(log_error).ok()?)));
+            self.write_file(&ArchiveCapture { runs: runs.collect(), ..ArchiveCapture::default() })?;
+            fs::rename(self.directory.join(TEMPORARY_NAME), path)?;
+        }
+        Ok(())
+    }
+
+    /// Only one thread at a time may write.
+    pub fn write_file(&self, ArchiveCapture { header, reports, runs }: &ArchiveCapture) -> Result<WrittenFile<'_>> {
+        let mut blocks = Vec::new();
+        let records =
+            runs.iter().map(|(timeline, run)| BlockRecord::encode_run(&mut blocks, *timeline, run, header.history));
+        let head =
+            Index { header: *header, reports: reports.clone(), blocks: records.collect(), ..Index::default() }.encode();
         let mut file = File::create(self.directory.join(TEMPORARY_NAME))?;
         file.write_all(&head)?;
         file.write_all(&blocks)?;
@@ -149,40 +152,32 @@ fn parse_file_number(path: &Path, suffix: &str) -> Option<u64> {
     path.ends_with(format_file_name(number, suffix)).then_some(number)
 }
 
-/// Reads only the index of the file at `path`, which has `byte_count` bytes.
-pub fn list_blocks(path: &Path, byte_count: u64) -> Result<Vec<SpooledBlock>> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    let file = Arc::new(SpoolFile { file, path: path.into() });
-    let start = read_bytes(&file, 0, SPOOL_MAGIC.len() + 4)?;
-    let index_bytes = get_block_bytes(strip_magic(&start, SPOOL_MAGIC)?)?;
-    let mut offset = (SPOOL_MAGIC.len() + index_bytes) as u64;
-    ensure!(offset <= byte_count, "the index is truncated");
-    let index = read_bytes(&file, SPOOL_MAGIC.len() as u64, index_bytes)?;
-    let records: Vec<BlockRecord> = postcard::from_bytes(&decompress_payload(split_block(&mut &index[..])?)?)?;
-    let locate_block = |record: BlockRecord| {
-        offset += record.byte_count as u64;
-        SpooledBlock { record, file: file.clone(), offset: offset - record.byte_count as u64 }
-    };
-    Ok(records.into_iter().map(locate_block).collect())
-}
-
-impl SpooledBlock {
-    /// Returns the whole block, unverified.
-    pub fn read(&self) -> Result<Vec<u8>> {
-        read_bytes(&self.file, self.offset, self.record.byte_count)
-    }
-}
-
 /// Returns the error of the system call that caused `error`. Unlike wrong or missing bytes, it can be transient.
 pub fn find_system_error(error: &anyhow::Error) -> Option<&io::Error> {
     error.downcast_ref::<io::Error>().filter(|error| error.raw_os_error().is_some())
 }
 
-fn read_bytes(SpoolFile { file, path }: &SpoolFile, offset: u64, byte_count: usize) -> Result<Vec<u8>> {
-    let mut bytes = vec![0; byte_count];
-    let result = file.read_exact_at(&mut bytes, offset);
-    #[cfg(test)]
-    let result = result.and_then(|()| super::tests::inject_read_error(path, offset..offset + byte_count as u64));
-    result.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(bytes)
+impl SpoolFile {
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self {
+            file: File::open(path).with_context(|| format!("cannot open {}", path.display()))?,
+            path: path.into(),
+        })
+    }
+
+    pub fn read_index(&self) -> Result<Index> {
+        let head_bytes = get_head_bytes(&self.read_range(0..PREFIX_BYTES)?)?;
+        ensure!(head_bytes as u64 <= self.file.metadata()?.len(), "the index is truncated");
+        Index::decode(&self.read_range(0..head_bytes)?)
+    }
+
+    pub fn read_range(&self, range: Range<usize>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; range.len()];
+        let result = self.file.read_exact_at(&mut bytes, range.start as u64);
+        #[cfg(test)]
+        let result =
+            result.and_then(|()| super::tests::inject_read_error(&self.path, range.start as u64..range.end as u64));
+        result.with_context(|| format!("cannot read {}", self.path.display()))?;
+        Ok(bytes)
+    }
 }

@@ -1,13 +1,17 @@
-//! The reader, on archives that are assembled from runs that the tests encode.
+//! The spool, the upload and the readers, on runs that the tests encode.
+
+mod completeness;
 
 use object_store::ObjectStoreExt;
 use tempfile::TempDir;
 use vatline_model::{
-    Key, ObjectId, Timestamp, TurnRecord, TurnView,
+    Key, ObjectId, TimelineId, Timestamp, TurnRecord, TurnView,
     admin::{record::PageRequest, replication::ChainPosition},
 };
 
-use super::{format::*, *};
+use vatline_replication::HistoryRun;
+
+use super::*;
 
 const TIMELINE: TimelineId = TimelineId(7);
 const CLUSTER_ID: &str = "own";
@@ -25,7 +29,7 @@ fn compute_position(methods: &[&str]) -> ChainPosition {
     HistoryRun::decode(&encode_run(ChainPosition::default(), methods)).unwrap().compute_position(methods.len() as u64)
 }
 
-/// Each object is one run: the methods before it, and its own. Returns the methods read, and the turn after a gap.
+/// Each object has the format of release 0.1.0, and is one run: the methods before it, and its own. Returns the methods read, and the turn after a gap.
 async fn read_objects(
     objects: &[(&[&str], &[&str])],
     from_turn_index: Option<u64>,
@@ -34,11 +38,13 @@ async fn read_objects(
     let directory = TempDir::new()?;
     let location = Location::Directory(directory.path().into());
     for (earlier, methods) in objects {
-        let mut object = OBJECT_MAGIC.to_vec();
+        let mut object = legacy::OBJECT_MAGIC.to_vec();
         append_block(&mut object, &encode_run(compute_position(earlier), methods));
         let (first, last) = (earlier.len() as u64 + 1, (earlier.len() + methods.len()) as u64);
-        let extent = Extent { first_entry_index: first, last_entry_index: last, last_turn_index: last };
-        location.open_store()?.put(&ObjectName::from_extent(extent).to_path(TIMELINE), object.into()).await?;
+        location
+            .open_store()?
+            .put(&format!("{TIMELINE}/{last:020}-{first:020}-{last:020}").into(), object.into())
+            .await?;
     }
     let mut methods = String::new();
     let mut reader = TurnReader::new(&location, TIMELINE, from_turn_index)?;
@@ -77,13 +83,40 @@ async fn an_altered_turn_with_a_valid_checksum_breaks_the_chain() {
     assert!(format!("{error:#}").contains("broken at entry_index=2: the live replica"), "{error:#}");
 }
 
+fn build_capture(timeline: TimelineId, run: HistoryRun) -> ArchiveCapture {
+    ArchiveCapture { runs: vec![(timeline, run)], ..ArchiveCapture::default() }
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(future)
+}
+
+fn is_archived(data_directory: &Path, timeline: u32) -> bool {
+    let mut reader =
+        TurnReader::new(&Location::Directory(data_directory.join("archive")), TimelineId(timeline), None).unwrap();
+    block_on(reader.read_turns(None, |_, _| Ok(()))).unwrap();
+    reader.position().is_some()
+}
+
+#[test]
+fn a_spool_file_of_an_earlier_release_is_uploaded() {
+    let directory = TempDir::new().unwrap();
+    let (mut file, mut block) = (legacy::SPOOL_MAGIC.to_vec(), Vec::new());
+    let byte_count = append_block(&mut block, &encode_run(ChainPosition::default(), &["a"]));
+    // One record: the timeline, the first and the last entry, the last turn, the turn count and the size.
+    append_block(&mut file, &postcard::to_extend(&byte_count, vec![1, 9, 1, 1, 1, 1]).unwrap());
+    std::fs::write(spool_turn(directory.path(), CLUSTER_ID, 1), [file, block].concat()).unwrap();
+    upload_once(directory.path(), CLUSTER_ID);
+    assert!(is_archived(directory.path(), 9));
+}
+
 #[test]
 fn a_damaged_spool_file_does_not_hold_back_the_others() {
     let directory = TempDir::new().unwrap();
     let (spool, _) = Spool::open(directory.path().join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
     let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
     for timeline in 1..=3 {
-        spool.write_file(&[(TimelineId(timeline), run.clone())]).unwrap().publish().unwrap();
+        spool.write_file(&build_capture(TimelineId(timeline), run.clone())).unwrap().publish().unwrap();
     }
     // The index of the first file, and the block of the second.
     for ((path, byte_count), is_index) in spool.list_files().unwrap().into_iter().zip([true, false]) {
@@ -91,9 +124,8 @@ fn a_damaged_spool_file_does_not_hold_back_the_others() {
         bytes[if is_index { 20 } else { byte_count as usize - 1 }] ^= 1;
         std::fs::write(path, bytes).unwrap();
     }
-    let archive_path = directory.path().join("archive");
     let report = upload_once(directory.path(), CLUSTER_ID).get_report();
-    assert_eq!([1, 2, 3].map(|timeline| archive_path.join(timeline.to_string()).exists()), [false, false, true]);
+    assert_eq!([1, 2, 3].map(|timeline| is_archived(directory.path(), timeline)), [false, false, true]);
     assert_eq!((report.discarded_turns_total, report.spooled_bytes), (1, 0));
 }
 
@@ -116,7 +148,7 @@ fn check_transient_read_error(is_in_index: bool) {
         archiver.find_spooled_run(&PageRequest { timeline: TimelineId(1), from_index: 1, ..PageRequest::default() });
     UNREADABLE_BYTES.lock().retain(|(other, _)| *other != path);
     upload_once(directory.path(), CLUSTER_ID);
-    assert!(directory.path().join("archive/1").exists(), "the turn is not in the archive");
+    assert!(is_archived(directory.path(), 1), "the turn is not in the archive");
     let report = archiver.get_report();
     assert_eq!((report.is_failing, report.discarded_turns_total), (true, 0));
     assert_eq!(lookup.err().map(|error| error.to_string()), Some(format!("cannot read {}", path.display())));
@@ -151,6 +183,7 @@ fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
 fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
     let options = Options {
         cluster_id: cluster_id.into(),
+        node: NodeId(1),
         location: Location::Directory(data_directory.join("archive")),
         upload_interval: Duration::from_secs(60),
         max_spool_bytes: 1 << 20,
@@ -158,6 +191,7 @@ fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
     };
     let (archiver, thread) = Archiver::start(data_directory, options).unwrap();
     while matches!(archiver.get_report(), ArchiveReport { spooled_bytes: 1.., is_failing: false, .. }) {
+        archiver.request_upload();
         thread::sleep(Duration::from_millis(1));
     }
     archiver.stop();
@@ -168,7 +202,7 @@ fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
 fn spool_turn(data_directory: &Path, cluster_id: &str, timeline: u32) -> std::path::PathBuf {
     let (spool, _) = Spool::open(data_directory.join(SPOOL_DIRECTORY), cluster_id).unwrap();
     let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
-    spool.write_file(&[(TimelineId(timeline), run)]).unwrap().publish().unwrap();
+    spool.write_file(&build_capture(TimelineId(timeline), run)).unwrap().publish().unwrap();
     spool.list_files().unwrap().pop().unwrap().0
 }
 
@@ -180,7 +214,7 @@ fn only_the_spool_files_of_the_own_cluster_are_uploaded() {
     std::fs::rename(spool_turn(path, CLUSTER_ID, 1), unlabeled_path).unwrap();
     let foreign_path = spool_turn(path, "other", 2);
     spool_turn(path, CLUSTER_ID, 3);
-    let list_uploads = || [1, 2, 3].map(|timeline| path.join(format!("archive/{timeline}")).exists());
+    let list_uploads = || [1, 2, 3].map(|timeline| is_archived(path, timeline));
     assert!(
         upload_once(path, CLUSTER_ID)
             .find_spooled_run(&PageRequest { timeline: TimelineId(2), from_index: 1, ..PageRequest::default() })
@@ -222,12 +256,14 @@ fn an_empty_mount_point_is_neither_written_nor_read() {
 
 #[test]
 fn a_directory_without_an_id_is_used_only_if_it_has_the_files_of_an_archive() {
-    let object_path = ObjectName::from_extent(Extent { first_entry_index: 1, last_entry_index: 1, last_turn_index: 1 })
-        .to_path(TIMELINE);
     // Release 0.3.0 also wrote `markers/members` to a mount point.
-    for (file_name, is_adopted) in
-        [("proposed-id", false), ("markers/members/1", false), ("markers/5f0c", true), (object_path.as_ref(), true)]
-    {
+    for (file_name, is_adopted) in [
+        ("proposed-id", false),
+        ("markers/members/1", false),
+        ("markers/5f0c", true),
+        ("7/1-1-1", true),
+        ("log/1/0/0/0", true),
+    ] {
         let directory = TempDir::new().unwrap();
         let file_path = directory.path().join("archive").join(file_name);
         std::fs::create_dir_all(file_path.parent().unwrap()).unwrap();
@@ -255,10 +291,12 @@ fn a_node_that_has_read_an_id_adopts_no_other_directory() {
 }
 
 /// Spools one run of [`TIMELINE`] with `methods`, which follows `earlier_methods`.
-fn spool_run(data_directory: &Path, earlier_methods: &[&str], methods: &[&str]) {
+fn spool_run(data_directory: &Path, history: u64, earlier_methods: &[&str], methods: &[&str]) {
     let (spool, _) = Spool::open(data_directory.join(SPOOL_DIRECTORY), CLUSTER_ID).unwrap();
     let run = HistoryRun::decode(&encode_run(compute_position(earlier_methods), methods)).unwrap();
-    spool.write_file(&[(TIMELINE, run)]).unwrap().publish().unwrap();
+    let header =
+        CaptureHeader { history: vatline_model::admin::rollback::HistoryId(history), ..CaptureHeader::default() };
+    spool.write_file(&ArchiveCapture { header, ..build_capture(TIMELINE, run) }).unwrap().publish().unwrap();
 }
 
 #[test]
@@ -273,10 +311,10 @@ fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
         (&["a", "x", "c"], &["d"], true),
     ] {
         let directory = TempDir::new().unwrap();
-        spool_run(directory.path(), &[], &["a"]);
-        spool_run(directory.path(), &["a"], &["b", "c"]);
+        spool_run(directory.path(), 0, &[], &["a"]);
+        spool_run(directory.path(), 0, &["a"], &["b", "c"]);
         upload_once(directory.path(), CLUSTER_ID);
-        spool_run(directory.path(), earlier_methods, methods);
+        spool_run(directory.path(), 1, earlier_methods, methods);
         let report = upload_once(directory.path(), CLUSTER_ID).get_report();
         assert_eq!([report.is_failing, report.spooled_bytes > 0], [is_divergent; 2], "{earlier_methods:?} {methods:?}");
     }
@@ -285,16 +323,54 @@ fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
 #[test]
 fn a_lookup_skips_the_objects_that_were_deleted_after_its_listing() {
     let directory = TempDir::new().unwrap();
-    spool_run(directory.path(), &[], &["a"]);
+    spool_run(directory.path(), 0, &[], &["a"]);
     upload_once(directory.path(), CLUSTER_ID);
-    let first_object = directory.path().join(format!("archive/{TIMELINE}")).read_dir().unwrap().next().unwrap();
-    spool_run(directory.path(), &["a"], &["b"]);
+    spool_run(directory.path(), 0, &["a"], &["b"]);
     let mut lookup = ArchiveLookup::new(&upload_once(directory.path(), CLUSTER_ID)).unwrap();
     let mut find_start = |from_index| {
         let request = PageRequest { timeline: TIMELINE, from_index, ..PageRequest::default() };
         lookup.find_runs(&request).unwrap().runs[0].get_start().turn_count
     };
     assert_eq!(find_start(2), 1);
-    std::fs::remove_file(first_object.unwrap().path()).unwrap();
+    std::fs::remove_file(directory.path().join("archive/log/1/0/0/0")).unwrap();
     assert_eq!(find_start(1), 1);
+}
+
+/// Two nodes take turns in leading the timeline, and every third object has no run of it.
+#[tokio::test]
+async fn summaries_lead_to_every_run_of_a_long_series_and_pruning_keeps_its_end() {
+    let directory = TempDir::new().unwrap();
+    let (mut position, mut builders) = (ChainPosition::default(), <[search::SummaryBuilder; 2]>::default());
+    let archive_path = directory.path().join(CLUSTER_ID);
+    for (sequence, node) in (0..531).flat_map(|sequence| [(sequence, 0), (sequence, 1)]) {
+        let (mut index, mut blocks) = (format::Index::default(), Vec::new());
+        if sequence / 7 % 2 == node && sequence % 3 > 0 {
+            let run = HistoryRun::decode(&encode_run(position, &["a"])).unwrap();
+            position = run.compute_position(run.get_last_entry_index());
+            index.blocks.push(format::BlockRecord::encode_run(&mut blocks, TIMELINE, &run, Default::default()));
+        }
+        index.header.clock = Timestamp(sequence);
+        index.summaries = builders[node as usize].add_object(sequence, &index.blocks);
+        let path =
+            archive_path.join(format::ObjectId { node: NodeId(node as u32), series: 0, sequence }.to_path().as_ref());
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, [index.encode(), blocks].concat()).unwrap();
+    }
+    let location = Location::Directory(archive_path);
+    let count_turns = async || {
+        let (mut reader, mut turn_count) = (TurnReader::new(&location, TIMELINE, None).unwrap(), 0);
+        let add_turns = |_: &HistoryRun, indexes: std::ops::RangeInclusive<u64>| {
+            turn_count += indexes.count();
+            Ok(())
+        };
+        assert_eq!((reader.read_turns(None, add_turns).await.unwrap(), reader.position()), (None, Some(position)));
+        turn_count
+    };
+    assert_eq!(count_turns().await, 354);
+    let origin = serde_json::json!({"cluster_id": CLUSTER_ID, "history": 0, "unstarted_timelines": []});
+    let manifest = serde_json::json!({
+        "start_time_ms": 0, "cut": 300, "salvaged_timelines": [], "timelines": [], "chunks": [], "origin": origin,
+    });
+    assert_eq!(prune_archive(&location, &serde_json::from_value(manifest).unwrap()).await.unwrap(), 2 * 256);
+    assert_eq!(count_turns().await, 354 - 170);
 }

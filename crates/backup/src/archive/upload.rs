@@ -1,211 +1,252 @@
-//! Moves spooled runs to the archive, as about one object per timeline and interval.
+//! Moves the spool to the archive, as one series of objects.
+//!
+//! An object has the reports of the new spool files, and the runs of the timelines that the node leads. Another run stays in
+//! the spool until a peer's object has it, or until it is overdue.
 
-use std::{collections::BTreeMap, fs, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, path::Path};
-use tokio::time::{sleep, timeout};
-use vatline_model::{TimelineId, Timestamp, TurnView};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use object_store::ObjectStore;
+use tokio::time::{Instant, timeout_at};
+use vatline_model::{TimelineId, admin::rollback::HistoryId};
+use vatline_replication::{CaptureHeader, ReplicaReport, ReplicaRole};
 
 use super::{
     Shared,
-    format::{Extent, OBJECT_MAGIC, ObjectName, decode_object, split_run},
-    spool::{SpooledBlock, find_system_error, list_blocks},
+    format::{BlockRecord, Index, ObjectId, Span, split_block, split_run},
+    progress::Progress,
+    search::{RunSearch, SummaryBuilder},
+    series::list_node_series,
+    spool::{SpoolFile, find_system_error},
 };
-use crate::location::{convert_error, read_object};
 
-const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// Bounds the open files and the indexes in memory.
-const MAX_FILES_PER_ROUND: usize = 64;
-const MAX_CONCURRENT_TIMELINES: usize = 8;
-/// An object ends with the block that reaches this size.
-const OBJECT_BYTES: usize = 8 << 20;
+/// An object takes no further spool file at this size.
+const OBJECT_BYTES: usize = 16 << 20;
+/// A leader's upload and its discovery each take up to one interval, and together this much longer.
+const FOLLOWER_MARGIN: Duration = Duration::from_secs(1);
 
-pub(super) async fn run_uploads(shared: &Shared) {
-    let mut store = None;
-    loop {
-        while let Err(error) = upload_spool(shared, &mut store).await {
-            if !std::mem::replace(&mut shared.lock_state().report.is_failing, true) {
-                let location = &shared.options.location;
-                tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
-            }
-            sleep(RETRY_DELAY).await;
-        }
-        if std::mem::take(&mut shared.lock_state().report.is_failing) {
-            tracing::info!("uploads to the archive have resumed");
-        }
-        // Replicas that upload at different times find each other's objects, and do not repeat them.
-        let fraction = 0.5 + (crate::generate_random_number() % 1024) as f64 / 2048.0;
-        let _ = timeout(shared.options.upload_interval.mul_f64(fraction), shared.upload_request.notified()).await;
-    }
+/// A spool file whose reports have been taken.
+struct RetainedFile {
+    byte_count: u64,
+    /// Those that the archive is not known to have.
+    blocks: Vec<(BlockRecord, Range<usize>)>,
+    due_time: Instant,
+    is_damaged: bool,
 }
 
-async fn upload_spool(shared: &Shared, store: &mut Option<Arc<dyn ObjectStore>>) -> Result<()> {
-    let store = match store {
-        Some(store) => &**store,
-        None => &**store.insert(shared.options.location.open_store()?),
-    };
-    let files = shared.spool.list_files()?;
-    shared.identity.verify_id(store).await?;
-    for files in files.chunks(MAX_FILES_PER_ROUND) {
-        let mut blocks_by_timeline = BTreeMap::<TimelineId, Vec<SpooledBlock>>::new();
-        let mut damaged_paths = Vec::new();
-        for (path, byte_count) in files {
-            let blocks = list_blocks(path, *byte_count).or_else(|error| {
-                if find_system_error(&error).is_some() {
-                    return Err(error);
-                }
-                tracing::error!(?path, "a spool file is damaged; only other replicas can archive its turns: {error:#}");
-                damaged_paths.push(path);
-                Ok(Vec::new())
-            })?;
-            blocks
-                .into_iter()
-                .for_each(|block| blocks_by_timeline.entry(block.record.timeline).or_default().push(block));
+/// After an error it must be dropped. Its successor starts another series.
+pub(super) struct Uploader<'a> {
+    shared: &'a Shared,
+    store: &'a Arc<dyn ObjectStore>,
+    progress: &'a RefCell<Progress>,
+    next_id: ObjectId,
+    files: BTreeMap<PathBuf, RetainedFile>,
+    /// The state after all of `files`. `None` until one of them has had full reports.
+    reports: Option<BTreeMap<TimelineId, ReplicaReport>>,
+    header: CaptureHeader,
+    summaries: SummaryBuilder,
+    /// The files up to this one can have gaps between them, so their reports do not count.
+    last_inherited_path: Option<PathBuf>,
+    /// Of the objects that existed at the first comparison with an earlier history.
+    search: Option<RunSearch>,
+    /// The timelines whose runs have passed the end of every earlier history, with their own.
+    verified_timelines: BTreeMap<TimelineId, Option<HistoryId>>,
+}
+
+impl<'a> Uploader<'a> {
+    pub async fn start(
+        shared: &'a Shared,
+        store: &'a Arc<dyn ObjectStore>,
+        progress: &'a RefCell<Progress>,
+    ) -> Result<Self> {
+        shared.identity.verify_id(&**store).await?;
+        let node = shared.options.node;
+        let series = list_node_series(&**store, node).await?.pop().map_or(0, |last| last + 1);
+        let last_inherited_path = shared.spool.list_files()?.pop().map(|(path, _)| path);
+        shared.lock_state().needs_full_capture = true;
+        Ok(Self {
+            shared,
+            store,
+            progress,
+            next_id: ObjectId { node, series, sequence: 0 },
+            files: BTreeMap::new(),
+            reports: None,
+            header: CaptureHeader::default(),
+            summaries: SummaryBuilder::default(),
+            last_inherited_path,
+            search: None,
+            verified_timelines: BTreeMap::new(),
+        })
+    }
+
+    /// Returns only with an error.
+    pub async fn run(mut self) -> Result<()> {
+        loop {
+            let is_flush = self.shared.take_flush_request();
+            while self.upload_object(is_flush).await? {}
+            self.shared.report_success();
+            let due_time = self.files.values().map(|file| file.due_time).min();
+            match due_time {
+                Some(due_time) => _ = timeout_at(due_time, self.shared.upload_request.notified()).await,
+                None => self.shared.upload_request.notified().await,
+            }
         }
-        stream::iter(blocks_by_timeline)
-            .map(|(timeline, blocks)| upload_timeline(shared, store, timeline, blocks))
-            .buffer_unordered(MAX_CONCURRENT_TIMELINES)
-            .try_collect::<()>()
-            .await?;
-        // The volume may have been unmounted during the uploads.
+    }
+
+    /// Returns false if there was nothing to upload.
+    async fn upload_object(&mut self, is_flush: bool) -> Result<bool> {
+        let (mut index, file_count) = (Index::default(), self.files.len());
+        self.take_new_files(&mut index)?;
+        let blocks = self.take_due_blocks(&mut index, is_flush)?;
+        let has_object = self.files.len() > file_count || !blocks.is_empty();
+        if has_object {
+            self.compare_histories(&index, &blocks).await?;
+            if index.header.is_full || self.next_id == self.next_id.get_full_predecessor() {
+                let reports = self.reports.iter().flatten();
+                index.reports = reports.map(|(timeline, report)| (*timeline, Some(report.clone()))).collect();
+                index.header.is_full = true;
+            }
+            index.summaries = self.summaries.add_object(self.next_id.sequence, &index.blocks);
+            self.put_object([index.encode(), blocks].concat().into()).await?;
+            self.progress.borrow_mut().add_index(self.next_id.node, &index);
+            self.shared.report_success();
+        }
+        for (path, file) in self.files.extract_if(.., |_, file| file.blocks.is_empty()) {
+            if file.is_damaged { fs::rename(&path, path.with_extension("damaged")) } else { fs::remove_file(path) }?;
+            let report = &mut self.shared.lock_state().report;
+            report.spooled_bytes = report.spooled_bytes.saturating_sub(file.byte_count);
+            self.shared.spool_change.notify_all();
+        }
+        Ok(has_object)
+    }
+
+    async fn put_object(&mut self, object: Bytes) -> Result<()> {
+        let (shared, store, path) = (self.shared, &**self.store, self.next_id.to_path());
         shared.identity.verify_id(store).await?;
-        for (path, byte_count) in files {
-            if damaged_paths.contains(&path) {
-                fs::rename(path, path.with_extension("damaged"))?;
-            } else {
-                fs::remove_file(path)?;
-            }
-            let report = &mut shared.lock_state().report;
-            report.spooled_bytes = report.spooled_bytes.saturating_sub(*byte_count);
-            shared.spool_change.notify_all();
-        }
+        let is_created = shared.options.location.create_object(store, &path, object.clone()).await?;
+        ensure!(is_created, "another process has uploaded {path}");
+        // The volume may have been unmounted during the upload.
+        shared.identity.verify_id(store).await?;
+        self.next_id.sequence += 1;
+        let mut state = shared.lock_state();
+        state.report.uploaded_bytes_total += object.len() as u64;
+        state.uploaded_header = self.header;
+        Ok(())
     }
-    Ok(())
-}
 
-/// Returns the objects of `timeline` that end at or after `entry_index`, in order of their first entry.
-pub(super) async fn list_objects(
-    store: &dyn ObjectStore,
-    timeline: TimelineId,
-    entry_index: u64,
-) -> Result<Vec<ObjectName>> {
-    let (prefix, offset) = (Path::from(timeline.to_string()), Path::from(format!("{timeline}/{entry_index:020}")));
-    let objects = store.list_with_offset(Some(&prefix), &offset);
-    let mut names: Vec<_> = objects
-        .try_filter_map(async |object| Ok(ObjectName::from_path(&object.location)))
-        .try_collect()
-        .await
-        .map_err(convert_error)?;
-    names.sort_unstable();
-    Ok(names)
-}
-
-/// Returns true if the sorted `objects` together have every entry of `extent`.
-fn is_covered(extent: Extent, objects: &[ObjectName]) -> bool {
-    let mut next_index = extent.first_entry_index;
-    for ObjectName { extent: other, .. } in objects {
-        if other.first_entry_index <= next_index {
-            next_index = next_index.max(other.last_entry_index + 1);
-        }
-    }
-    next_index > extent.last_entry_index
-}
-
-/// Fails if the object `name` and the sorted `blocks` differ in the digest of their last common entry. They do after all
-/// replicas have returned to old data, which uses the later entry indexes again. Unreadable data is no evidence.
-async fn compare_histories(
-    store: &dyn ObjectStore,
-    timeline: TimelineId,
-    name: ObjectName,
-    blocks: &[SpooledBlock],
-) -> Result<()> {
-    let has_common_entry = |block: &&SpooledBlock| {
-        let extent = block.record.extent;
-        extent.first_entry_index <= name.extent.last_entry_index + 1
-            && extent.last_entry_index >= name.extent.first_entry_index
-    };
-    let Some(block) = blocks.iter().rfind(has_common_entry) else { return Ok(()) };
-    let entry_index = block.record.extent.last_entry_index.min(name.extent.last_entry_index);
-    let path = name.to_path(timeline);
-    let compare_digests = async {
-        let object = read_object(store, &path).await?;
-        let expected = split_run(&mut &block.read()?[..])?.compute_position(entry_index);
-        let run =
-            decode_object(&object)?.find(|run| !run.as_ref().is_ok_and(|run| run.get_last_entry_index() < entry_index));
-        anyhow::Ok(run.context("the object is truncated")??.compute_position(entry_index) == expected)
-    };
-    match compare_digests.await {
-        Ok(is_equal) => ensure!(
-            is_equal,
-            "the archive has another history of timeline={timeline} at entry_index={entry_index}, as after a return to old data \
-             directories; set a new archive.location on every node, restart them, and run `vatline archive init`"
-        ),
-        Err(error) => tracing::warn!(%path, "cannot compare the spool with an archived object: {error:#}"),
-    }
-    Ok(())
-}
-
-async fn upload_timeline(
-    shared: &Shared,
-    store: &dyn ObjectStore,
-    timeline: TimelineId,
-    mut blocks: Vec<SpooledBlock>,
-) -> Result<()> {
-    // Runs overlap after a restart, and leave a gap after a snapshot.
-    blocks.sort_by_key(|block| block.record.extent);
-    let archived = list_objects(store, timeline, blocks[0].record.extent.first_entry_index - 1).await?;
-    if !shared.lock_state().verified_timelines.contains(&timeline) {
-        for &name in &archived {
-            compare_histories(store, timeline, name, &blocks).await?;
-        }
-        let spooled_end = blocks.iter().map(|block| block.record.extent.last_entry_index).max();
-        if archived.iter().map(|name| name.extent.last_entry_index).max() <= spooled_end {
-            shared.lock_state().verified_timelines.insert(timeline);
-        }
-    }
-    let put_object = async |(name, object): (ObjectName, Vec<u8>)| {
-        let byte_count = object.len() as u64;
-        // Another replica's object of the same name has the same entries, in other blocks.
-        shared.options.location.create_object(store, &name.to_path(timeline), object.into()).await?;
-        shared.lock_state().report.uploaded_bytes_total += byte_count;
-        anyhow::Ok(())
-    };
-    let mut pending: Option<(ObjectName, Vec<u8>)> = None;
-    for block in blocks.iter().filter(|block| !is_covered(block.record.extent, &archived)) {
-        let next = block.record.extent;
-        let (run, bytes) = match block.read().and_then(|bytes| Ok((split_run(&mut &bytes[..])?, bytes))) {
-            Ok(contents) => contents,
-            Err(error) if find_system_error(&error).is_some() => return Err(error),
-            Err(error) => {
-                tracing::error!(%timeline, ?next, "a spooled run is damaged; only other replicas can archive it: {error:#}");
-                shared.lock_state().report.discarded_turns_total += block.record.turn_count;
+    /// Sets the header and the reports of `index`.
+    fn take_new_files(&mut self, index: &mut Index) -> Result<()> {
+        let (mut new_bytes, mut is_full) = (0, false);
+        let due_time = Instant::now() + self.shared.options.upload_interval * 2 + FOLLOWER_MARGIN;
+        for (path, byte_count) in self.shared.spool.list_files()? {
+            if self.files.contains_key(&path) {
                 continue;
             }
-        };
-        let is_finished = |(name, object): &mut (ObjectName, Vec<u8>)| {
-            object.len() >= OBJECT_BYTES || next.first_entry_index > name.extent.last_entry_index + 1
-        };
-        if let Some(finished) = pending.take_if(is_finished) {
-            put_object(finished).await?;
+            let spooled = match SpoolFile::open(&path).and_then(|file| file.read_index()) {
+                Err(error) if find_system_error(&error).is_some() => return Err(error),
+                Err(error) => {
+                    tracing::error!(
+                        ?path,
+                        "a spool file is damaged; only other replicas can archive its turns: {error:#}"
+                    );
+                    (self.reports, self.shared.lock_state().needs_full_capture) = (None, true);
+                    self.files
+                        .insert(path, RetainedFile { byte_count, blocks: Vec::new(), due_time, is_damaged: true });
+                    continue;
+                }
+                Ok(spooled) => spooled,
+            };
+            let is_other_history = spooled.header.history != self.header.history;
+            if new_bytes >= OBJECT_BYTES || (new_bytes > 0 && is_other_history) {
+                break;
+            }
+            new_bytes += byte_count as usize;
+            is_full |= is_other_history || spooled.header.is_full;
+            self.header = CaptureHeader { clock: self.header.clock.max(spooled.header.clock), ..spooled.header };
+            if spooled.header.is_full && Some(&path) > self.last_inherited_path.as_ref() {
+                self.reports = Some(BTreeMap::new());
+            }
+            let blocks = spooled.locate_blocks().map(|(block, range)| (*block, range)).collect();
+            self.files.insert(path, RetainedFile { byte_count, blocks, due_time, is_damaged: false });
+            if let Some(reports) = &mut self.reports {
+                for (timeline, report) in &spooled.reports {
+                    match report {
+                        Some(report) => reports.insert(*timeline, report.clone()),
+                        None => reports.remove(timeline),
+                    };
+                }
+                index.reports.extend(spooled.reports);
+            }
         }
-        let name = ObjectName { extent: next, earliest: Timestamp(u64::MAX), latest: Timestamp(0), turn_bounds: None };
-        let (ObjectName { extent, earliest, latest, turn_bounds }, object) =
-            pending.get_or_insert_with(|| (name, OBJECT_MAGIC.to_vec()));
-        for turn in run.turn_batches().flat_map(|batch| TurnView::decode_all(batch.turns)) {
-            (*earliest, *latest) = (turn.get_time().min(*earliest), turn.get_time().max(*latest));
+        if self.reports.is_none() {
+            self.header.fence = Default::default();
         }
-        let (_, epoch) = turn_bounds.get_or_insert((run.get_start().turn_count + 1, 0));
-        if let Some(turn) = run.iter_entry_ends().last().filter(|turn| turn.index >= extent.last_turn_index) {
-            *epoch = turn.epoch;
-        }
-        extent.last_entry_index = extent.last_entry_index.max(next.last_entry_index);
-        extent.last_turn_index = extent.last_turn_index.max(next.last_turn_index);
-        object.extend_from_slice(&bytes);
+        index.header = CaptureHeader { is_full: is_full || self.reports.is_none(), ..self.header };
+        Ok(())
     }
-    match pending {
-        Some(finished) => put_object(finished).await,
-        None => Ok(()),
+
+    /// Adds the records of the returned blocks to `index`.
+    fn take_due_blocks(&mut self, index: &mut Index, is_flush: bool) -> Result<Vec<u8>> {
+        let (mut blocks, progress, now) = (Vec::new(), self.progress.borrow(), Instant::now());
+        let is_led = |timeline| {
+            let report = self.reports.as_ref().and_then(|reports| reports.get(&timeline));
+            report.is_some_and(|report| matches!(report.role, ReplicaRole::Leader { .. }))
+        };
+        for (path, file) in &mut self.files {
+            file.blocks.retain(|(block, _)| !progress.has_entries(block.timeline, &block.span));
+            let is_overdue = (is_flush || now >= file.due_time) && blocks.len() < OBJECT_BYTES;
+            let has_space = blocks.len() < 4 * OBJECT_BYTES;
+            let mut due_blocks =
+                file.blocks.extract_if(.., |(block, _)| is_overdue || (has_space && is_led(block.timeline))).peekable();
+            let Some(source) = due_blocks.peek().map(|_| SpoolFile::open(path)).transpose()? else { continue };
+            for (block, range) in due_blocks {
+                let bytes = source.read_range(range)?;
+                if let Err(error) = split_block(&mut &bytes[..]) {
+                    tracing::error!(?block, "a spooled run is damaged; only other replicas can archive it: {error:#}");
+                    let Span { first_turn_index, last_turn, .. } = block.span;
+                    self.shared.lock_state().report.discarded_turns_total +=
+                        first_turn_index.map_or(0, |first| last_turn.index + 1 - first);
+                } else {
+                    blocks.extend_from_slice(&bytes);
+                    index.blocks.push(block);
+                }
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Fails if a run differs from what was archived before an accepted rollback, which uses entry indexes again.
+    async fn compare_histories(&mut self, index: &Index, blocks: &[u8]) -> Result<()> {
+        for (&BlockRecord { timeline, span, .. }, range) in index.locate_blocks() {
+            if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(Some(HistoryId::default())) {
+                continue;
+            }
+            if self.search.is_none() {
+                self.search.insert(RunSearch::new(self.store.clone())).list_objects().await?;
+            }
+            let (search, run) = (self.search.as_mut().expect("it was just set"), split_run(&mut &blocks[range])?);
+            let (mut cursor, mut has_later_entries) = (search.open_cursor(timeline).await?, false);
+            let mut is_skipped = |archived: &Span| {
+                let is_earlier_history = archived.history != span.history;
+                has_later_entries |= is_earlier_history && archived.last_entry_index > span.last_entry_index;
+                !is_earlier_history
+                    || archived.last_entry_index + 1 < span.first_entry_index
+                    || archived.first_entry_index > span.last_entry_index
+            };
+            while let Some((_, archived_runs)) = search.read_next_runs(&mut cursor, &mut is_skipped).await? {
+                for archived in archived_runs {
+                    let entry_index = archived.get_last_entry_index().min(span.last_entry_index);
+                    ensure!(
+                        entry_index < archived.get_start().entry_index.max(run.get_start().entry_index)
+                            || archived.compute_position(entry_index) == run.compute_position(entry_index),
+                        "the archive has another history of timeline={timeline} at entry_index={entry_index}, as after a return to old \
+                         data directories; set a new archive.location on every node, restart them, and run `vatline archive init`"
+                    );
+                }
+            }
+            self.verified_timelines.extend((!has_later_entries).then_some((timeline, span.history)));
+        }
+        Ok(())
     }
 }

@@ -1,7 +1,10 @@
 //! `vatline archive`.
 
 use anyhow::{Context, bail, ensure};
-use vatline_backup::archive::generate_archive_id;
+use vatline_backup::{
+    Backup, Location,
+    archive::{generate_archive_id, prune_archive},
+};
 use vatline_client::Client;
 use vatline_model::{
     NodeId,
@@ -26,9 +29,29 @@ pub enum Command {
         #[command(flatten)]
         cluster: ClusterOptions,
     },
+    /// Delete for good what precedes a backup. Earlier turns and earlier points in time are then lost.
+    Prune {
+        /// The `archive.location` of the nodes.
+        #[arg(value_name = "LOCATION")]
+        archive: Location,
+        /// The oldest backup from which a recovery must remain possible.
+        #[arg(long = "before", value_name = "BACKUP")]
+        backup: Location,
+    },
 }
 
-pub async fn run(Command::Init { is_replacement, cluster }: Command) -> anyhow::Result<()> {
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Init { is_replacement, cluster } => initialize_archive(is_replacement, cluster).await,
+        Command::Prune { archive, backup } => {
+            let backup = Backup::open(&backup).await?;
+            backup.verify(None, &|| {}).await.context("nothing was deleted")?;
+            print_line(format!("Deleted {} object(s).", prune_archive(&archive, backup.manifest()).await?))
+        }
+    }
+}
+
+async fn initialize_archive(is_replacement: bool, cluster: ClusterOptions) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let nodes = list_node_ids(&client).await?;
     let mut states = run_step(&client, &nodes, ArchiveIdStep::Verify).await?;

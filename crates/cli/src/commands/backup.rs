@@ -60,6 +60,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let stored_key_file = is_key_stored.then(|| key_ring.format_text());
     let options = BackupOptions {
+        cluster_id: directory.read_cluster_id()?,
         cluster_key: *key_ring.current().secret(),
         stored_key_file,
         mode,

@@ -37,7 +37,7 @@ pub struct Arguments {
     cluster: ClusterOptions,
 }
 
-fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
+pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     let time = match DateTime::parse_from_rfc3339(text).or_else(|_| format!("{text}T00:00:00Z").parse()) {
         Ok(time) => time.into(),
         Err(_) => {

@@ -7,11 +7,15 @@ mod staging;
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
-use vatline_backup::{Backup, CLUSTER_KEY_FILE, Location, RestoredNode};
-use vatline_model::admin::directory::CLOSED_CLUSTER_MESSAGE;
+use vatline_backup::{
+    Backup, CLUSTER_KEY_FILE, Location, RestoredNode,
+    archive::{Recovery, RecoveryTarget},
+};
+use vatline_model::{DeployNumber, admin::directory::CLOSED_CLUSTER_MESSAGE};
 use vatline_script::layout::{HEADER_COLUMN, Header};
 use vatline_server::{ClusterDirectory, config::Config, read_key_ring, read_text_file};
 use vatline_value::KeyRing;
@@ -24,13 +28,26 @@ use super::{
 use crate::{
     local_cluster::{self, LocalCluster},
     options::ClusterOptions,
+    output::format_wall_time,
 };
+
+/// The latest restorable point of a healthy cluster is at most this far before the end of its archive.
+const MAX_NORMAL_LAG: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A directory or s3://BUCKET/PREFIX that `vatline backup` wrote.
     #[arg(value_name = "LOCATION")]
     location: Location,
+    /// Continue the backup from this archive, which is the `archive.location` of the old nodes.
+    #[arg(long, value_name = "LOCATION", requires = "target")]
+    archive: Option<Location>,
+    /// The time to recover to, such as 2027-01-31T12:00:00Z or 90m (ago), or `latest`.
+    #[arg(long, value_name = "TIME", value_parser = parse_target, group = "target", requires = "archive")]
+    until: Option<RecoveryTarget>,
+    /// Recover to just before this deploy.
+    #[arg(long, value_name = "VERSION", group = "target", requires = "archive")]
+    before_deploy: Option<u32>,
     /// The number of nodes to start on this machine.
     #[arg(long = "nodes", value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     node_count: u16,
@@ -58,6 +75,30 @@ pub struct Arguments {
     cluster: ClusterOptions,
 }
 
+fn parse_target(text: &str) -> anyhow::Result<RecoveryTarget> {
+    if text == "latest" {
+        Ok(RecoveryTarget::Latest)
+    } else {
+        super::record::parse_time(text).map(RecoveryTarget::Time)
+    }
+}
+
+async fn plan_recovery(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Option<Recovery>> {
+    let target = arguments.until.or(arguments.before_deploy.map(DeployNumber).map(RecoveryTarget::BeforeDeploy));
+    let Some((archive, target)) = arguments.archive.as_ref().zip(target) else { return Ok(None) };
+    let recovery = Recovery::plan(archive, backup.manifest(), target).await?;
+    let lag = Duration::from_nanos(recovery.archive_time.0.saturating_sub(recovery.time.0));
+    if target == RecoveryTarget::Latest && lag > MAX_NORMAL_LAG {
+        eprintln!(
+            "warning: the archive continues for {} s after {}, but timeline={} was unavailable or not uploaded",
+            lag.as_secs(),
+            format_wall_time(recovery.manifest.start_time_ms),
+            recovery.limiting_timeline
+        );
+    }
+    Ok(Some(recovery))
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { location, cluster, .. } = &arguments;
     let backup = Backup::open(location).await?;
@@ -68,12 +109,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "{location} is a salvage of timeline_count={salvaged_count} without a majority, and can have partial transactions; \
          review those that `vatline backup` listed, and pass --accept-salvage"
     );
-    let bar = create_progress_bar("chunks")?;
-    bar.set_length(backup.manifest().chunks.len() as u64);
+    let recovery = plan_recovery(&arguments, &backup).await?;
+    let recovery = recovery.as_ref();
+    let bar = create_progress_bar("files")?;
+    bar.set_length((backup.manifest().chunks.len() + recovery.map_or(0, Recovery::count_objects)) as u64);
     let result = if arguments.is_verification {
-        backup.verify(&|| bar.inc(1)).await
+        backup.verify(recovery, &|| bar.inc(1)).await
     } else {
-        write_cluster(&arguments, &backup, key_ring, &|| bar.inc(1)).await
+        write_cluster(&arguments, &backup, recovery, key_ring, &|| bar.inc(1)).await
     };
     bar.finish_and_clear();
     result?;
@@ -97,7 +140,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else if !arguments.is_verification {
         eprintln!("warning: {CLOSED_CLUSTER_MESSAGE}. Revocations include `replaceRef` and `revoke`.");
     }
-    print_summary(cluster, location, backup.manifest(), None)
+    if recovery.is_some() && !arguments.is_verification {
+        eprintln!(
+            "warning: the new cluster has no archive; add an [archive] section to its nodes, and then take a backup"
+        );
+    }
+    print_summary(cluster, location, recovery.map_or(backup.manifest(), |recovery| &recovery.manifest), None)
 }
 
 /// Returns `None` if the old key is not needed.
@@ -134,6 +182,7 @@ fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Optio
 async fn write_cluster(
     arguments: &Arguments,
     backup: &Backup,
+    recovery: Option<&Recovery>,
     key_ring: Option<KeyRing>,
     report_progress: &dyn Fn(),
 ) -> anyhow::Result<()> {
@@ -142,7 +191,7 @@ async fn write_cluster(
     let lock = File::open(path)?;
     lock.try_lock().with_context(|| format!("another command is using {}", path.display()))?;
     let staging_path = staging::prepare_staging(path)?;
-    match write_staged_cluster(arguments, backup, key_ring, &staging_path, report_progress).await {
+    match write_staged_cluster(arguments, backup, recovery, key_ring, &staging_path, report_progress).await {
         Ok(staged) => staging::publish_cluster(staged, path),
         Err(error) => {
             // The next restore removes whatever remains.
@@ -155,6 +204,7 @@ async fn write_cluster(
 async fn write_staged_cluster(
     arguments: &Arguments,
     backup: &Backup,
+    recovery: Option<&Recovery>,
     key_ring: Option<KeyRing>,
     path: &Path,
     report_progress: &dyn Fn(),
@@ -173,8 +223,8 @@ async fn write_staged_cluster(
     let nodes =
         nodes.map(|(member, listed)| RestoredNode { member: member.into(), data_directory: listed.data_directory });
     let (nodes, is_closed) = (Vec::from_iter(nodes), !arguments.is_key_replaced);
-    let root_row = backup.write_data_directories(&cluster_id, &nodes, is_closed, report_progress).await?;
-    if let Some(code) = &backup.manifest().code {
+    let root_row = backup.write_data_directories(&cluster_id, &nodes, is_closed, recovery, report_progress).await?;
+    if let Some(code) = &recovery.map_or(backup.manifest(), |recovery| &recovery.manifest).code {
         let header = root_row.and_then(|row| Header::decode(row.get_column(HEADER_COLUMN)?));
         let root = header.map_or(code.root, |header| code.root.with_revision(header.revisions.current));
         write_root_token(path, &directory.read_key_ring()?.current().issue_token(root))?;

@@ -1,8 +1,16 @@
 //! The turn archive of a running cluster.
 
-use std::{fs, io::Write, path::PathBuf};
+mod recovery;
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+};
 
 use serde_json::Value as Json;
+use vatline_backup::archive::get_block_bytes;
 
 use crate::{
     backup::LEDGER_PATH,
@@ -50,7 +58,17 @@ fn open_account(cluster: &TestCluster) -> (String, String) {
     (account, timeline)
 }
 
-fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
+pub fn list_objects(archive_path: &Path) -> BTreeSet<PathBuf> {
+    let files = walkdir::WalkDir::new(archive_path).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    let objects = files.filter(|entry| entry.file_name().to_string_lossy().parse::<u64>().is_ok());
+    objects.map(walkdir::DirEntry::into_path).collect()
+}
+
+fn has_archived_credit(cluster: &TestCluster, archive_path: &Path, timeline: &str) -> bool {
+    cluster.run(&["timeline", "turns", timeline, "--archive", archive_path.to_str().unwrap()]).contains("credit")
+}
+
+pub fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
     let (_, text) = cluster.send_http(1, "GET", "/metrics", b"").unwrap();
     text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap()
 }
@@ -85,10 +103,14 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
     let expected =
         Vec::from_iter(expected.iter().map(|line| format!("{},\"is_unverified\":true}}", &line[..line.len() - 1])));
     assert!(cluster.run(&read_archive).starts_with(&expected.join("\n").replace("\"Account\"", "null")));
-    for entry in fs::read_dir(archive_path.join(&timeline)).unwrap() {
-        let path = entry.unwrap().path();
+    for path in list_objects(&archive_path) {
         let mut bytes = fs::read(&path).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
+        let get_block_end = |bytes: &[u8], start: usize| start + get_block_bytes(&bytes[start..]).unwrap();
+        let mut end = get_block_end(&bytes, "VLARCH02".len());
+        while end < bytes.len() {
+            end = get_block_end(&bytes, end);
+            bytes[end - 1] ^= 1;
+        }
         fs::write(path, bytes).unwrap();
     }
     cluster.assert_failure(&read_archive, "does not match its checksum");
@@ -238,15 +260,15 @@ fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
     wait_until(|| fs::read_dir(&spool_path).unwrap().count() > 0);
     assert_eq!(cluster.run_json(&["node", "drain", &node.to_string()])["is_spool_empty"], true);
     assert_eq!(fs::read_dir(&spool_path).unwrap().count(), 0);
-    assert!(archive_path.join(timeline).is_dir());
+    assert!(has_archived_credit(&cluster, &archive_path, &timeline));
 }
 
 #[test]
 fn a_drained_node_stays_a_member_until_its_turns_are_elsewhere() {
     let (cluster, archive_path) = start_archiving_cluster(4, "upload_interval = '24h'");
     let (account, timeline) = open_account(&cluster);
-    fs::create_dir_all(&archive_path).unwrap();
-    fs::write(archive_path.join(&timeline), "not a directory").unwrap();
+    let [id_path, hidden_path] = ["id", "hidden-id"].map(|name| archive_path.join(name));
+    fs::rename(&id_path, &hidden_path).unwrap();
     let node = cluster.find_leader(&account);
     cluster.run(&["call", &account, "credit", "1"]);
     let drain_node = ["node", "drain", &node.to_string()];
@@ -256,10 +278,10 @@ fn a_drained_node_stays_a_member_until_its_turns_are_elsewhere() {
     };
     cluster.assert_failure(&drain_node, "cannot upload");
     wait_until(|| get_state() == Some("draining".into()));
-    fs::remove_file(archive_path.join(&timeline)).unwrap();
+    fs::rename(hidden_path, id_path).unwrap();
     wait_until(|| cluster.try_run(&drain_node).status.success());
     wait_until(|| get_state().is_none());
-    assert!(archive_path.join(timeline).is_dir());
+    assert!(has_archived_credit(&cluster, &archive_path, &timeline));
 }
 
 #[test]

@@ -198,7 +198,10 @@ fn an_archive_that_has_outlived_a_rollback_serves_no_discarded_turn() {
     let output = cluster.try_run(&["timeline", "turns", &timeline, "--from", "1"]);
     assert!(!output.status.success() && !String::from_utf8_lossy(&output.stdout).contains("discarded"), "{output:?}");
     let archive_path = location.join(cursor["cluster_id"].as_str().unwrap());
-    let turns = cluster.run(&["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()]);
+    // Once later entries are uploaded, the command ends with an error at the lost replacement.
+    let output = cluster.try_run(&["timeline", "turns", &timeline, "--archive", archive_path.to_str().unwrap()]);
+    assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("has a gap"), "{output:?}");
+    let turns = String::from_utf8(output.stdout).unwrap();
     assert!(turns.contains("discarded") && turns.lines().all(|line| line.contains(UNVERIFIED_FIELD)), "{turns}");
 }
 

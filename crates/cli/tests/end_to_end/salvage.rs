@@ -87,6 +87,7 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
     cluster.allow_salvage();
     let location = Location::Directory(cluster.temporary_directory.path().join("salvage"));
     let options = BackupOptions {
+        cluster_id: String::new(),
         cluster_key: [0; 32],
         stored_key_file: None,
         mode: BackupMode::Salvage,

@@ -70,8 +70,11 @@ pub struct History {
 /// A backup that was taken under load, as a cluster that was restored from it ends up.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Backup {
-    /// When the command began.
+    /// When the command began, or the requested time of a recovery.
     pub start: Time,
+    /// It is a point-in-time recovery from the archive.
+    #[serde(default)]
+    pub is_recovery: bool,
     pub accounts: Vec<Account>,
     pub dead_letters: Vec<Transaction>,
     /// For some operations, whether the restored cluster reports them as committed.

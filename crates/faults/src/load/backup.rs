@@ -1,6 +1,10 @@
 //! Backups under load. After the run, each is restored to a cluster of one node and read like the final state.
 
-use std::fs;
+use std::{
+    fs,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::bail;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -23,14 +27,34 @@ const SAMPLED_OUTCOME_COUNT: usize = 2000;
 pub(super) struct BackupFiles {
     start: Time,
     end: Time,
-    directory: TempDir,
+    directory: Arc<TempDir>,
+    /// The archive continues the backup up to `start`.
+    is_recovery: bool,
 }
 
 impl Load {
     pub async fn take_backup(&self) -> anyhow::Result<()> {
         let (start, directory) = (get_time(), tempfile::tempdir()?);
         self.operator.run_command(&["backup", &directory.path().join("backup").to_string_lossy()]).await?;
-        self.backups.lock().push(BackupFiles { start, end: get_time(), directory });
+        self.backups.lock().push(BackupFiles {
+            start,
+            end: get_time(),
+            directory: directory.into(),
+            is_recovery: false,
+        });
+        Ok(())
+    }
+
+    /// The first call takes a backup. Each other one chooses a time, at `fraction` of the period since the previous one.
+    pub async fn choose_recovery_time(&self, fraction: f64) -> anyhow::Result<()> {
+        let Some((previous_end, directory)) =
+            self.backups.lock().last().map(|files| (files.end, files.directory.clone()))
+        else {
+            return self.take_backup().await;
+        };
+        let end = get_time();
+        let start = previous_end + ((end - previous_end) as f64 * fraction) as Time;
+        self.backups.lock().push(BackupFiles { start, end, directory, is_recovery: true });
         Ok(())
     }
 
@@ -40,19 +64,24 @@ impl Load {
     }
 
     async fn restore_backup(&self, files: &BackupFiles, operations: &[Operation]) -> anyhow::Result<Backup> {
-        let [location, hosts, cluster] = ["backup", "hosts", "cluster"].map(|name| files.directory.path().join(name));
+        let (location, directory) = (files.directory.path().join("backup"), tempfile::tempdir()?);
+        let [hosts, cluster] = ["hosts", "cluster"].map(|name| directory.path().join(name));
         fs::write(&hosts, format!("127.0.0.1:{}", reserve_ports(2)))?;
         let operator = Operator::new(self.operator.binary.clone(), cluster);
-        let key_argument = format!("--cluster-key={}/cluster.key", location.display());
-        operator
-            .run_command(&[
-                "restore",
-                &location.to_string_lossy(),
-                "--hosts-file",
-                &hosts.to_string_lossy(),
-                &key_argument,
-            ])
-            .await?;
+        let mut arguments = vec![
+            "restore".to_owned(),
+            location.display().to_string(),
+            format!("--hosts-file={}", hosts.display()),
+            format!("--cluster-key={}/cluster.key", location.display()),
+        ];
+        if files.is_recovery {
+            arguments.push(format!("--archive={}/archive", self.operator.cluster_directory.display()));
+            arguments.push(format!(
+                "--until={}",
+                humantime::format_rfc3339(UNIX_EPOCH + Duration::from_micros(files.start))
+            ));
+        }
+        operator.run_command(&Vec::from_iter(arguments.iter().map(String::as_str))).await?;
         let _node = operator.spawn_node(1, false)?;
 
         let (client, deadline) = (create_client(&operator)?, Instant::now() + LIVENESS_TIMEOUT);
@@ -76,6 +105,6 @@ impl Load {
         let outcomes =
             stream::iter(sample).map(&ask_outcome).buffered(CONCURRENT_OUTCOME_REQUESTS).try_collect().await?;
         let (accounts, dead_letters) = self.read_settled_state(&operator, operations, deadline).await?;
-        Ok(Backup { start: files.start, accounts, dead_letters, outcomes })
+        Ok(Backup { start: files.start, is_recovery: files.is_recovery, accounts, dead_letters, outcomes })
     }
 }

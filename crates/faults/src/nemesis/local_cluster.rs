@@ -47,18 +47,24 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Creates a cluster on the ports from `base_port`, or on free ones, and waits until it is healthy.
-    pub async fn start(operator: Arc<Operator>, node_count: u16, base_port: Option<u16>) -> anyhow::Result<Self> {
+    pub async fn start(
+        operator: Arc<Operator>,
+        node_count: u16,
+        base_port: Option<u16>,
+        has_archive: bool,
+    ) -> anyhow::Result<Self> {
         let base_port = base_port.unwrap_or_else(|| reserve_ports((node_count + 1) * PORTS_PER_NODE));
         let proxy_ports: Vec<_> = (0..node_count).map(|index| base_port + index * PORTS_PER_NODE).collect();
         let hosts: Vec<_> = proxy_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect();
         operator.run_command(&["cluster", "init", "--hosts", &hosts.join(",")]).await?;
 
+        let archive = if has_archive { "[archive]\nlocation = '../../archive'\n" } else { "" };
         let (network, mut proxies) = (Arc::new(Network::default()), JoinSet::new());
         for (node, proxy_port) in (1..).zip(proxy_ports) {
             let node_port = proxy_port + 2;
             let path = operator.get_node_directory(node).join("node.toml");
             let config = fs::read_to_string(&path)?;
-            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{SETTINGS}"))?;
+            fs::write(&path, format!("listen_address = \"127.0.0.1:{node_port}\"\n{config}\n{SETTINGS}{archive}"))?;
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, proxy_port)).await;
             let listener = listener.with_context(|| format!("cannot listen on port={proxy_port}"))?;
             proxies.spawn(network.clone().run_proxy(listener, node, node_port));
@@ -79,6 +85,9 @@ impl LocalCluster {
             _proxies: proxies,
         };
         cluster.wait_until_healthy().await?;
+        if has_archive {
+            cluster.operator.run_command(&["archive", "init"]).await?;
+        }
         Ok(cluster)
     }
 

@@ -83,6 +83,8 @@ pub enum FaultKind {
     /// Two of those, with a move and failed leaders during a dry run and a backfill.
     InterruptedDeploy,
     Backup,
+    /// The first takes a backup. After each other one, the archive is recovered to a random time since the previous one.
+    Recover,
     /// A token is replaced. The first time, the certificates and the cluster key are rotated too.
     Rotate,
     Overload,
@@ -164,6 +166,7 @@ impl<'a> Nemesis<'a> {
             (FaultKind::Move, _) => self.move_timeline().await,
             (FaultKind::Deploy, _) => self.deploy_and_backfill().await,
             (FaultKind::Backup, _) => self.load.take_backup().await,
+            (FaultKind::Recover, Some(_)) => self.load.choose_recovery_time(self.rng.random()).await,
             (FaultKind::Rotate, _) => self.load.rotate_secrets().await,
             (FaultKind::Overload, _) => self.overload_timeline().await,
             (_, Some(cluster)) => self.inject_process_fault(kind, cluster).await,

@@ -87,7 +87,12 @@ impl Nemesis<'_> {
             }
             FaultKind::FinalizeUpgrade => return self.finalize_upgrade(cluster).await,
             FaultKind::Mixed => return self.mix_faults(cluster, location.timeline).await,
-            FaultKind::Move | FaultKind::Deploy | FaultKind::Backup | FaultKind::Rotate | FaultKind::Overload => {
+            FaultKind::Move
+            | FaultKind::Deploy
+            | FaultKind::Backup
+            | FaultKind::Recover
+            | FaultKind::Rotate
+            | FaultKind::Overload => {
                 unreachable!("{kind:?} needs no process")
             }
         }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{base64_encoding, replication::ChainPosition};
+use super::{base64_encoding, replication::ChainPosition, rollback::HistoryId};
 use crate::{NodeId, TimelineId, TimelineSet, Timestamp};
 
 /// The command and the nodes must have the same. Releases up to 0.2.0 name none.
@@ -141,6 +141,7 @@ pub enum CutState {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowPage {
+    pub history: HistoryId,
     /// The last entry in the cut. It is the same on every sealed replica.
     pub position: ChainPosition,
     /// A `Vec<(Key, Row)>` in postcard, in ascending order of key, from the request's `offset` on.
@@ -164,4 +165,7 @@ pub struct ArchiveReport {
     pub uploaded_bytes_total: u64,
     /// Turns that this node gave up, because its spool was full or damaged. Other replicas may archive them.
     pub discarded_turns_total: u64,
+    /// The time since the latest point up to which the archive has every entry of this node's timelines.
+    #[serde(default)]
+    pub restorable_point_age_seconds: f64,
 }

@@ -139,9 +139,16 @@ impl Replica {
         accepted.retain(|(_, fence)| *fence > *confirmed);
     }
 
-    /// Adds the fence to the open batch, unless the log has a higher clock.
+    /// Keeps the leaders for which this replica votes from now on above `fence`.
+    pub fn raise_fence(&mut self, fence: Timestamp) {
+        self.fence = self.fence.max(fence);
+    }
+
+    /// Logs the fence, unless the log has a higher clock. It can be ahead of the node's clock, so its entry has no content
+    /// that a restore would order after its own effects.
     pub(super) fn log_fence(&mut self, context: &mut Context) {
         if let Some(leader) = self.leader.as_deref_mut().filter(|_| self.fence > self.raft.store().applied.clock) {
+            leader.close_batch(context, self.timeline);
             let batch = leader.open_batch(&mut context.spare_batches);
             batch.clock = batch.clock.max(self.fence);
             context.logged_fence = context.logged_fence.max(self.fence);

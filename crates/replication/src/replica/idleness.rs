@@ -71,7 +71,7 @@ impl UnloadedReplica {
         replica.activation_time = Some(self.activation_time);
         context.idle.loaded.insert(timeline);
         match self.fence {
-            Some(fence) => replica.fence = fence,
+            Some(fence) => replica.fence = fence.max(context.archive_fence),
             None => replica.begin_survey(),
         }
         replica

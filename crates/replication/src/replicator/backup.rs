@@ -439,7 +439,16 @@ impl Replicator {
             return refuse_request(format!("node={node} has not pinned timeline={timeline} at idle_index={index}"));
         };
         let (view, runs) = (Some((pin.view.clone(), store_id)), vec![Arc::new(EntryRun::new(state.clone()))]);
-        Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), content, offset })
+        Ok(ExportJob {
+            history: self.get_history_id(),
+            timeline,
+            cut,
+            view,
+            runs,
+            overlay: Arc::default(),
+            content,
+            offset,
+        })
     }
 
     fn create_export_job(
@@ -452,11 +461,12 @@ impl Replicator {
     ) -> Result<ExportJob, Failure> {
         self.renew_pin(id)?;
         self.load_replica(timeline);
+        let history = self.get_history_id();
         let (node, pin) = (self.context.config.node, self.pins.get_mut(&id).expect("the pin was just renewed"));
         if let (Some(cut), Some(replica)) = (pin.cut, pin.refuted_replicas.get(&timeline).filter(|_| is_salvage)) {
             let (view, runs) =
                 (Some((pin.view.clone(), replica.get_row_slot().get_store_id(timeline))), replica.list_runs());
-            return Ok(ExportJob { timeline, cut, view, runs, overlay: Arc::default(), content, offset });
+            return Ok(ExportJob { history, timeline, cut, view, runs, overlay: Arc::default(), content, offset });
         }
         let (Some(cut), Some(pinned)) = (pin.cut, pin.timelines.get_mut(&timeline)) else {
             return refuse_request(format!("node={node} has no cut of timeline={timeline}"));
@@ -475,7 +485,7 @@ impl Replicator {
             }
         }
         let view = pinned.store_id.map(|store_id| (pin.view.clone(), store_id));
-        Ok(ExportJob { timeline, cut, view, runs, overlay: pinned.overlay.clone(), content, offset })
+        Ok(ExportJob { history, timeline, cut, view, runs, overlay: pinned.overlay.clone(), content, offset })
     }
 
     /// Passes the runs that a checkpoint, or the removal of a replica, has just taken to the pins that need them.

@@ -94,6 +94,12 @@ impl Replicator {
         captured.iter().chain(pending).map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
     }
 
+    /// Like [`Self::iter_detached_runs`], without the runs that a rollback has abandoned.
+    pub(super) fn list_archivable_detached_runs(&self) -> Vec<(TimelineId, HistoryRun)> {
+        let is_abandoned = self.checkpoints.node_values.contains_key(&Key::from(ABANDONED_HISTORY_KEY));
+        self.iter_detached_runs().filter(|_| !is_abandoned).collect()
+    }
+
     /// Counts the committed turns that no finished checkpoint job has had. It scans the replicas.
     pub(super) fn count_uncheckpointed_turns(&self) -> u64 {
         let count_hosted = |log: &EntryLog| {

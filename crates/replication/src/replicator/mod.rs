@@ -3,6 +3,7 @@
 mod activation;
 mod admin;
 mod ancestry;
+pub(crate) mod archive;
 mod backup;
 mod campaigns;
 mod checkpoint;

@@ -34,6 +34,7 @@ pub use self::{
     startup::ShardPlan,
 };
 use crate::{
+    archive::CaptureSchedule,
     background::BackgroundPool,
     clock::Clock,
     console_log::ConsoleLog,
@@ -82,6 +83,7 @@ pub struct Shard {
     is_archive_update_due: bool,
     /// The shard is left from a higher count.
     is_surplus: bool,
+    capture_schedule: CaptureSchedule,
     inbox: Inbox,
     inputs: Vec<Input>,
     batches: Vec<LogBatch>,
@@ -192,6 +194,7 @@ impl Shard {
 
     fn run_node(&mut self, pacer: &mut Pacer, outlet: &mut impl Outlet) {
         let Self { node, clock, batches, .. } = self;
+        let mut checkpoint = None;
         let mut perform = |effect: Effect<'_>| match effect {
             Effect::SendFrame { peer, frame } => outlet.send_frame(self.id, peer, frame),
             Effect::Respond { connection, response } => {
@@ -199,7 +202,7 @@ impl Shard {
                 outlet.send_response(connection, response);
             }
             Effect::AppendLog(batch) => batches.push(batch),
-            Effect::ApplyCheckpoint(checkpoint) => self.disk.apply_checkpoint(checkpoint),
+            Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
             Effect::ExportRows { connection, request_id, job } => {
                 self.export.start_job(&self.inbox, connection, request_id, move || {
                     server_requests::encode_document(&job.execute())
@@ -237,6 +240,8 @@ impl Shard {
             }
         }
         batches.drain(..).for_each(|batch| self.disk.append_log(batch));
+        self.capture_schedule.poll_capture(clock.advance_to(now), node, &self.disk.archive, checkpoint.is_some());
+        checkpoint.into_iter().for_each(|job| self.disk.apply_checkpoint(job));
     }
 
     /// Stores what the next start must know before it reads the data.

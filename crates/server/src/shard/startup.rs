@@ -103,6 +103,7 @@ impl ShardPlan {
             has_sole_replica: None,
             is_archive_update_due: true,
             is_surplus: config.node_id.shard_index() >= shard_counts.active,
+            capture_schedule: Default::default(),
             inputs: Vec::new(),
             batches: Vec::new(),
             log: log.get_handle(),

@@ -1,0 +1,132 @@
+//! Point-in-time recovery from a backup and the archive.
+
+use std::{fs, time::SystemTime};
+
+use rustix::process::Signal;
+
+use crate::{
+    archive::{list_objects, read_metric},
+    harness::{BANK_PATH, TestCluster, reserve_ports, wait_until},
+};
+
+struct Source {
+    cluster: TestCluster,
+    account: String,
+    /// The backup, the archive and the key.
+    restore_arguments: [String; 3],
+}
+
+impl Source {
+    /// The backup has an account with a balance of 1. Unused vats become idle.
+    fn start(node_count: u16) -> Self {
+        let cluster = TestCluster::start(node_count);
+        cluster
+            .restart_with_setting(node_count, "archive.location = '../../archive'\narchive.upload_interval = '100ms'\nreplication.max_active_replica_count = 0");
+        cluster.run(&["archive", "init"]);
+        cluster.deploy_bank();
+        let (account, path) = (cluster.open_account(1), cluster.path.display());
+        let restore_arguments = [
+            format!("{path}/backup"),
+            format!("--archive={path}/archive"),
+            format!("--cluster-key={path}/cluster.key"),
+        ];
+        cluster.run(&["backup", &restore_arguments[0]]);
+        Self { cluster, account, restore_arguments }
+    }
+
+    fn deposit(&self, amount: &str) {
+        self.cluster.run(&["call", &self.account, "deposit", amount, "--id", amount]);
+    }
+
+    /// Waits until node 1 reports that the present, and the following second, can be restored. Returns the present.
+    fn wait_until_restorable(&self) -> SystemTime {
+        let time = SystemTime::now();
+        wait_until(|| {
+            time.elapsed().unwrap().as_secs_f64() - 1.0
+                > read_metric(&self.cluster, "vatline_archive_restorable_point_age_seconds")
+        });
+        time
+    }
+
+    fn build_arguments<'a>(&'a self, options: &[&'a str]) -> Vec<&'a str> {
+        ["restore"]
+            .into_iter()
+            .chain(self.restore_arguments.iter().map(String::as_str))
+            .chain(options.iter().copied())
+            .collect()
+    }
+
+    fn recover(&self, target: &str) -> TestCluster {
+        let cluster = TestCluster::new();
+        cluster.run(&self.build_arguments(&[target, "--nodes=1", &format!("--base-port={}", reserve_ports(2))]));
+        cluster.run(&["cluster", "open"]);
+        cluster
+    }
+}
+
+fn get_balance(cluster: &TestCluster, account: &str) -> String {
+    cluster.run(&["query", account, "getBalance"])
+}
+
+#[test]
+fn a_lost_cluster_is_recovered_to_a_time_to_a_deploy_and_to_its_end() {
+    let source = Source::start(3);
+    let Source { cluster, account, .. } = &source;
+    source.deposit("2");
+    let time = source.wait_until_restorable() + std::time::Duration::from_millis(600);
+    // The restorable point must pass a node that uploads nothing more.
+    cluster.signal_node(3, Signal::KILL);
+    source.deposit("4");
+    let changed_path = cluster.path.join("bank.ts");
+    fs::write(&changed_path, fs::read_to_string(BANK_PATH).unwrap() + "\nexport const REVISION = 2;\n").unwrap();
+    assert_eq!(cluster.run_json(&["deploy", changed_path.to_str().unwrap()])["version"], 2);
+    source.deposit("8");
+    let late_accounts: Vec<_> = (0..12).map(|_| cluster.open_account(16)).collect();
+    source.wait_until_restorable();
+    [1, 2].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+
+    let until_time = format!("--until={}", humantime::format_rfc3339(time));
+    for (target, balance, deploy) in
+        [(&*until_time, "3", 1), ("--before-deploy=2", "7", 1), ("--until=latest", "15", 2)]
+    {
+        let recovered = source.recover(target);
+        assert_eq!(get_balance(&recovered, account), balance, "{target}");
+        assert_eq!(recovered.run_json(&["status"])["deploy"], deploy, "{target}");
+        recovered.run(&["call", account, "deposit", "2", "--id", "2"]);
+        assert_eq!(get_balance(&recovered, account), balance, "{target} has lost an outcome");
+        if deploy == 2 {
+            late_accounts.iter().for_each(|account| assert_eq!(get_balance(&recovered, account), "16"));
+        }
+    }
+    for (target, expected) in [
+        ("--until=2100-01-01", "the last restorable time is"),
+        ("--until=2001-01-01", "use an earlier backup"),
+        ("--before-deploy=1", "use an earlier backup"),
+        ("--before-deploy=3", "does not have deploy=3"),
+    ] {
+        cluster.assert_failure(&source.build_arguments(&[target, "--verify-only"]), expected);
+    }
+}
+
+#[test]
+fn a_gap_in_the_archive_names_the_last_restorable_time() {
+    let source = Source::start(1);
+    let archive_path = source.cluster.path.join("archive");
+    source.deposit("2");
+    source.wait_until_restorable();
+    let earlier_objects = list_objects(&archive_path);
+    source.deposit("4");
+    source.wait_until_restorable();
+    let lost_objects = &list_objects(&archive_path) - &earlier_objects;
+    source.deposit("8");
+    source.wait_until_restorable();
+    source.cluster.run(&["cluster", "stop"]);
+    source.cluster.run(&["archive", "prune", archive_path.to_str().unwrap(), "--before", &source.restore_arguments[0]]);
+    assert_eq!(get_balance(&source.recover("--until=latest"), &source.account), "15");
+
+    lost_objects.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let output = source.cluster.try_run(&source.build_arguments(&["--until=latest", "--verify-only"]));
+    let message = String::from_utf8(output.stderr).unwrap();
+    let (_, time) = message.trim_end().split_once("is missing; the last restorable time is --until ").expect(&message);
+    assert_eq!(get_balance(&source.recover(&format!("--until={time}")), &source.account), "3");
+}

@@ -1,0 +1,48 @@
+# Point-in-time recovery
+
+## Problem
+
+A test took a backup, made 2,000 payments and destroyed the cluster. The restore lost them all, although the archive was on. That archive had one object per vat
+and five minutes, omitted the directory, and nothing said up to when it was complete.
+
+## The cut
+
+A backup's cut is a prefix of each log by hybrid clock, and that works at any clock. Reading the code found two exceptions:
+
+- The directory's entries and messages had no clock. A backup reads the catalog last instead, which a recovery cannot. Both now carry the clock, so a vat or a deploy precedes its uses.
+- A move logs a fence that is ahead of the node's clock, and it shared an entry with writes. It now has an empty entry, and the cut ignores empty entries.
+
+Coordinated cuts like a backup's would also order unrelated calls of one client, and exclude attempts that were later aborted. They hold all answers for two round trips, and fail under faults, so
+they were not built for each second. Moving the cut back past each aborted attempt was also rejected: it would drop acknowledged commits in order to omit an undecided one.
+Applying the later decision from the archive would be exact for a past time, and is not built.
+
+## Knowing that the archive is complete
+
+| Option | Verdict |
+|---|---|
+| Each node uploads a clock for its led timelines, and the minimum counts | A dead node holds the point forever. Ignoring it is wrong: a deposed leader that still reaches the bucket vouches for a vat whose new leader does not |
+| An empty entry, or a confirmation, per vat and second | Costs messages for every vat, and keeps idle ones active |
+| Each replica reports changes of its term and role, and each object has a fence | Chosen. A majority without a later term proves the leader's report, with no message. An unchanged vat costs no byte |
+
+The fence is the durable ceiling that confirmed reads already use, so the proof survives restarts and wrong clocks. The capture does not wait for its sync, and reports the previous
+ceiling, which costs half a second of the restorable point.
+
+A timeline that no node has reported counts as unstarted up to the fences of a majority of its founders. A replica reports from its first vote on, so that is exact too.
+
+## Who uploads
+
+| Option | Verdict |
+|---|---|
+| Every replica | Three times the storage |
+| Only the leader | A leader that loses its disk leaves a gap in the audit history |
+| The leader at once, and a follower if it does not find the run in its peers' objects | Chosen. The same reads give each node the age of the restorable point |
+
+## Reading one vat
+
+Objects per node make a search for one vat linear in time: 86,400 indexes per node and day. Each 16th object therefore summarizes the last 16, up to five levels. A binary
+tree would have fewer roots, but repeats each busy vat on every level.
+
+## Wrong guesses
+
+- Reports in spool files of an earlier process looked usable. Files are deleted out of order, so a stale report could get a later fence. Only their runs count.
+- A backup stores position 0 for a vat without content, although its log has entries. Such a vat's first run is marked, and covers everything before it.
