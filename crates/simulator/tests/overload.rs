@@ -81,8 +81,7 @@ fn known_issue_each_kind_keeps_80_percent_for_20_s_at_five_times_the_capacity() 
 }
 
 fn assert_no_refusal(options: PeakOptions) {
-    // The clients repeat a request whose leader has moved, so the nodes count the refusals.
-    let run = run_peak_scenario(1, &PeakOptions { abandon_refused: false, ..options }).unwrap();
+    let run = run_peak_scenario(1, &options).unwrap();
     let cluster = &run.simulation.cluster;
     let reports = cluster.list_nodes().filter_map(|node| cluster.get_report(node));
     let refused_count: u64 = reports.map(|report| report.transactions.overloaded_total).sum();
@@ -102,7 +101,9 @@ fn nothing_is_refused_below_the_capacity_with_syncs_of_60_ms() {
 
 #[test]
 fn nothing_is_refused_below_the_capacity_with_round_trips_of_70_ms() {
-    assert_no_refusal(PeakOptions { round_trip_ms: Some(70), seconds: 4, ..create_furlong_mix(9, 1, 20_000) });
+    // The clients repeat a request whose leader has moved.
+    let mix = create_furlong_mix(9, 1, 20_000);
+    assert_no_refusal(PeakOptions { round_trip_ms: Some(70), seconds: 4, abandon_refused: false, ..mix });
 }
 
 /// For one second, sends `rate` payments to 10 to 20 accounts. Hot account `n` is in one of `2^n` payments, and one request

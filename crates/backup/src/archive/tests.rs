@@ -301,6 +301,17 @@ fn spool_run(data_directory: &Path, history: u64, earlier_methods: &[&str], meth
 
 #[test]
 fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
+    check_divergent_runs(1);
+}
+
+#[test]
+#[should_panic(expected = r#"["a"] ["x"]"#)]
+fn known_issue_a_divergent_run_stays_in_the_spool_without_an_accepted_rollback() {
+    check_divergent_runs(0);
+}
+
+/// The archive has runs of history 0, and the spool has one of `history`.
+fn check_divergent_runs(history: u64) {
     for (earlier_methods, methods, is_divergent) in [
         (&["a"][..], &["b"][..], false),
         (&["a", "b"], &["c", "d"], false),
@@ -314,7 +325,7 @@ fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
         spool_run(directory.path(), 0, &[], &["a"]);
         spool_run(directory.path(), 0, &["a"], &["b", "c"]);
         upload_once(directory.path(), CLUSTER_ID);
-        spool_run(directory.path(), 1, earlier_methods, methods);
+        spool_run(directory.path(), history, earlier_methods, methods);
         let report = upload_once(directory.path(), CLUSTER_ID).get_report();
         assert_eq!([report.is_failing, report.spooled_bytes > 0], [is_divergent; 2], "{earlier_methods:?} {methods:?}");
     }

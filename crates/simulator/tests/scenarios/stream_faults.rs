@@ -661,16 +661,23 @@ fn submit_relayed_calls(simulation: &mut Simulation, count: u32, is_contended: b
 /// The relay can also lead a root, and each request to it costs a timeout unless the client avoids it.
 #[test]
 fn failed_relay_is_replaced() -> TestResult {
-    check_relay_faults(true)
+    check_relay_faults(true, 1500 * MILLISECOND, 100 * MILLISECOND)
 }
 
 #[test]
-#[should_panic(expected = "exceeds limit=")]
+#[should_panic(expected = "exceeds limit=1.5s")]
 fn known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node() {
-    check_relay_faults(false).unwrap();
+    check_relay_faults(false, 1500 * MILLISECOND, 100 * MILLISECOND).unwrap();
 }
 
-fn check_relay_faults(are_silent_nodes_avoided: bool) -> TestResult {
+/// Bounds that issue, and verifies the histories that its expected failure does not reach.
+#[test]
+fn failed_relay_delays_a_client_that_avoids_no_silent_node_by_at_most_2_s() -> TestResult {
+    check_relay_faults(false, 2 * SECOND, 2 * SECOND)
+}
+
+/// `late_limit` applies to the calls that begin 1.5 s after the fault.
+fn check_relay_faults(are_silent_nodes_avoided: bool, limit: Duration, late_limit: Duration) -> TestResult {
     for (fault, is_contended) in
         NodeFault::ALL.map(|fault| (fault, true)).into_iter().chain([(NodeFault::Pause, false)])
     {
@@ -682,8 +689,8 @@ fn check_relay_faults(are_silent_nodes_avoided: bool) -> TestResult {
         let relays = list_nodes_with(&simulation, |report| report.aggregated_requests_total);
         let relay = *relays.first().expect("a message was relayed");
         fault.inject(&mut simulation, relay);
-        expect_commits_within(&mut simulation, &tasks, 1500 * MILLISECOND)?;
-        expect_commits_within(&mut simulation, &tasks[1800..], 100 * MILLISECOND)?;
+        expect_commits_within(&mut simulation, &tasks, limit)?;
+        expect_commits_within(&mut simulation, &tasks[1800..], late_limit)?;
         simulation.verify()?;
     }
     Ok(())
