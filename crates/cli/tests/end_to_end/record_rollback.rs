@@ -186,11 +186,18 @@ fn an_archive_that_has_outlived_a_rollback_serves_no_discarded_turn() {
     follow_to_deposit(&cluster, cursor.clone(), 2);
 
     // Only the spool has the replacement, since the archive has another turn at its index.
-    cluster.run(&["cluster", "stop"]);
-    fs::remove_dir_all(cluster.path.join("nodes/1/data/archive-spool")).unwrap();
-    cluster.run(&["cluster", "start"]);
-    let (status, reply) = read_record(&cluster, json!({"cursor": cursor}));
-    assert_eq!(status, 410, "{reply}");
+    // A restart can recover a turn that has just expired.
+    wait_until(|| {
+        cluster.run(&["cluster", "stop"]);
+        fs::remove_dir_all(cluster.path.join("nodes/1/data/archive-spool")).unwrap();
+        cluster.run(&["cluster", "start"]);
+        let (status, reply) = read_record(&cluster, json!({"cursor": cursor}));
+        if status != 410 {
+            assert_eq!(reply["turns"][0]["id"], "replacement", "{reply}");
+            expire_turns();
+        }
+        status == 410
+    });
     let history = String::from_utf8(cluster.try_run(&["record", &account]).stdout).unwrap();
     assert!(history.contains("balance = 70") && !history.contains("discarded"), "{history}");
     // The discarded turn is outside this period, and its lost replacement is inside.
