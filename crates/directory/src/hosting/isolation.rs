@@ -47,6 +47,8 @@ pub struct Isolation {
     cool_since: Option<Duration>,
     /// The leaderships to take back.
     shed_timelines: BTreeSet<TimelineId>,
+    /// Those that the latest command takes back.
+    returning_timelines: Vec<TimelineId>,
     step_size: usize,
     /// The number of leaderships that each peer has received.
     received_counts: BTreeMap<NodeId, usize>,
@@ -61,6 +63,13 @@ impl Isolation {
     /// Called in place of [`Self::choose_command`] for a window without a comparison.
     pub fn handle_idle_window(&mut self) {
         (self.dominant_window_count, self.hot_window_count) = (0, 0);
+    }
+
+    /// A leadership is taken back only once, because another node that has shed it may take it next.
+    pub fn handle_command_result(&mut self, is_executed: bool) {
+        for timeline in self.returning_timelines.drain(..).filter(|_| is_executed) {
+            self.shed_timelines.remove(&timeline);
+        }
     }
 
     /// Called once per window.
@@ -93,7 +102,7 @@ impl Isolation {
             let cool_time = context.now - *self.cool_since.get_or_insert(context.now);
             return match dedicated_timeline {
                 Some(_) => (cool_time >= RELEASE_DELAY).then_some(Command::ReleaseNode),
-                None => self.take_leaderships(context).filter(|_| cool_time >= LEADERSHIP_RETURN_DELAY),
+                None => self.take_leaderships(context, cool_time >= LEADERSHIP_RETURN_DELAY),
             };
         }
         self.cool_since = None;
@@ -141,16 +150,18 @@ impl Isolation {
         (!leaders.is_empty()).then_some(Command::PreferLeaders(leaders))
     }
 
-    /// A timeline is forgotten only when the map shows its return or its move, so a lost command is repeated.
-    fn take_leaderships(&mut self, context: &Context) -> Option<Command> {
+    /// Also forgets the timelines that have returned or moved without a command of this node.
+    fn take_leaderships(&mut self, context: &Context, is_due: bool) -> Option<Command> {
         self.shed_timelines.retain(|&timeline| {
             context
                 .map
                 .get_assignment(timeline)
                 .is_some_and(|assignment| assignment.goal()[1..].contains(&context.node_id))
         });
-        let leaders = self.shed_timelines.iter().take(self.step_size).map(|&timeline| (timeline, context.node_id));
-        (!self.shed_timelines.is_empty()).then(|| Command::PreferLeaders(leaders.collect()))
+        self.returning_timelines =
+            self.shed_timelines.iter().copied().take(self.step_size).filter(|_| is_due).collect();
+        let leaders = self.returning_timelines.iter().map(|&timeline| (timeline, context.node_id));
+        (!self.returning_timelines.is_empty()).then(|| Command::PreferLeaders(leaders.collect()))
     }
 }
 

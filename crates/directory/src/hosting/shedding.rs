@@ -58,7 +58,9 @@ pub struct Shedder {
 
 impl Shedder {
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &mut Replicator) {
-        exchanges.poll_call(context, &mut self.call);
+        if let Some(result) = exchanges.poll_call(context, &mut self.call) {
+            self.isolation.handle_command_result(result.is_ok());
+        }
         if let Some(answers) = self.survey.and_then(|id| exchanges.take_answers(context, replicator, id)) {
             self.survey = None;
             let peer_loads = answers.into_iter().filter_map(|(node, answer)| match answer {

@@ -69,6 +69,27 @@ fn a_hot_leader_sheds_early_and_gradually_until_it_cools() {
 }
 
 #[test]
+fn two_nodes_that_have_shed_the_same_leadership_stop_taking_it_back() {
+    for second_index in 1..5 {
+        let (mut cluster, vats) = start_cluster(5, 1, 10);
+        // The load windows of the nodes then end at different times.
+        for node in (1..=5).map(NodeId) {
+            cluster.crash_node(node);
+            cluster.start_node(node);
+            cluster.run_for(SECOND * 9 / 4);
+        }
+        cluster.run_for(20 * SECOND);
+        let (first, second) = (vats[0], vats[second_index]);
+        run_load(&mut cluster, 12, &[(first, 50)]);
+        run_load(&mut cluster, 12, &[(first, 50), (second, 50)]);
+        cluster.run_for(60 * SECOND);
+        let map_version = cluster.get_process(NodeId(1)).directory.get_report().map_version;
+        cluster.run_for(10 * SECOND);
+        assert_eq!(cluster.get_process(NodeId(1)).directory.get_report().map_version, map_version);
+    }
+}
+
+#[test]
 fn a_dominant_timeline_moves_only_to_a_much_faster_follower() {
     for (speeds, expected_index) in [([1000, 1400, 2000], 2), ([1000, 1200, 500], 0)] {
         let (mut cluster, vats) = start_cluster(9, 1, 30);
