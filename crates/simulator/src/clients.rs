@@ -78,6 +78,8 @@ pub struct Clients {
     pub placement: Vec<Vec<NodeId>>,
     /// Whether stored results can expire during the simulation.
     pub can_results_expire: bool,
+    /// Only a test of the limit on the number of vats sets it.
+    pub can_reach_vat_limit: bool,
     /// The probability of giving up a call when each of its transmissions has been refused.
     pub abandon_probability: f64,
     /// Give up a query that is refused as `overloaded`.
@@ -114,6 +116,7 @@ impl Clients {
             history: History::default(),
             placement: Vec::new(),
             can_results_expire: false,
+            can_reach_vat_limit: false,
             abandon_probability: 0.0,
             are_refused_queries_abandoned: false,
             stale_route_probability: 0.0,
@@ -361,6 +364,9 @@ impl Clients {
                         state.is_acknowledged || state.is_outcome_requested || self.can_results_expire
                     }
                     ErrorCode::TimelineUnavailable | ErrorCode::Overloaded => true,
+                    ErrorCode::LimitExceeded if self.can_reach_vat_limit => {
+                        failure.message.contains("raise memory_limit_bytes")
+                    }
                     _ => is_program_error(failure),
                 };
                 ensure!(is_expected, Promise::Protocol, "{program:?} aborted with {failure}");

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    NodeId, TimelineId,
+    ErrorCode, NodeId, TimelineId,
     admin::{
         AdminRequest,
         replication::{ReplicaDescription, ReplicationReport, ReplicationRequest},
@@ -133,5 +133,27 @@ fn vat_with_a_dead_letter_stays_active() -> TestResult {
         .submit_call(A, vec![Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: 0, handler }]);
     simulation.run_for(TIMEOUT)?;
     assert_eq!(sum_counts(&simulation, |report| report.leader_count), 2);
+    simulation.verify()
+}
+
+#[test]
+fn new_vats_are_refused_at_the_replica_limit_while_other_calls_commit() -> TestResult {
+    let mut options = ClusterOptions::new(3);
+    options.settings.directory.max_replica_count = 40;
+    let mut simulation = Simulation::new(1, options);
+    simulation.deploy(3)?;
+    simulation.clients.can_reach_vat_limit = true;
+    let mut errors = Vec::new();
+    for _ in 0..40 {
+        let (_, task) = simulation.submit_call(A, vec![append(B, 1), Step::CreateVat { replica_count: None }]);
+        errors.extend(wait_for_errors(&mut simulation, &[task])?);
+    }
+    let created_count = errors.iter().filter(|error| error.is_none()).count();
+    errors.dedup();
+    assert_eq!(errors, [None, Some(ErrorCode::LimitExceeded)]);
+    assert_eq!(get_length(&mut simulation, B, 1)? as usize, created_count);
+    simulation.read_placement()?;
+    assert_eq!(simulation.clients.placement.len(), 40);
+    commit_transfer(&mut simulation, TIMEOUT)?;
     simulation.verify()
 }
