@@ -20,7 +20,7 @@ use crate::{
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
     message_search::{MessageDecoder, MessageSearches},
-    migration::{LocalBackfill, describe_migration, renew_dry_run, start_dry_run},
+    migration::{LocalBackfill, count_idle_objects, describe_migration, renew_dry_run, start_dry_run},
     retirement::Retirement,
 };
 
@@ -114,8 +114,8 @@ impl Answerer {
                     self.retirement.reinstate_classes(context, replicator, requester, &classes);
                     find_stored_classes(replicator, Vec::new(), &[])
                 }
-                Question::RetireClasses { requester, classes } => {
-                    self.retirement.retire_classes(context, requester, &classes);
+                Question::RetireClasses { requester, search_epoch, classes } => {
+                    self.retirement.retire_classes(context, requester, search_epoch, &classes);
                     let mut vats = context.list_led_vats();
                     vats.retain(|&vat| self.retirement.poll_search(replicator, vat));
                     find_stored_classes(replicator, vats, &classes)
@@ -131,6 +131,9 @@ impl Answerer {
                     self.backfill.advance_backfill(context, replicator, &mut self.retirement, migration_reports, deploy)
                 }
                 Question::Migration => describe_migration(context, &self.backfill, replicator, migration_reports),
+                Question::IdleObjectCounts(mut pages) => {
+                    count_idle_objects(context, replicator, &pages.remove(&context.node_id).unwrap_or_default())
+                }
                 Question::StartDryRun(plan) => start_dry_run(context, replicator, plan),
                 Question::RenewDryRun(id) => renew_dry_run(context, replicator, migration_reports, id),
                 Question::Load => Answer::Load(hosting.get_load()),

@@ -272,7 +272,7 @@ impl Directory {
             TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::LeadershipGained { timeline, .. } => {
                 self.handle_leadership(now, timeline, true);
-                self.answerer.retirement.handle_leadership_gain(&self.context, replicator, timeline);
+                self.answerer.retirement.handle_leadership_gain(&mut self.context, replicator, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {
                 self.handle_leadership(now, timeline, false);

@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    ClusterVersion, Degradation, DeployNumber, Failure, IdleVats, LeaderStatus, NodeId, ObjectId, SupportedVersions,
-    TimelineId, TimelineSet,
+    ClusterVersion, Degradation, DeployNumber, Failure, IdleEnds, IdleVats, LeaderStatus, NodeId, ObjectId,
+    SupportedVersions, TimelineId, TimelineSet,
     admin::{
         directory::{Application, Member, Progress},
         rollback::HistoryId,
@@ -237,6 +237,7 @@ pub enum Question {
     /// Like `StoredClasses`, and the receiver stops creating objects of these classes.
     RetireClasses {
         requester: ExchangeId,
+        search_epoch: i64,
         classes: Vec<String>,
     },
     /// Reverts `RetireClasses` for `requester`.
@@ -253,6 +254,8 @@ pub enum Question {
     /// From the directory's leader. Renews the lease of this deploy's backfill, unless the receiver's map pauses it.
     RunBackfill(DeployNumber),
     Migration,
+    /// How many objects do the receiver's replicas of its listed vats have? It activates none.
+    IdleObjectCounts(BTreeMap<NodeId, TimelineSet>),
     StartDryRun(DryRunPlan),
     RenewDryRun(u64),
 }
@@ -280,6 +283,7 @@ pub enum Answer {
     /// The vats that have no object of a source generation, and can get none.
     FinishedVats(TimelineSet),
     Migration(Box<MigrationAnswer>),
+    IdleObjectCounts(IdleObjectCounts),
     DryRunStarted {
         object_count: u64,
     },
@@ -295,13 +299,26 @@ pub enum Answer {
 pub struct MigrationAnswer {
     pub led_vats: Vec<TimelineId>,
     pub idle_vats: IdleVats,
+    pub idle_ends: Vec<IdleEnds>,
     /// The vats in which the sender has seen the backfill end.
     pub finished_vat_count: u64,
-    /// During a backfill, the sum of each count column over `led_vats`.
-    pub object_counts: BTreeMap<Vec<u8>, u64>,
-    /// Those of the generations that the node's own map does not convert, in any state.
-    pub unconverted_counts: BTreeMap<String, u64>,
+    /// Those of `led_vats`.
+    pub counts: ObjectCounts,
     pub report: BackfillReport,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectCounts {
+    /// The sum of each count column.
+    pub totals: BTreeMap<Vec<u8>, u64>,
+    /// Those of the generations that the node's own map does not convert, in any state.
+    pub unconverted: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IdleObjectCounts {
+    pub vat_count: u32,
+    pub counts: ObjectCounts,
 }
 
 /// Row writes per second.

@@ -1,20 +1,21 @@
 //! Answers the questions about dry runs and backfills, and passes their commands to the leaders of this node's vats.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{
-    DeployNumber, Key, KeySpace, Row, TimelineId, TimelineSet, Timelines,
+    DeployNumber, Key, KeyRange, KeySpace, Row, TimelineId, TimelineSet, Timelines,
     admin::deploy::MigrationState,
     decode_counter,
     migration::{
         ClassGeneration, DryRunPlan, MIGRATION_LEASE_DURATION, MigrationCommand, MigrationReports, ObjectFailure,
     },
 };
+use vatline_replication::Replicator;
 
 use crate::{
     Event,
     context::Context,
-    message::{Answer, MigrationAnswer},
+    message::{Answer, IdleObjectCounts, MigrationAnswer, ObjectCounts},
     retirement::Retirement,
 };
 
@@ -84,31 +85,43 @@ impl LocalBackfill {
 pub fn describe_migration(
     context: &mut Context,
     backfill: &LocalBackfill,
-    timelines: &mut impl Timelines,
+    replicator: &mut Replicator,
     reports: &dyn MigrationReports,
 ) -> Answer {
     // The reply to a pause follows this answer, so the backfill has stopped by then.
     if context.map.get_migration_state().is_paused() {
         context.events.push_back(Event::Migration(MigrationCommand::PauseBackfill));
     }
-    let mut answer = MigrationAnswer {
-        led_vats: context.list_led_vats(),
-        idle_vats: timelines.list_idle_vats(),
+    let led_vats = context.list_led_vats();
+    Answer::Migration(Box::new(MigrationAnswer {
+        counts: sum_counts(context, led_vats.iter().map(|&vat| read_counts(replicator, vat))),
+        led_vats,
+        idle_vats: replicator.list_idle_vats(),
+        idle_ends: replicator.list_idle_ends(),
         finished_vat_count: backfill.finished_vats.len() as u64,
-        object_counts: Default::default(),
-        unconverted_counts: Default::default(),
         report: reports.get_backfill_report(context.map.deploy_number()),
-    };
-    for &vat in &answer.led_vats {
-        for (column, cell) in read_counts(timelines, vat).columns() {
-            *answer.object_counts.entry(column.to_vec()).or_default() += decode_count(Some(cell));
+    }))
+}
+
+/// Answers [`crate::message::Question::IdleObjectCounts`].
+pub fn count_idle_objects(context: &Context, replicator: &Replicator, vats: &TimelineSet) -> Answer {
+    let range = KeyRange::from_space(KeySpace::ClassCount);
+    let rows = Vec::from_iter(vats.iter().filter_map(|vat| replicator.read_committed_row(vat, &range)));
+    Answer::IdleObjectCounts(IdleObjectCounts { vat_count: rows.len() as u32, counts: sum_counts(context, rows) })
+}
+
+fn sum_counts(context: &Context, rows: impl IntoIterator<Item = Row>) -> ObjectCounts {
+    let mut totals = BTreeMap::<Vec<u8>, u64>::new();
+    for row in rows {
+        for (column, cell) in row.columns() {
+            *totals.entry(column.to_vec()).or_default() += decode_count(Some(cell));
         }
     }
-    answer.unconverted_counts = (answer.object_counts.iter())
+    let unconverted = (totals.iter())
         .map(|(column, &count)| (String::from_utf8_lossy(column).into_owned(), count))
         .filter(|(column, count)| *count > 0 && context.map.omits_generation(column))
         .collect();
-    Answer::Migration(Box::new(answer))
+    ObjectCounts { totals, unconverted }
 }
 
 /// Answers [`crate::message::Question::StartDryRun`].

@@ -11,10 +11,13 @@
 //! # Invariants
 //! - A retirement ends only if no deploy that relies on it can be stored: each requester has failed, or the directory
 //!   has executed [`Command::AdvanceSearchEpoch`].
+//! - A row can outlast its retirement in an idle vat. It has ended if the directory has reached its end epoch without
+//!   storing a later deploy.
 //! - Once a later deploy is stored, a class stays retired until a deploy has it again. Any node may still run old code.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
     time::Duration,
 };
 
@@ -27,7 +30,7 @@ use vatline_model::{
 use crate::{
     context::Context,
     exchanges::{CALL_TIMEOUT, Exchanges},
-    message::{Command, ExchangeId},
+    message::{Command, ExchangeId, Reply},
 };
 
 /// After this time without a deploy, the deploying node counts as failed.
@@ -43,10 +46,45 @@ struct Search {
     stored_class_count: usize,
 }
 
+#[derive(Clone, Copy)]
+struct RetiredClass {
+    /// The last deploy that has the class.
+    last_deploy: DeployNumber,
+    /// The first search epoch in which no deploy that relies on the retirement can be stored. It is `None` for the sources
+    /// of a backfill, and in the rows of releases up to 0.3.0.
+    end_epoch: Option<NonZeroU32>,
+}
+
+impl RetiredClass {
+    fn decode(cell: &[u8]) -> Self {
+        let bits = decode_counter(Some(cell));
+        Self { last_deploy: DeployNumber(bits as u32), end_epoch: NonZeroU32::new((bits >> 32) as u32) }
+    }
+
+    fn to_counter(self) -> i64 {
+        i64::from(self.end_epoch.map_or(0, NonZeroU32::get)) << 32 | i64::from(self.last_deploy.0)
+    }
+
+    /// Returns true until the map has a deploy after `last_deploy`.
+    fn is_provisional(self, context: &Context) -> bool {
+        self.last_deploy >= context.map.deploy_number()
+    }
+
+    /// The map must have every deploy that was stored before `search_epoch`.
+    fn has_ended(self, context: &Context, search_epoch: i64) -> bool {
+        self.is_provisional(context) && self.end_epoch.is_some_and(|epoch| i64::from(epoch.get()) <= search_epoch)
+    }
+}
+
 #[derive(Default)]
 pub struct Retirement {
-    /// Each class name, with the last deploy that has the class.
-    classes: BTreeMap<Vec<u8>, DeployNumber>,
+    classes: BTreeMap<Vec<u8>, RetiredClass>,
+    /// The directory's search epoch is at least this.
+    known_epoch: i64,
+    /// The call of [`Command::GetSearchEpoch`].
+    epoch_query: Option<ExchangeId>,
+    /// Whether a provisional retirement has been read from a row since the start of that call.
+    has_unverified_row: bool,
     /// The highest deploy that `classes` has had.
     max_deploy: DeployNumber,
     /// Each class name, with the operations that have asked this node to retire it. `None` stands for those that asked
@@ -65,9 +103,13 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    pub fn retire_classes(&mut self, context: &Context, requester: ExchangeId, classes: &[String]) {
+    pub fn retire_classes(&mut self, context: &Context, requester: ExchangeId, search_epoch: i64, classes: &[String]) {
+        // An accepted rollback of the directory can lower the epoch.
+        self.known_epoch = self.known_epoch.min(search_epoch);
+        let end_epoch = u32::try_from(search_epoch + 1).ok().and_then(NonZeroU32::new);
+        let retired = RetiredClass { last_deploy: context.map.deploy_number(), end_epoch };
         for class in classes {
-            self.add_class(context, class.as_bytes(), context.map.deploy_number(), Some(requester));
+            self.add_class(context, class.as_bytes(), retired, Some(requester));
         }
     }
 
@@ -82,7 +124,7 @@ impl Retirement {
         for class in classes.iter().map(String::as_bytes) {
             let Some(requesters) = self.requesters.get_mut(class) else { continue };
             requesters.remove(&Some(requester));
-            if requesters.is_empty() && self.classes.get(class) >= Some(&context.map.deploy_number()) {
+            if requesters.is_empty() && self.classes.get(class).is_some_and(|retired| retired.is_provisional(context)) {
                 self.classes.remove(class);
             }
         }
@@ -146,10 +188,22 @@ impl Retirement {
         }
     }
 
-    /// Takes over the retirement that `timeline` stores, for a whole [`RETIREMENT_TIMEOUT`].
-    pub fn handle_leadership_gain(&mut self, context: &Context, timelines: &mut impl Timelines, timeline: TimelineId) {
-        for (class, last_deploy) in timelines.read_row(timeline, &get_key()).columns() {
-            self.add_class(context, class, DeployNumber(decode_counter(Some(last_deploy)) as u32), None);
+    /// Takes over the retirement that `timeline` stores, for a whole [`RETIREMENT_TIMEOUT`] or until it is known to have ended.
+    pub fn handle_leadership_gain(
+        &mut self,
+        context: &mut Context,
+        timelines: &mut impl Timelines,
+        timeline: TimelineId,
+    ) {
+        for (class, cell) in timelines.read_row(timeline, &get_key()).columns() {
+            let retired = RetiredClass::decode(cell);
+            if !retired.has_ended(context, self.known_epoch) {
+                if !self.contains(class) {
+                    self.has_unverified_row |= retired.is_provisional(context);
+                    context.wake_now();
+                }
+                self.add_class(context, class, retired, None);
+            }
             self.timelines.insert(timeline, None);
         }
     }
@@ -161,10 +215,12 @@ impl Retirement {
     /// Ends the retirements of classes that a deploy has again, and those that no deploy has followed in time.
     pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges, timelines: &mut impl Timelines) {
         let (deploy_number, class_count) = (context.map.deploy_number(), self.classes.len());
-        let is_expired = context.now >= self.expiry_time && self.classes.values().any(|&last| last >= deploy_number);
+        let is_expired =
+            context.now >= self.expiry_time && self.classes.values().any(|retired| retired.is_provisional(context));
+        self.verify_rows(context, exchanges);
         let has_advanced = exchanges.poll_call(context, &mut self.epoch_call).is_some_and(|reply| reply.is_ok());
         if has_advanced && !self.is_call_outdated {
-            self.classes.retain(|_, last_deploy| *last_deploy < deploy_number);
+            self.classes.retain(|_, retired| !retired.is_provisional(context));
             self.requesters.clear();
         } else if is_expired && self.epoch_call.is_none() {
             self.is_call_outdated = false;
@@ -173,16 +229,17 @@ impl Retirement {
         let is_uncompared = std::mem::replace(&mut self.compared_deploy, deploy_number) != deploy_number;
         if let Some(deploy) = context.map.deploy()
             && is_uncompared
-            && self.classes.values().any(|&last_deploy| last_deploy < deploy_number)
+            && self.classes.values().any(|retired| !retired.is_provisional(context))
         {
             let columns = match context.map.migration() {
                 Some(migration) => migration.target_columns.values().cloned().collect(),
                 None => list_current_count_columns(&deploy.application),
             };
-            self.classes.retain(|class, last_deploy| {
-                *last_deploy >= deploy_number || columns.iter().all(|column| column.as_bytes() != class)
+            self.classes.retain(|class, retired| {
+                retired.is_provisional(context) || columns.iter().all(|column| column.as_bytes() != class)
             });
-            self.requesters.retain(|class, _| self.classes.get(class) >= Some(&deploy_number));
+            self.requesters
+                .retain(|class, _| self.classes.get(class).is_some_and(|retired| retired.is_provisional(context)));
         }
         let has_ended_retirement = self.classes.len() < class_count;
         if is_uncompared || has_ended_retirement {
@@ -193,24 +250,51 @@ impl Retirement {
         }
     }
 
-    fn retire_sources(&mut self, context: &Context) {
-        for source in context.map.migration().iter().flat_map(|migration| &migration.sources) {
-            let last_deploy = DeployNumber(context.map.deploy_number().0 - 1);
-            self.add_class(context, source.count_column.as_bytes(), last_deploy, None);
+    /// Ends the retirements that only rows have requested, and whose end epoch the directory has reached.
+    fn verify_rows(&mut self, context: &Context, exchanges: &mut Exchanges) {
+        if let Some(Ok(Reply::SearchEpoch(epoch))) = exchanges.poll_call(context, &mut self.epoch_query) {
+            self.known_epoch = epoch;
+            self.classes.retain(|class, retired| {
+                !retired.has_ended(context, epoch)
+                    || self.requesters.get(class).into_iter().flatten().any(Option::is_some)
+            });
+        }
+        if self.epoch_query.is_none() && std::mem::take(&mut self.has_unverified_row) {
+            let command = Command::GetSearchEpoch { nonce: None };
+            self.epoch_query = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
         }
     }
 
-    fn add_class(&mut self, context: &Context, class_name: &[u8], deploy: DeployNumber, requester: Option<ExchangeId>) {
-        if deploy >= context.map.deploy_number() {
+    fn retire_sources(&mut self, context: &Context) {
+        for source in context.map.migration().iter().flat_map(|migration| &migration.sources) {
+            let last_deploy = DeployNumber(context.map.deploy_number().0 - 1);
+            self.add_class(
+                context,
+                source.count_column.as_bytes(),
+                RetiredClass { last_deploy, end_epoch: None },
+                None,
+            );
+        }
+    }
+
+    fn add_class(
+        &mut self,
+        context: &Context,
+        class_name: &[u8],
+        retired: RetiredClass,
+        requester: Option<ExchangeId>,
+    ) {
+        if retired.is_provisional(context) {
             self.requesters.entry(class_name.to_vec()).or_default().insert(requester);
             self.expiry_time = context.now + RETIREMENT_TIMEOUT;
             self.is_call_outdated = true;
         } else if !self.contains(class_name) {
             self.compared_deploy = DeployNumber(0);
         }
-        let last_deploy = self.classes.entry(class_name.to_vec()).or_default();
-        *last_deploy = deploy.max(*last_deploy);
-        self.max_deploy = deploy.max(self.max_deploy);
+        let merged = self.classes.entry(class_name.to_vec()).or_insert(retired);
+        merged.last_deploy = merged.last_deploy.max(retired.last_deploy);
+        merged.end_epoch = merged.end_epoch.zip(retired.end_epoch).map(|(first, second)| first.max(second));
+        self.max_deploy = retired.last_deploy.max(self.max_deploy);
     }
 
     /// Follows the removal of classes, which also invalidates every search.
@@ -224,7 +308,8 @@ impl Retirement {
     }
 
     fn encode_row(&self) -> Row {
-        let cells: Vec<_> = self.classes.iter().map(|(name, deploy)| (name, encode_counter(deploy.0.into()))).collect();
+        let cells: Vec<_> =
+            self.classes.iter().map(|(name, retired)| (name, encode_counter(retired.to_counter()))).collect();
         Row::default().with_changes(cells.iter().map(|(name, cell)| (&name[..], Some(&cell[..]))))
     }
 }

@@ -126,6 +126,15 @@ impl<'de> Deserialize<'de> for TimelineSet {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct IdleVats(pub Vec<(Electorate, TimelineSet)>);
 
+/// The vats whose replica on one node is idle after `turn_count` turns.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IdleEnds {
+    pub turn_count: u64,
+    pub vats: TimelineSet,
+    /// The XOR of the epochs of their last turns, which are random.
+    pub epoch_checksum: u64,
+}
+
 /// Identifies one membership of a timeline. Only replicas that have the same can form a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Electorate {

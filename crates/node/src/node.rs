@@ -529,7 +529,7 @@ impl Node {
         let timelines = timelines.map(BTreeSet::from_iter);
         timelines.iter().flatten().for_each(|&timeline| self.replicator.keep_active(timeline));
         let idle_vats = if timelines.is_none() { self.replicator.list_idle_vats() } else { Default::default() };
-        let idle_turn_counts = if timelines.is_none() { self.replicator.list_idle_turn_counts() } else { Vec::new() };
+        let idle_ends = if timelines.is_none() { self.replicator.list_idle_ends() } else { Vec::new() };
         let is_listed = |timeline: &TimelineId| timelines.as_ref().is_none_or(|listed| listed.contains(timeline));
         let leaders = self.transactions.iter_prepared_starts().filter(|(timeline, _)| is_listed(timeline));
         let ends = leaders.filter_map(|(timeline, starts)| {
@@ -546,7 +546,7 @@ impl Node {
             timeline_count,
             ends: ends.collect(),
             idle_vats,
-            idle_turn_counts,
+            idle_ends,
         }
     }
 

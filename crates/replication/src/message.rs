@@ -18,7 +18,7 @@ use crate::{
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
-    replica::idle_index::ActivationTime,
+    replica::idle_index::IdleState,
 };
 
 const MAX_BUNDLE_CAPACITY: usize = 32 << 10;
@@ -261,11 +261,11 @@ pub(crate) enum ReplicaMessage<'a> {
     FenceRejected {
         term: u64,
     },
-    /// Like `Resigned`, but the timeline needs no leader before `activation_time` if it ends with the committed entry `last`.
+    /// Like `Resigned`, but the timeline needs no leader before its activation time if it ends with the committed entry `last`.
     Deactivated {
         term: u64,
         last: LogPosition,
-        activation_time: ActivationTime,
+        idle_state: IdleState,
     },
 }
 

@@ -13,7 +13,7 @@ use crate::{
     GroupMember, Membership,
     entry_log::EntryRun,
     identity::{BootHistory, Witness},
-    replica::idle_index::ActivationTime,
+    replica::idle_index::IdleState,
 };
 
 /// The first byte of all metadata, and a field of the first record of every boot.
@@ -103,7 +103,7 @@ pub(crate) enum StoredReplica {
         previous: Box<ReplicaImage>,
     },
     /// A hosted replica that is idle, and has no entries after its rows. Only checkpoints have it.
-    Idle(Box<ReplicaImage>, ActivationTime),
+    Idle(Box<ReplicaImage>, IdleState),
 }
 
 impl StoredReplica {

@@ -111,18 +111,18 @@ pub fn describe_state(state: MigrationState) -> &'static str {
 /// Returns the state and the progress in one line.
 pub fn describe_status(status: &MigrationStatus) -> String {
     let mut text = describe_state(status.state).to_owned();
-    if status.classes.is_empty() || status.state == MigrationState::Unconfirmed {
-        return text;
+    let has_progress = !status.classes.is_empty() && status.state != MigrationState::Unconfirmed;
+    if has_progress {
+        let current_count = status.count_current_objects();
+        text += &format!(", {current_count} of {} objects", current_count + status.count_remaining_objects());
     }
-    let current_count = status.count_current_objects();
-    text += &format!(", {current_count} of {} objects", current_count + status.count_remaining_objects());
-    if status.failed_count > 0 {
+    if has_progress && status.failed_count > 0 {
         text += &format!(", {} failed", status.failed_count);
     }
     if status.idle_vat_count > 0 {
         text += &format!(", not counting {} idle vats", status.idle_vat_count);
     }
-    if !status.unavailable_vats.is_empty() {
+    if has_progress && !status.unavailable_vats.is_empty() {
         text += &format!(", not counting {} unavailable vats", status.unavailable_vats.len());
     }
     text

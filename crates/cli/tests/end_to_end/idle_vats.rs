@@ -20,7 +20,7 @@ export default class Root extends Persistent {
   createUser() { return create(User, [], { newVat: true }); }
 }"#;
 
-fn start_cluster() -> TestCluster {
+pub fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start(3);
     cluster.restart_with_setting(3, "replication.max_active_replica_count = 0\nstorage.checkpoint_interval = '200ms'");
     cluster
@@ -42,12 +42,16 @@ fn create_idle_users(cluster: &TestCluster) -> Vec<String> {
     let create_user = |_| cluster.run(&["call", &root, "createUser"]);
     let users: Vec<String> = (0..USER_COUNT).map(create_user).collect();
     users.iter().for_each(|user| assert_eq!(add_amount(cluster, user, "1"), 1));
+    wait_until_idle(cluster);
+    users
+}
+
+pub fn wait_until_idle(cluster: &TestCluster) {
     wait_until(|| {
         let status = cluster.run_json(&["status"]);
         let leader_counts = status["nodes"].as_array().unwrap().iter().map(|node| node["leader_count"].as_u64());
         leader_counts.sum::<Option<u64>>() == Some(1) && status["leaderless_timeline_count"] == 0
     });
-    users
 }
 
 #[test]

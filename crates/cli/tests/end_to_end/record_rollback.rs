@@ -9,6 +9,7 @@ use crate::{
     backup::restore_cluster,
     disk_state::start_and_accept_rollback,
     harness::{TestCluster, wait_until},
+    idle_vats::{start_cluster, wait_until_idle},
     record::send_operator_request,
 };
 
@@ -84,6 +85,22 @@ fn a_rollback_of_all_nodes_invalidates_only_later_cursors() {
     let new_cursor = find_end(&cluster);
     cluster.run(&["call", &account, "deposit", "5"]);
     follow_to_deposit(&cluster, new_cursor, 5);
+}
+
+#[test]
+fn a_rollback_invalidates_a_cursor_of_an_idle_vat_with_as_many_turns() {
+    let cluster = start_cluster();
+    cluster.deploy_bank();
+    let account = cluster.open_account(70);
+    copy_directories(&cluster, &[1, 2, 3], "data", "copy");
+    cluster.run(&["call", &account, "deposit", "1"]);
+    let discarded_cursor = find_end(&cluster);
+    roll_back_cluster(&cluster, 3);
+    cluster.run(&["call", &account, "deposit", "2"]);
+    let cursor = find_end(&cluster);
+    wait_until_idle(&cluster);
+    assert_eq!(read_record(&cluster, json!({"cursor": cursor})), (200, json!({"turns": [], "cursor": cursor})));
+    assert_refusal(&cluster, &discarded_cursor, "older data");
 }
 
 #[test]

@@ -2,7 +2,6 @@
 //! while its timelines have only prepared it.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -10,7 +9,7 @@ use std::{
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 use vatline_model::{
-    ErrorCode, Failure, IdleVats, NodeId, TimelineId, TimelineSet,
+    ErrorCode, Failure, NodeId, TimelineId, TimelineSet,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location, MemberState},
@@ -18,7 +17,7 @@ use vatline_model::{
     },
 };
 
-use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error};
+use super::{MAX_CONCURRENT_TIMELINES, NODE_TIMEOUT, POLL_INTERVAL, build_outage_error, idle::IdleReports};
 use crate::{Client, Destination, Error};
 
 /// Covers an election.
@@ -29,7 +28,7 @@ pub(super) const DECISION_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How many idle vats a reader activates at a time.
-const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
+pub(super) const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -51,8 +50,7 @@ pub(super) struct ClusterEnds {
     pub map_node: NodeId,
     pub timeline_count: u32,
     pub ends: BTreeMap<TimelineId, LeaderEnd>,
-    /// The vats that are idle on a majority, by their number of turns.
-    pub idle_turn_counts: Vec<(u64, TimelineSet)>,
+    pub idle_reports: IdleReports,
     /// An active member that has not answered. It may lead a vat that is missing in the maps of the others.
     pub active_node_failure: Option<(NodeId, Error)>,
 }
@@ -81,18 +79,6 @@ impl EndWait {
         }
         self.required_index.is_some_and(|index| end.last_turn.index >= index)
     }
-}
-
-/// The highest count of a majority is that of the vat.
-fn combine_idle_turn_counts(replies: &mut [LeaderEnds]) -> Vec<(u64, TimelineSet)> {
-    let mut uncounted_vats = IdleVats::find_confirmed(replies.iter().map(|reply| &reply.idle_vats));
-    let mut groups = Vec::from_iter(replies.iter_mut().flat_map(|reply| reply.idle_turn_counts.drain(..)));
-    groups.sort_by_key(|(turn_count, _)| Reverse(*turn_count));
-    for (_, vats) in &mut groups {
-        *vats = &*vats & &uncounted_vats;
-        uncounted_vats -= vats;
-    }
-    groups
 }
 
 pub(super) fn describe_unknown_end(timeline: TimelineId, cause: &str) -> Error {
@@ -182,10 +168,8 @@ impl Client {
         loop {
             let current = self.poll_ends(timelines, true, map_node).await?;
             map_node = Some(current.map_node);
-            let mut uncovered_vats = TimelineSet::default();
-            for (_, vats) in &current.idle_turn_counts {
-                uncovered_vats.extend(vats.iter().filter(|vat| !ends.contains_key(vat)));
-            }
+            let uncovered_vats: TimelineSet =
+                current.idle_reports.list_idle_vats().iter().filter(|vat| !ends.contains_key(vat)).collect();
             if uncovered_vats.len() < std::mem::replace(&mut idle_count, uncovered_vats.len()) {
                 progress_time = Instant::now();
             }
@@ -228,7 +212,7 @@ impl Client {
                 Err(_) => {}
             }
         }
-        let idle_turn_counts = combine_idle_turn_counts(&mut replies);
+        let idle_reports = IdleReports::take_from(&mut replies);
         // A leader that has not yet noticed its successor reports the timeline too.
         let mut ends: Vec<_> = replies.iter_mut().flat_map(|reply| reply.ends.drain(..)).collect();
         ends.sort_by_key(|end| end.term);
@@ -241,7 +225,7 @@ impl Client {
         if let Some(&highest) = timelines.into_iter().flatten().max() {
             self.require_timeline(highest, timeline_count).await?;
         }
-        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, idle_turn_counts, active_node_failure })
+        Ok(ClusterEnds { cluster_id, map_node, timeline_count, ends, idle_reports, active_node_failure })
     }
 
     /// Gets the first of `vats` a leader, whose end a later poll reports.

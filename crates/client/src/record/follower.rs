@@ -115,11 +115,8 @@ impl RecordFollower {
         loop {
             let found = self.client.poll_ends(self.timelines.as_deref(), is_confirmed, map_node).await?;
             let backlogs = self.list_backlogs(&found).await?;
-            let mut unread_vats = TimelineSet::default();
-            for (turn_count, vats) in &found.idle_turn_counts {
-                covered_timelines |= vats;
-                unread_vats.extend(vats.iter().filter(|&vat| self.cursor.get_position(vat) != *turn_count));
-            }
+            let (read_vats, unread_vats) = found.idle_reports.compare_with_cursor(&self.cursor);
+            covered_timelines |= &read_vats;
             covered_timelines -= &unread_vats;
             self.client.activate_vats(&unread_vats, found.map_node).await?;
             if !backlogs.is_empty() || !is_confirmed {

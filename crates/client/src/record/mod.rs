@@ -6,6 +6,7 @@
 mod cursor;
 mod end;
 mod follower;
+mod idle;
 mod parts;
 mod search;
 

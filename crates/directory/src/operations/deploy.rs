@@ -78,6 +78,11 @@ enum Step {
         survey: ExchangeId,
         failure: Failure,
     },
+    /// Ends it for the vats that have no leader to remove their row.
+    AdvanceEpoch {
+        call: ExchangeId,
+        failure: Failure,
+    },
     /// Makes a refusal hold for the copies of the request on other nodes.
     Refuse {
         call: ExchangeId,
@@ -322,7 +327,11 @@ impl Deployment {
                     activate_page(context, timelines, unchecked.iter());
                     let classes = list_count_columns(&self.plan);
                     let question = match self.is_retiring {
-                        true => Question::RetireClasses { requester: self.requester, classes },
+                        true => Question::RetireClasses {
+                            requester: self.requester,
+                            search_epoch: self.search_epoch,
+                            classes,
+                        },
                         false => Question::StoredClasses(classes),
                     };
                     *survey = Some(start_class_survey(context, exchanges, question));
@@ -415,7 +424,13 @@ impl Deployment {
                 self.step = Step::RecheckClasses { survey, unreachable_nodes };
             }
             Step::Reinstate { survey, failure } => {
-                return exchanges.take_answers(context, timelines, *survey).map_or(Ok(None), |_| Err(failure.clone()));
+                if exchanges.take_answers(context, timelines, *survey).is_some() {
+                    let call = exchanges.start_call(context, Command::AdvanceSearchEpoch, CALL_TIMEOUT);
+                    self.step = Step::AdvanceEpoch { call, failure: failure.clone() };
+                }
+            }
+            Step::AdvanceEpoch { call, failure } => {
+                return exchanges.take_reply(context, *call).map_or(Ok(None), |_| Err(failure.clone()));
             }
             Step::Refuse { call, failure } => match exchanges.take_reply(context, *call) {
                 None => {}

@@ -12,7 +12,7 @@ use std::time::Duration;
 pub use deploy::check_application;
 use deploy::{Candidate, Deployment};
 use locate::Locator;
-use migration_status::build_migration_status;
+use migration_status::StatusSurvey;
 use rand::Rng;
 use serde::Serialize;
 use vatline_model::{
@@ -58,9 +58,15 @@ enum Operation {
     Members(ExchangeId),
     /// A command that continues as `Status` or `MigrationStatus`. A node answers their question only when it has its effect.
     CommandWithStatus(ExchangeId, Question, fn(ExchangeId) -> Operation),
-    MigrationStatus(ExchangeId),
+    MigrationStatus(StatusSurvey),
     /// The survey that precedes [`Command::RaiseClusterVersion`].
     UpgradeCheck(ExchangeId),
+}
+
+impl Operation {
+    fn from_migration_survey(survey: ExchangeId) -> Self {
+        Self::MigrationStatus(StatusSurvey::new(survey))
+    }
 }
 
 struct RunningOperation {
@@ -175,11 +181,11 @@ impl Operations {
             }
             DirectoryRequest::GetMigrationStatus => {
                 let call = exchanges.start_call(context, Command::Synchronize, CONFIRMATION_TIMEOUT);
-                Operation::CommandWithStatus(call, Question::Migration, Operation::MigrationStatus)
+                Operation::CommandWithStatus(call, Question::Migration, Operation::from_migration_survey)
             }
             DirectoryRequest::SetBackfillPause { id, is_paused } => {
                 let call = exchanges.start_call(context, Command::SetBackfillPause { id, is_paused }, CALL_TIMEOUT);
-                Operation::CommandWithStatus(call, Question::Migration, Operation::MigrationStatus)
+                Operation::CommandWithStatus(call, Question::Migration, Operation::from_migration_survey)
             }
             DirectoryRequest::ReadCatalog { first_timeline, is_cached: false } => {
                 Operation::Catalog(exchanges.start_call(context, Command::Synchronize, CALL_TIMEOUT), first_timeline)
@@ -302,9 +308,9 @@ impl Operations {
                         Err(failure) => Some(Err(failure)),
                     }
                 }),
-                Operation::MigrationStatus(id) => exchanges
-                    .take_answers(context, timelines, *id)
-                    .map(|answers| Ok(encode_json(&build_migration_status(context, &answers)))),
+                Operation::MigrationStatus(survey) => {
+                    survey.poll_status(context, exchanges, timelines).map(|status| Ok(encode_json(&status)))
+                }
                 Operation::Locate(locator) => locator.poll(context, exchanges, timelines).map(encode_result),
                 Operation::Deploy(deployment) => {
                     deployment.poll(context, exchanges, timelines, &self.sign_reference).map(encode_result)

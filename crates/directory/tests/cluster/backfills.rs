@@ -10,7 +10,7 @@ use vatline_model::{
 };
 
 use crate::{
-    deploys::{build_sender_application, count_retirements, set_class_count, write_class_count},
+    deploys::{build_sender_application, count_retirements, deactivate_vat, set_class_count, write_class_count},
     harness::{Cluster, SECOND},
 };
 
@@ -160,6 +160,40 @@ fn the_status_lists_objects_that_return_after_their_backfill() {
     assert_eq!(get_status(&mut cluster).unconverted_counts, [("Root".into(), 100)].into());
     deploy(&mut cluster, 3, DeployMode::Ordinary).unwrap();
     assert_eq!(get_status(&mut cluster).unconverted_counts, [("Root".into(), 100)].into());
+}
+
+#[test]
+fn the_status_counts_the_objects_of_idle_vats_without_activating_them() {
+    let mut cluster = Cluster::start(3, 1);
+    deploy(&mut cluster, 1, DeployMode::Ordinary).unwrap();
+    deploy(&mut cluster, 2, DeployMode::Ordinary).unwrap();
+    wait_until_stable(&mut cluster);
+    // They need more than one page.
+    let vats = cluster.create_vats(NodeId(1), 3200, None);
+    vats.iter().for_each(|&vat| write_class_count(&mut cluster, vat, "Root", 2));
+    cluster.run_for(SECOND);
+    for &vat in &vats[1..] {
+        cluster.get_process(cluster.find_leader(vat).unwrap()).replicator.deactivate_timeline(vat, None);
+    }
+    cluster.run_for(SECOND);
+    let check_status = |cluster: &mut Cluster| {
+        let status = get_status(cluster);
+        assert_eq!((status.unconverted_counts, status.idle_vat_count), ([("Root".into(), 6400)].into(), 0));
+        assert!(vats[1..].iter().all(|&vat| cluster.find_leader(vat).is_none()));
+    };
+    check_status(&mut cluster);
+    cluster.crash_node(NodeId(1));
+    cluster.run_for(5 * SECOND);
+    check_status(&mut cluster);
+}
+
+#[test]
+fn the_status_of_a_paused_backfill_counts_the_objects_of_idle_vats() {
+    let mut cluster = start_backfill(1);
+    set_pause(&mut cluster, 1, true);
+    cluster.run_for(SECOND);
+    deactivate_vat(&mut cluster, VAT);
+    assert_eq!(get_status(&mut cluster).count_remaining_objects(), 100);
 }
 
 #[test]

@@ -311,19 +311,57 @@ fn a_refused_deploy_ends_only_its_own_retirement() {
     cluster.wait_for_reply::<DeployReply>(refused_request).unwrap_err();
 }
 
-/// Starts a deploy that drops `Account`, and that waits for a prepared attempt in timeline 2.
-fn start_blocked_deploy(cluster: &mut Cluster) {
+/// Starts a deploy that drops `Account`, and that waits for a prepared attempt in timeline 2. Returns its request id.
+fn start_blocked_deploy(cluster: &mut Cluster) -> u64 {
     deploy(cluster, "one", &["Root", "Account"]).unwrap();
     let prepared_key = Key::new(KeySpace::Prepared).with_suffix(b"attempt");
     assert!(cluster.write_row(TimelineId(2), prepared_key, Row::from_value(b"creates no account")));
-    cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
+    let request = cluster.send_request(NodeId(1), build_request(1, "two", &["Root"]));
     cluster.run_for(SECOND);
+    request
 }
 
 fn is_retired_at_leader(cluster: &mut Cluster, vat: TimelineId) -> bool {
     cluster.wait_until(5 * SECOND, |cluster| cluster.find_leader(vat).is_some());
     cluster.run_for(SECOND / 10);
     cluster.get_process(cluster.find_leader(vat).unwrap()).directory.is_class_retired(b"Account")
+}
+
+pub fn deactivate_vat(cluster: &mut Cluster, vat: TimelineId) {
+    cluster.wait_until(5 * SECOND, |cluster| {
+        let leader = cluster.find_leader(vat);
+        leader.inspect(|&node| cluster.get_process(node).replicator.deactivate_timeline(vat, None)).is_none()
+    });
+}
+
+/// Returns whether the first leader of `vat` starts with `Account` retired.
+fn activate_vat(cluster: &mut Cluster, vat: TimelineId) -> bool {
+    let (node, deadline) = (cluster.get_replicas(vat)[0], cluster.time + 5 * SECOND);
+    cluster.get_process(node).replicator.activate_timeline(vat);
+    while cluster.find_leader(vat) != Some(node) {
+        assert!(cluster.time < deadline);
+        cluster.run_for(SECOND / 1000);
+    }
+    cluster.get_process(node).directory.is_class_retired(b"Account")
+}
+
+#[test]
+fn an_idle_vat_does_not_renew_the_retirement_of_a_refused_deploy() {
+    let mut cluster = Cluster::start(3, 10);
+    let mut vats = cluster.create_vats(NodeId(1), 12, None);
+    vats.retain(|&vat| vat != TimelineId(2) && cluster.get_replicas(vat)[0] == NodeId(2));
+    let request = start_blocked_deploy(&mut cluster);
+    vats.iter().for_each(|&vat| deactivate_vat(&mut cluster, vat));
+    cluster.wait_for_reply::<DeployReply>(request).unwrap_err();
+    // A node asks the directory once.
+    activate_vat(&mut cluster, vats[0]);
+    cluster.run_for(SECOND / 50);
+    assert_eq!(count_retirements(&mut cluster, "Account"), 0);
+    assert!(!activate_vat(&mut cluster, vats[1]));
+
+    assert!(cluster.write_row(TimelineId(2), Key::new(KeySpace::Prepared).with_suffix(b"attempt"), Row::default()));
+    deploy(&mut cluster, "two", &["Root"]).unwrap();
+    assert_eq!(count_retirements(&mut cluster, "Account"), 3);
 }
 
 #[test]

@@ -134,7 +134,7 @@ pub struct MigrationStatus {
     pub failures: Vec<ObjectFailure>,
     /// The vats that are not idle, and that no reachable node leads.
     pub unavailable_vats: Vec<TimelineId>,
-    /// All counts omit the objects of these. A backfill activates them a page at a time.
+    /// The idle vats whose objects all counts omit: those not read in time, or all in the progress of a deploy.
     pub idle_vat_count: u32,
     /// The objects of each generation that is outdated and has no backfill, after a salvage or an accepted rollback.
     pub unconverted_counts: BTreeMap<String, u64>,

@@ -206,7 +206,7 @@ pub struct LeaderEnds {
     #[serde(default)]
     pub idle_vats: crate::IdleVats,
     #[serde(default)]
-    pub idle_turn_counts: Vec<(u64, crate::TimelineSet)>,
+    pub idle_ends: Vec<crate::IdleEnds>,
 }
 
 /// Where a timeline ends, according to its leader.

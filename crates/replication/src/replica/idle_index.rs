@@ -2,13 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hash::Hash,
     sync::Arc,
 };
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Electorate, IdleVats, TimelineId, TimelineSet, Timestamp};
+use vatline_model::{Electorate, IdleEnds, IdleVats, TimelineId, TimelineSet, Timestamp};
 
 use crate::{Membership, entry_log::AppliedState};
 
@@ -22,6 +21,18 @@ impl ActivationTime {
     pub const NEVER: Self = Self(u64::MAX);
 }
 
+/// What the last leader of an idle timeline has told its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct IdleState {
+    pub activation_time: ActivationTime,
+    /// That of the last turn.
+    pub last_epoch: u64,
+}
+
+impl IdleState {
+    pub const UNKNOWN: Self = Self { activation_time: ActivationTime::UNKNOWN, last_epoch: 0 };
+}
+
 #[derive(Default)]
 pub(crate) struct IdleIndex {
     pub replica_count: usize,
@@ -29,8 +40,8 @@ pub(crate) struct IdleIndex {
     pub highest_clock: Timestamp,
     /// All idle replicas. The unloaded ones share these memberships.
     pub groups: FxHashMap<Arc<Membership>, TimelineSet>,
-    /// The same by their number of turns.
-    pub turn_counts: FxHashMap<u64, TimelineSet>,
+    /// The same without `unexamined`, by their number of turns.
+    pub ends: FxHashMap<u64, IdleEnds>,
     /// Those with [`ActivationTime::UNKNOWN`].
     pub unexamined: TimelineSet,
     /// Those whose log differs from that of a peer.
@@ -51,14 +62,14 @@ pub(crate) struct IdleIndex {
 
 impl IdleIndex {
     /// Returns the shared copy of the membership.
-    pub fn insert(&mut self, timeline: TimelineId, applied: &AppliedState, time: ActivationTime) -> Arc<Membership> {
-        match time {
+    pub fn insert(&mut self, timeline: TimelineId, applied: &AppliedState, state: IdleState) -> Arc<Membership> {
+        match state.activation_time {
             ActivationTime::NEVER => {}
             ActivationTime::UNKNOWN => _ = (self.unexamined.insert(timeline), self.queued.insert(timeline)),
             time => _ = self.scheduled.insert((time, timeline)),
         }
         self.replica_count += 1;
-        self.turn_counts.entry(applied.turn_count).or_default().insert(timeline);
+        self.toggle_end(timeline, applied.turn_count, state);
         self.highest_clock = self.highest_clock.max(applied.clock);
         let group = self.groups.entry(applied.membership.clone());
         let shared = group.key().clone();
@@ -66,11 +77,15 @@ impl IdleIndex {
         shared
     }
 
-    pub fn remove(&mut self, timeline: TimelineId, applied: &AppliedState, time: ActivationTime) {
-        remove_from_group(&mut self.groups, &applied.membership, timeline);
-        remove_from_group(&mut self.turn_counts, &applied.turn_count, timeline);
+    pub fn remove(&mut self, timeline: TimelineId, applied: &AppliedState, state: IdleState) {
+        let group = self.groups.get_mut(&applied.membership).expect("an idle replica applies no entry");
+        group.remove(timeline);
+        if group.is_empty() {
+            self.groups.remove(&applied.membership);
+        }
+        self.toggle_end(timeline, applied.turn_count, state);
         self.replica_count -= 1;
-        self.scheduled.remove(&(time, timeline));
+        self.scheduled.remove(&(state.activation_time, timeline));
         for set in [
             &mut self.unexamined,
             &mut self.outdated,
@@ -81,6 +96,20 @@ impl IdleIndex {
             &mut self.without_quorum,
         ] {
             set.remove(timeline);
+        }
+    }
+
+    /// Adds `timeline` to `ends`, or removes it if it is there.
+    fn toggle_end(&mut self, timeline: TimelineId, turn_count: u64, state: IdleState) {
+        if state == IdleState::UNKNOWN {
+            return;
+        }
+        let ends = self.ends.entry(turn_count).or_insert_with(|| IdleEnds { turn_count, ..IdleEnds::default() });
+        ends.epoch_checksum ^= state.last_epoch;
+        if !ends.vats.remove(timeline) {
+            ends.vats.insert(timeline);
+        } else if ends.vats.is_empty() {
+            self.ends.remove(&turn_count);
         }
     }
 
@@ -99,13 +128,5 @@ impl IdleIndex {
         let mut timelines = TimelineSet::default();
         self.groups.iter().filter(|(membership, _)| is_selected(membership)).for_each(|(_, group)| timelines |= group);
         timelines
-    }
-}
-
-fn remove_from_group<K: Eq + Hash>(groups: &mut FxHashMap<K, TimelineSet>, key: &K, timeline: TimelineId) {
-    let group = groups.get_mut(key).expect("an idle replica applies no entry");
-    group.remove(timeline);
-    if group.is_empty() {
-        groups.remove(key);
     }
 }

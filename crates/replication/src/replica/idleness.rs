@@ -18,14 +18,14 @@ use crate::{
     entry_log::{AppliedState, EntryRun},
     message::{LogPosition, ReplicaMessage},
     record::{HardState, ReplicaImage, RowSlot},
-    replica::idle_index::{ActivationTime, IdleIndex},
+    replica::idle_index::{IdleIndex, IdleState},
 };
 
 pub(crate) struct UnloadedReplica {
     pub applied: AppliedState,
     pub member: GroupMember,
     pub row_slot: RowSlot,
-    pub activation_time: ActivationTime,
+    pub idle_state: IdleState,
     pub term: u64,
     vote: u64,
     /// `None` if the replica has had no leader since the start of the process.
@@ -34,25 +34,16 @@ pub(crate) struct UnloadedReplica {
 
 impl UnloadedReplica {
     /// Also adds the replica to `index`. `image` must have no entries.
-    pub fn new(
-        index: &mut IdleIndex,
-        timeline: TimelineId,
-        image: ReplicaImage,
-        activation_time: ActivationTime,
-    ) -> Box<Self> {
-        let membership = index.insert(timeline, &image.run.base, activation_time);
-        Self::from_image(image, membership, activation_time)
+    pub fn new(index: &mut IdleIndex, timeline: TimelineId, image: ReplicaImage, idle_state: IdleState) -> Box<Self> {
+        let membership = index.insert(timeline, &image.run.base, idle_state);
+        Self::from_image(image, membership, idle_state)
     }
 
-    fn from_image(
-        image: ReplicaImage,
-        membership: Arc<crate::Membership>,
-        activation_time: ActivationTime,
-    ) -> Box<Self> {
+    fn from_image(image: ReplicaImage, membership: Arc<crate::Membership>, idle_state: IdleState) -> Box<Self> {
         let ReplicaImage { member, hard_state: HardState { term, vote, .. }, row_slot, run } = image;
         assert_eq!(run.last_index(), run.base.index, "an unloaded replica has no entries");
         let applied = AppliedState { membership, ..run.base };
-        Box::new(Self { applied, member, row_slot, activation_time, term, vote, fence: None })
+        Box::new(Self { applied, member, row_slot, idle_state, term, vote, fence: None })
     }
 
     pub fn to_image(&self) -> ReplicaImage {
@@ -68,7 +59,7 @@ impl UnloadedReplica {
     /// The result is still idle.
     pub fn load(&self, context: &mut Context, timeline: TimelineId) -> Box<Replica> {
         let mut replica = Replica::new(context, timeline, self.to_image());
-        replica.activation_time = Some(self.activation_time);
+        replica.idle_state = Some(self.idle_state);
         context.idle.loaded.insert(timeline);
         match self.fence {
             Some(fence) => replica.fence = fence.max(context.archive_fence),
@@ -92,15 +83,15 @@ impl UnloadedReplica {
 
 impl Replica {
     pub fn is_idle(&self) -> bool {
-        self.activation_time.is_some()
+        self.idle_state.is_some()
     }
 
     /// Returns `None` unless the replica is idle and the state store has all of it.
     pub fn to_unloaded(&self, index: &IdleIndex) -> Option<Box<UnloadedReplica>> {
         let is_stored = !self.is_dirty && self.log().checkpointed_index == self.log().last_index();
-        let activation_time = self.activation_time.filter(|_| is_stored)?;
+        let idle_state = self.idle_state.filter(|_| is_stored)?;
         let (membership, _) = index.groups.get_key_value(self.membership()).expect("an idle replica is indexed");
-        let mut unloaded = UnloadedReplica::from_image(*self.to_image(), membership.clone(), activation_time);
+        let mut unloaded = UnloadedReplica::from_image(*self.to_image(), membership.clone(), idle_state);
         unloaded.fence = (!self.is_surveying()).then_some(self.fence);
         Some(unloaded)
     }
@@ -113,14 +104,13 @@ impl Replica {
     }
 
     /// Requires [`Self::is_quiescent_leader`].
-    pub fn deactivate(&mut self, context: &mut Context, activation_time: ActivationTime) {
-        let notice =
-            ReplicaMessage::Deactivated { term: self.raft.term, last: self.get_last_position(), activation_time };
+    pub fn deactivate(&mut self, context: &mut Context, idle_state: IdleState) {
+        let notice = ReplicaMessage::Deactivated { term: self.raft.term, last: self.get_last_position(), idle_state };
         self.list_available_voters(context)
             .into_iter()
             .for_each(|voter| self.send_message(context, voter, notice.clone()));
         context.counters.deactivations_total += 1;
-        self.become_idle(context, activation_time);
+        self.become_idle(context, idle_state);
     }
 
     pub(super) fn handle_deactivation(
@@ -128,7 +118,7 @@ impl Replica {
         context: &mut Context,
         sender: ReplicaId,
         (term, last): (u64, LogPosition),
-        activation_time: ActivationTime,
+        idle_state: IdleState,
     ) {
         if term < self.raft.term || self.get_known_leader() != Some(sender) {
             return;
@@ -137,16 +127,16 @@ impl Replica {
             self.learn_commit(context, last);
             self.review_survey(last.term, last.index);
             if self.membership().is_voter(self.member.id) {
-                return self.become_idle(context, activation_time);
+                return self.become_idle(context, idle_state);
             }
         }
         self.forget_leader(context, sender);
     }
 
-    fn become_idle(&mut self, context: &mut Context, activation_time: ActivationTime) {
+    fn become_idle(&mut self, context: &mut Context, idle_state: IdleState) {
         self.step_down(context);
-        (self.election, self.activation_time) = (Default::default(), Some(activation_time));
-        context.idle.insert(self.timeline, &self.log().applied, activation_time);
+        (self.election, self.idle_state) = (Default::default(), Some(idle_state));
+        context.idle.insert(self.timeline, &self.log().applied, idle_state);
         context.idle.loaded.insert(self.timeline);
         self.mark_dirty(context);
     }
@@ -154,8 +144,8 @@ impl Replica {
     /// Returns true if the replica was idle.
     #[inline]
     pub fn end_idleness(&mut self, context: &mut Context) -> bool {
-        let Some(activation_time) = self.activation_time.take() else { return false };
-        context.idle.remove(self.timeline, &self.log().applied, activation_time);
+        let Some(idle_state) = self.idle_state.take() else { return false };
+        context.idle.remove(self.timeline, &self.log().applied, idle_state);
         true
     }
 
@@ -181,13 +171,13 @@ impl Replica {
         context: &mut Context,
         sender: ReplicaId,
         message: &ReplicaMessage,
-        activation_time: ActivationTime,
+        idle_state: IdleState,
     ) -> bool {
         match *message {
-            _ if activation_time == ActivationTime::UNKNOWN => {}
+            _ if idle_state == IdleState::UNKNOWN => {}
             ReplicaMessage::Inquiry { term, is_leaderless: false } if !self.membership().has_removed(sender) => {
                 let last = self.get_last_position();
-                self.send_message(context, sender, ReplicaMessage::Deactivated { term, last, activation_time });
+                self.send_message(context, sender, ReplicaMessage::Deactivated { term, last, idle_state });
                 return false;
             }
             ReplicaMessage::Append { term, .. }

@@ -38,7 +38,7 @@ use crate::{
     entry_log::EntryLog,
     message::{Delivery, LogPosition, NodeMessage, ReplicaMessage, Route},
     record::{HardState, Record, ReplicaImage, RowSlot, StoredReplica},
-    replica::idle_index::ActivationTime,
+    replica::idle_index::IdleState,
 };
 
 const MAX_APPEND_BYTES: u64 = 256 << 10;
@@ -91,7 +91,7 @@ pub(crate) struct Replica {
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
     /// Present exactly while the replica is idle.
-    activation_time: Option<ActivationTime>,
+    idle_state: Option<IdleState>,
     /// The time from which the delay of a deactivation counts. It can be in the future.
     pub used_until: Duration,
 }
@@ -134,7 +134,7 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
-            activation_time: None,
+            idle_state: None,
             used_until: Duration::ZERO,
         })
     }
@@ -183,8 +183,8 @@ impl Replica {
 
     /// Describes the replica on top of the rows of its sealed entries.
     pub fn to_stored(&self) -> StoredReplica {
-        match self.activation_time {
-            Some(time) => StoredReplica::Idle(self.to_image(), time),
+        match self.idle_state {
+            Some(state) => StoredReplica::Idle(self.to_image(), state),
             None => StoredReplica::Hosted(self.to_image()),
         }
     }
@@ -228,8 +228,8 @@ impl Replica {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: ReplicaId, message: ReplicaMessage) {
-        if let Some(time) = self.activation_time
-            && !self.admit_while_idle(context, sender, &message, time)
+        if let Some(state) = self.idle_state
+            && !self.admit_while_idle(context, sender, &message, state)
         {
             return;
         }
@@ -294,8 +294,8 @@ impl Replica {
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
             ReplicaMessage::Acknowledged { .. } => false,
-            &ReplicaMessage::Deactivated { term, last, activation_time } => {
-                return self.handle_deactivation(context, sender, (term, last), activation_time);
+            &ReplicaMessage::Deactivated { term, last, idle_state } => {
+                return self.handle_deactivation(context, sender, (term, last), idle_state);
             }
             &ReplicaMessage::SurveyRequest { boot_id, .. } => {
                 self.send_message(

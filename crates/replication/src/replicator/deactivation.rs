@@ -7,7 +7,11 @@ use std::time::Duration;
 use vatline_model::{TimelineId, Timelines};
 
 use super::{Replicator, activation::ACTIVATION_LEAD};
-use crate::{Config, replica::Replica, replica::idle_index::ActivationTime};
+use crate::{
+    Config,
+    replica::Replica,
+    replica::idle_index::{ActivationTime, IdleState},
+};
 
 const MAX_EXAMINED_LEADERS_PER_TICK: usize = 8192;
 const MAX_UNLOADS_PER_FLUSH: usize = 256;
@@ -46,9 +50,10 @@ impl Replicator {
     pub fn deactivate_timeline(&mut self, timeline: TimelineId, due_time: Option<Duration>) {
         let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
         let activation_time = due_time.map_or(ActivationTime::NEVER, |time| ActivationTime(time.as_millis() as u64));
+        let Some(end) = self.find_leader_end(timeline) else { return };
         self.with_replica(timeline, |replica, context| {
             if replica.is_quiescent_leader() && due_time.is_none_or(|time| time > earliest_time) {
-                replica.deactivate(context, activation_time);
+                replica.deactivate(context, IdleState { activation_time, last_epoch: end.last_turn.epoch });
             }
         });
     }

@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use vatline_model::{
-    Key, TimelineId, TimelineSet, Timestamp,
+    IdleEnds, Key, TimelineId, Timestamp,
     admin::record::{EpochEnds, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
@@ -153,8 +153,8 @@ impl Replicator {
     }
 
     /// Groups the idle replicas by their number of turns.
-    pub fn list_idle_turn_counts(&self) -> Vec<(u64, TimelineSet)> {
-        self.context.idle.turn_counts.iter().map(|(&turn_count, timelines)| (turn_count, timelines.clone())).collect()
+    pub fn list_idle_ends(&self) -> Vec<IdleEnds> {
+        self.context.idle.ends.values().cloned().collect()
     }
 
     /// Iterates over the hosted timelines that can have turns that no finished checkpoint covers, in no particular order.

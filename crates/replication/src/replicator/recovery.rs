@@ -23,7 +23,7 @@ use crate::{
     outbox::Outbox,
     peers::Peers,
     record::{FORMAT_VERSION, NODE_VALUE_TIMELINE, Record, ReplicaImage, StoredNode, StoredPeer, StoredReplica},
-    replica::idle_index::{ActivationTime, IdleIndex},
+    replica::idle_index::{IdleIndex, IdleState},
     replica::{Replica, UnloadedReplica},
 };
 
@@ -94,12 +94,10 @@ impl Recovered {
         }
         for (timeline, encoded) in store.list_replica_metadata()? {
             let is_surplus = recovered.replicas.len() > config.max_active_replica_count;
-            let (image, activation_time) = match decode_metadata(&encoded)? {
-                StoredReplica::Idle(image, activation_time) => (image, activation_time),
+            let (image, idle_state) = match decode_metadata(&encoded)? {
+                StoredReplica::Idle(image, idle_state) => (image, idle_state),
                 // A restore, and releases up to 0.3.0, store every replica as active.
-                StoredReplica::Hosted(image) if is_surplus && can_stay_unloaded(&image) => {
-                    (image, ActivationTime::UNKNOWN)
-                }
+                StoredReplica::Hosted(image) if is_surplus && can_stay_unloaded(&image) => (image, IdleState::UNKNOWN),
                 stored => {
                     recovered.replicas.insert(timeline, (stored, false));
                     continue;
@@ -107,7 +105,7 @@ impl Recovered {
             };
             recovered
                 .unloaded_replicas
-                .insert(timeline, UnloadedReplica::new(&mut recovered.idle, timeline, *image, activation_time));
+                .insert(timeline, UnloadedReplica::new(&mut recovered.idle, timeline, *image, idle_state));
         }
         let mut result = Ok(());
         log.read_records(store.get_log_start()?, |sequence, encoded| {
@@ -179,7 +177,7 @@ impl Recovered {
 
     fn load_replica(&mut self, timeline: TimelineId) {
         if let Some(unloaded) = self.unloaded_replicas.remove(&timeline) {
-            self.idle.remove(timeline, &unloaded.applied, unloaded.activation_time);
+            self.idle.remove(timeline, &unloaded.applied, unloaded.idle_state);
             self.replicas.insert(timeline, (StoredReplica::Hosted(unloaded.to_image().into()), false));
         }
     }

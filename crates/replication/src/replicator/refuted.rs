@@ -101,7 +101,7 @@ impl Replicator {
     /// Detaches every unloaded replica, and keeps it for a salvage.
     pub(super) fn refute_unloaded_replicas(&mut self) {
         for (timeline, unloaded) in std::mem::take(&mut self.unloaded_replicas) {
-            self.context.idle.remove(timeline, &unloaded.applied, unloaded.activation_time);
+            self.context.idle.remove(timeline, &unloaded.applied, unloaded.idle_state);
             self.refuted_replicas.insert(timeline, RefutedReplica::from_image(unloaded.to_image().into()).into());
             self.context.queues.dirty_replicas.push(timeline);
         }

@@ -46,6 +46,34 @@ impl Replicator {
         result
     }
 
+    /// Like [`Timelines::find_committed_row`], but returns an empty row if `range` is known to have none.
+    pub fn read_committed_row(&self, timeline: TimelineId, range: &KeyRange) -> Option<Row> {
+        let (log, row_slot) = self.find_log(timeline).filter(|(_, row_slot)| *row_slot != RowSlot::None)?;
+        let (mut updates, mut first_row) = (BTreeMap::new(), None);
+        let (mut index, mut remaining_bytes) = (log.checkpointed_index, MAX_SEARCHED_ENTRY_BYTES);
+        while index < log.applied.index {
+            let payload = log.get_applied_payload(index + 1);
+            (index, remaining_bytes) = (payload.last_index, remaining_bytes.checked_sub(payload.data.len())?);
+            for (kind, key, value) in decode_writes(payload.data) {
+                if (&*range.start..&*range.end).contains(&key) {
+                    let update = fold_write(|| updates.remove(&Key::from(key)), kind, value);
+                    updates.insert(Key::from(key), update);
+                }
+            }
+        }
+        _ = visit_overlaid_rows(
+            (&*self.context.store, row_slot.get_store_id(timeline)),
+            range,
+            false,
+            updates.iter(),
+            |_, row| {
+                first_row = Some(row).filter(|row| !row.is_empty());
+                if first_row.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            },
+        );
+        Some(first_row.unwrap_or_default())
+    }
+
     fn put_row(&mut self, timeline: TimelineId, key: Key, row: Row, is_known_absent: bool) {
         self.with_leader(timeline, |leader, context| {
             leader.open_batch(&mut context.spare_batches);
@@ -89,30 +117,7 @@ impl Timelines for Replicator {
     }
 
     fn find_committed_row(&self, timeline: TimelineId, range: &KeyRange) -> Option<Row> {
-        let (log, row_slot) = self.find_log(timeline).filter(|(_, row_slot)| *row_slot != RowSlot::None)?;
-        let (mut updates, mut first_row) = (BTreeMap::new(), None);
-        let (mut index, mut remaining_bytes) = (log.checkpointed_index, MAX_SEARCHED_ENTRY_BYTES);
-        while index < log.applied.index {
-            let payload = log.get_applied_payload(index + 1);
-            (index, remaining_bytes) = (payload.last_index, remaining_bytes.checked_sub(payload.data.len())?);
-            for (kind, key, value) in decode_writes(payload.data) {
-                if (&*range.start..&*range.end).contains(&key) {
-                    let update = fold_write(|| updates.remove(&Key::from(key)), kind, value);
-                    updates.insert(Key::from(key), update);
-                }
-            }
-        }
-        _ = visit_overlaid_rows(
-            (&*self.context.store, row_slot.get_store_id(timeline)),
-            range,
-            false,
-            updates.iter(),
-            |_, row| {
-                first_row = Some(row).filter(|row| !row.is_empty());
-                if first_row.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            },
-        );
-        first_row
+        self.read_committed_row(timeline, range).filter(|row| !row.is_empty())
     }
 
     fn write_row(&mut self, timeline: TimelineId, key: Key, row: Row) {
