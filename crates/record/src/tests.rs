@@ -99,6 +99,15 @@ fn a_page_has_overlapping_runs_once_and_ends_at_a_gap_within_its_period() {
 }
 
 #[test]
+fn a_page_has_the_longer_of_two_runs_with_one_start_in_one_block() {
+    let directory = TempDir::new().unwrap();
+    let mut writer = open_writer(&directory);
+    let runs = [1..=2, 1..=4, 5..=6].map(|indexes| (TIMELINE, create_run(indexes, None, None)));
+    writer.append_history(runs.into_iter()).unwrap();
+    assert_eq!(read_page(&writer, 1, TurnFilter::default()), (vec![1, 2, 3, 4, 5, 6], None));
+}
+
+#[test]
 fn a_period_selects_by_time_when_the_hybrid_clock_is_ahead() {
     let directory = TempDir::new().unwrap();
     let mut writer = open_writer(&directory);

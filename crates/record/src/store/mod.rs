@@ -116,8 +116,12 @@ impl RecordStore {
 
     /// Returns `None` if the run has been deleted since it was listed, or is damaged.
     pub(crate) fn read_run(&self, segment: SegmentName, extent: &Extent) -> Option<TurnRun> {
-        let is_listed =
-            |run: &TurnRun| run.timeline == extent.timeline && run.get_start().turn_count + 1 == extent.first_index;
+        // A removed replica and its successor can each have a run with this start in the block.
+        let is_listed = |run: &TurnRun| {
+            run.timeline == extent.timeline
+                && run.get_start().turn_count + 1 == extent.first_index
+                && run.iter_turns().last().is_some_and(|turn| turn.get_id() == extent.get_last_turn())
+        };
         self.read_runs(segment, extent.block_offset).into_iter().find(is_listed)
     }
 
