@@ -1,4 +1,4 @@
-# Review of the changed and new tests, from 03984144 to 54883293
+# Review of the changed and new tests, from 03984144 to 95a314f0
 
 A model that wrote none of the changes read the diff of the existing tests, the checkers, the fault injectors and the simulator, and each new test on real processes
 or in Chromium. Unit tests inside source files were searched for removed assertions only. The [earlier reviews](changed-tests.md) have the rule: a fault test
@@ -45,7 +45,10 @@ The archive test had two races. Twice the node had uploaded entries after the de
 Once the node still served the replacement turn, a right answer, where the test expected 410. Probably the restart had recovered a turn whose expiry was not
 yet durable; that was not confirmed. The test now repeats the step until the turn is gone, and fails on any other turn.
 
-The new tests of `faults.rs` were read and not repeated.
+CI found a race in an older test: `a_follower_of_many_vats_detects_a_rollback_...` drained a node while the accepted disks were still catching up.
+It now repeats the drain after that refusal only, as the message advises.
+
+The three new tests of `faults.rs` ran once, and passed.
 
 ## A bug that a new test found
 

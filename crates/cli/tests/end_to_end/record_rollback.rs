@@ -296,6 +296,16 @@ fn a_rollback_of_a_whole_machine_gives_the_same_index_another_epoch() {
     assert_refusal(&cluster, &cursors[0], "older data");
 }
 
+/// Repeats a drain that is refused because the disks of a rollback are still catching up.
+fn drain_node(cluster: &TestCluster, node: &str) {
+    wait_until(|| {
+        let output = cluster.try_run(&["node", "drain", node]);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() || message.contains("still lack replicas"), "node={node}: {message}");
+        output.status.success()
+    });
+}
+
 #[test]
 fn a_follower_of_many_vats_detects_a_rollback_after_a_drain_of_the_nodes_that_it_has_read() {
     let cluster = TestCluster::start(6);
@@ -310,7 +320,7 @@ fn a_follower_of_many_vats_detects_a_rollback_after_a_drain_of_the_nodes_that_it
     roll_back_cluster(&cluster, 6);
     (0..2).for_each(|_| drop(cluster.run(&["call", &accounts[0], "deposit", "2"])));
     for drained_nodes in [&[][..], &["4", "5", "6"]] {
-        drained_nodes.iter().for_each(|node| drop(cluster.run(&["node", "drain", node])));
+        drained_nodes.iter().for_each(|node| drain_node(&cluster, node));
         for timelines in [json!(timelines[..1]), json!(timelines), Json::Null] {
             let (status, reply) = read_record(&cluster, json!({"timelines": timelines, "cursor": cursor}));
             assert!(status == 400 && reply.to_string().contains("older data"), "status={status}: {reply}");
