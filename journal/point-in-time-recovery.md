@@ -14,7 +14,14 @@ A backup's cut is a prefix of each log by hybrid clock, and that works at any cl
 
 Coordinated cuts like a backup's would also order unrelated calls of one client, and exclude attempts that were later aborted. They hold all answers for two round trips, and fail under faults, so
 they were not built for each second. Moving the cut back past each aborted attempt was also rejected: it would drop acknowledged commits in order to omit an undecided one.
-Applying the later decision from the archive would be exact for a past time, and is not built.
+
+The first version therefore treated the cut as a power loss, and so could commit an execution whose abort a client had seen. The recovery now reads on until every prepared row is deleted.
+
+| Evidence of a later abort | Verdict |
+|---|---|
+| The prepared row is deleted without a turn | A participant need not have a turn, and a retry has the same tag |
+| The record of a recovery's decision | It can be written and deleted within one entry |
+| For an attempt, the value of the highest accepted ballot. For a batch, the witness's closure | Chosen. Both are durable before the decision. The cut loses its accepted commits, or gains that closure |
 
 ## Knowing that the archive is complete
 
@@ -41,6 +48,11 @@ A timeline that no node has reported counts as unstarted up to the fences of a m
 
 Objects per node make a search for one vat linear in time: 86,400 indexes per node and day. Each 16th object therefore summarizes the last 16, up to five levels. A binary
 tree would have fewer roots, but repeats each busy vat on every level.
+
+## Measurements
+
+One run of a debug build on 4 cores of a busy machine: 3 nodes, SeaweedFS 4.18 on loopback, default settings, and Furlong at scale 0.02 and 1,000/s for 15 s. The exported age was
+0.8 to 2.3 s. All nodes were killed just after the load, and `--until latest` reached 0.9 s before that, in 1.5 s. The cost in throughput and the speed of a large recovery are not measured.
 
 ## Wrong guesses
 

@@ -17,7 +17,7 @@ use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, DiskCondi
 
 use crate::{
     Location, Manifest,
-    archive::Recovery,
+    archive::{CommitRows, Recovery},
     format::{MANIFEST_NAME, ManifestFile, decode_chunk},
     location::{convert_error, read_object},
 };
@@ -115,8 +115,9 @@ impl Backup {
             map.close_cluster();
         }
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
-        let mut claimed_timelines = BTreeSet::new();
+        let (mut claimed_timelines, mut commit_rows) = (BTreeSet::new(), CommitRows::default());
         self.visit_rows(report_progress, |timeline, rows| {
+            commit_rows.add_rows(timeline, &rows);
             claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
             writer.write_rows(map.get_replicas(timeline), timeline, &rows)
         })
@@ -128,9 +129,11 @@ impl Backup {
                 let claims =
                     updates.iter().filter(|(_, rows)| rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)));
                 claimed_timelines.extend(claims.map(|(timeline, _)| timeline));
+                updates.iter().for_each(|(timeline, rows)| commit_rows.add_updates(*timeline, rows));
                 writer.apply_updates(&map, &updates)
             };
             positions = recovery.replay(report_progress, write_updates).await?;
+            writer.apply_updates(&map, &recovery.find_later_aborts(commit_rows).await?)?;
         }
         let read_root = |root: vatline_model::Reference| {
             writer.stores[&map.get_replicas(root.timeline)[0]]

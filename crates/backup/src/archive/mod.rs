@@ -26,6 +26,7 @@ mod series;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod undecided;
 mod upload;
 
 use std::{
@@ -50,6 +51,7 @@ use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
+pub(crate) use undecided::CommitRows;
 use vatline_model::{
     NodeId, Timestamp,
     admin::{

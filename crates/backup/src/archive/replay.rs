@@ -118,6 +118,7 @@ impl Recovery {
                 if let Some(replay) =
                     replays.get_mut(record.timeline.0 as usize).filter(|replay| !replay.has_reached_cut)
                 {
+                    ensure!(range.end <= bytes.len(), "{}: it is truncated", describe_damage(object.0, object.1));
                     replay.blocks.push(PendingBlock { record, bytes: bytes.slice(range), object });
                 }
             }

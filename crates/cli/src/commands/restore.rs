@@ -28,7 +28,7 @@ use super::{
 use crate::{
     local_cluster::{self, LocalCluster},
     options::ClusterOptions,
-    output::format_wall_time,
+    output::{format_wall_time, print_json, print_line},
 };
 
 /// The latest restorable point of a healthy cluster is at most this far before the end of its archive.
@@ -145,7 +145,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "warning: the new cluster has no archive; add an [archive] section to its nodes, and then take a backup"
         );
     }
-    print_summary(cluster, location, recovery.map_or(backup.manifest(), |recovery| &recovery.manifest), None)
+    if let Some(Recovery { manifest, .. }) = recovery {
+        let (time, timeline_count) = (format_wall_time(manifest.start_time_ms), manifest.timelines.len());
+        let version = manifest.code.as_ref().map_or(0, |code| code.number.0);
+        return if cluster.is_json {
+            print_json(&serde_json::json!({"time": time, "timeline_count": timeline_count, "version": version}))
+        } else {
+            print_line(format!(
+                "{location} and the archive: {timeline_count} timelines and deploy {version}, as of {time}"
+            ))
+        };
+    }
+    print_summary(cluster, location, backup.manifest(), None)
 }
 
 /// Returns `None` if the old key is not needed.

@@ -1,7 +1,5 @@
 //! A backup is a state that the cluster passed through, with everything that was acknowledged before it began.
 
-use std::collections::BTreeSet;
-
 use super::{Evidence, atomicity, messages};
 use crate::history::{Account, Backup, History, Operation, Time};
 
@@ -37,21 +35,8 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
         let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
         (restored_calls.map(Operation::get_start).fold(backup.start, Ord::max), Time::MAX)
     };
-    // As after a power loss, a recovery can commit an attempt that a fault has later aborted in the live cluster.
-    let has_fault =
-        live.history.faults.iter().any(|fault| {
-            fault.name != "recover" && fault.start <= latest && earliest <= fault.repair.unwrap_or(fault.end)
-        });
-    let is_running = |operation: &&Operation| {
-        operation.get_start() <= latest && operation.find_commit().is_none_or(|commit| commit.end >= earliest)
-    };
-    let running = history.operations.iter().filter(|_| backup.is_recovery && has_fault).filter(is_running);
-    let undecided: BTreeSet<_> = running.map(|operation| operation.number).collect();
     for (index, (account, live_account)) in history.accounts.iter().zip(&live.history.accounts).enumerate() {
-        let calls = list_calls(account);
-        let common_count =
-            calls.iter().zip(list_calls(live_account)).take_while(|(call, live_call)| *call == live_call).count();
-        if !calls[common_count..].iter().all(|call| undecided.contains(call)) {
+        if !list_calls(live_account).starts_with(&list_calls(account)) {
             violations.push(format!("the calls of account={index} are no prefix of those in the live cluster"));
         }
     }
@@ -60,7 +45,7 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
         if !is_restored && operation.find_commit().is_some_and(|commit| commit.end < earliest) {
             violations
                 .push(format!("operation={number} was acknowledged before the backup or a call in it, and is missing"));
-        } else if is_restored && !live.is_applied(number) && !undecided.contains(&number) {
+        } else if is_restored && !live.is_applied(number) {
             violations.push(format!("operation={number} never committed in the live cluster"));
         } else if is_restored && operation.get_start() > latest {
             violations.push(format!("operation={number} began after the time of the recovery"));

@@ -221,6 +221,11 @@ impl Cluster {
         Some(machine.process.as_ref()?.node.get_report(machine.read_clocks(self.time)))
     }
 
+    /// Returns `None` if the node is not running.
+    pub fn get_node(&self, node: NodeId) -> Option<&vatline_node::Node> {
+        Some(&self.machines[node].process.as_ref()?.node)
+    }
+
     pub fn count_blocked_jobs(&self) -> usize {
         self.machines.iter().flat_map(|machine| &machine.process).map(|process| process.jobs.blocked_count()).sum()
     }

@@ -21,14 +21,14 @@ pub trait CommittedTurns {
 }
 
 #[derive(Default)]
-struct SalvagedAttempt {
+pub(super) struct SalvagedAttempt {
     participants: Vec<TimelineId>,
-    prepared_timelines: Vec<TimelineId>,
+    pub prepared_timelines: Vec<TimelineId>,
     /// The tag and the wall time of its turns, unless they record a failure.
     origin: Option<([u8; 8], Timestamp)>,
     /// From the record of a participant.
-    applied_decision: Option<Decision>,
-    accepted_values: Vec<(Ballot, Decision)>,
+    pub applied_decision: Option<Decision>,
+    pub accepted_values: Vec<(Ballot, Decision)>,
 }
 
 impl SalvagedAttempt {
@@ -66,7 +66,7 @@ pub fn decide_salvaged_attempts(commit_rows: &mut [Vec<(Key, Row)>], turns: &imp
     }
 }
 
-fn collect_attempts(commit_rows: &[Vec<(Key, Row)>]) -> BTreeMap<AttemptId, SalvagedAttempt> {
+pub(super) fn collect_attempts(commit_rows: &[Vec<(Key, Row)>]) -> BTreeMap<AttemptId, SalvagedAttempt> {
     let mut attempts = BTreeMap::<_, SalvagedAttempt>::new();
     for (timeline, rows) in (0..).map(TimelineId).zip(commit_rows) {
         for PreparedRecord { vote, footprint } in decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG)) {
