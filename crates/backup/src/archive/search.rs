@@ -167,11 +167,12 @@ impl RunSearch {
         mut visit: impl FnMut(ObjectId, &Index),
     ) -> Result<()> {
         objects.retain(|&object| self.cache.get(&object).map(|index| visit(object, index)).is_none());
-        let read_object_index =
-            async |object| anyhow::Ok((object, read_index(&*self.store, object).await?.transpose()?));
+        let read_object_index = async |object| anyhow::Ok((object, read_index(&*self.store, object).await?));
         let mut reads = stream::iter(objects).map(&read_object_index).buffer_unordered(MAX_CONCURRENT_REQUESTS);
         while let Some((object, index)) = reads.try_next().await? {
-            let Some(index) = index else { continue };
+            // One damaged object must not make all timelines unreadable. The readers report its runs as a gap.
+            let log_error = |error: &anyhow::Error| tracing::error!("an archived object is damaged: {error:#}");
+            let Some(index) = index.and_then(|index| index.inspect_err(log_error).ok()) else { continue };
             visit(object, &index);
             if self.cached_record_count > MAX_CACHED_RECORD_COUNT {
                 (self.cache, self.cached_record_count) = Default::default();

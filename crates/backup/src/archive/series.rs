@@ -79,6 +79,8 @@ pub async fn read_index(store: &dyn ObjectStore, id: ObjectId) -> Result<Option<
     let path = id.to_path();
     let mut head = match store.get_range(&path, 0..FIRST_READ_BYTES).await {
         Err(object_store::Error::NotFound { .. }) => return Ok(None),
+        // An empty object has no valid range.
+        Err(_) if store.head(&path).await.is_ok_and(|object| object.size == 0) => Default::default(),
         result => result.map_err(convert_error)?,
     };
     if let Some(head_bytes) = get_head_bytes(&head).ok().filter(|&head_bytes| head_bytes > head.len()) {
