@@ -33,7 +33,8 @@ frames. The price is that leader shedding moves load only among the shards of on
 |---|---|
 | `timeline % count` | Consecutive ids also take turns over the leaders, so with 3 hosts of 3 shards each host would lead on one shard only. Nearly every replica moves when the count changes |
 | A consistent hash | Minimal movement, but binomial counts, which matter with few vats |
-| **Cut and paste of the multiples of the golden ratio** | Minimal movement. A unit test holds every n-th id within 5% of even at 200 vats per shard |
+| Cut and paste of the multiples of the golden ratio | Minimal movement. But every 12th id on 6 shards, the layout of 12 machines of 8 cores, gives 184 to 215 vats instead of 200, and the unit test allows 5% |
+| **The same with the square root of 2** | That layout is within 3 of 200. Over 96 layouts (1 to 16 hosts, 2 to 12 shards) the two are alike: the median deviation is 3 for both, and the worst 14 against 16. The roots of 3, 5, 7, 11 and 13 reach 25 to 73 |
 
 Founders derive the first map from a member list that cannot know the machines' cores. So first shards found the cluster. Further shards fetch the map
 and register their disks, and then the host announces its count. A new cluster, an upgrade, a restore and a restart with another count all take this one path.

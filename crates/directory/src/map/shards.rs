@@ -29,11 +29,11 @@ impl Default for ShardCounts {
 /// Returns the shard of `timeline` on a host with `active_count` shards. A further shard takes an equal part from each
 /// other one, and nothing else moves. The directory is on shard 0.
 ///
-/// Multiples of the golden ratio spread consecutive ids, and every n-th id, more evenly than a hash does.
+/// Multiples of the square root of 2 spread consecutive ids, and every n-th id, more evenly than a hash does.
 #[inline]
 pub fn select_shard_index(timeline: TimelineId, active_count: u8) -> u8 {
     // The timeline's position among those of its shard, as a fraction of 2^32.
-    let (mut position, mut shard_index) = (u64::from(timeline.0.wrapping_mul(0x9e37_79b9)), 0);
+    let (mut position, mut shard_index) = (u64::from(timeline.0.wrapping_mul(0x6a09_e667)), 0);
     for added_index in 1..u64::from(active_count) {
         // Each shard keeps `added_index` of `added_index + 1` parts. The new one strings their last parts together.
         let mut scaled = position * (added_index + 1);
