@@ -149,9 +149,9 @@ async fn attempt_backup(
 ) -> Result<TakenBackup> {
     let start_time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let cut = pins.choose_cut(options.mode).await?;
-    let history = match cut.list_salvaged_timelines()[..] {
-        [] => {
-            pins.read_page(TimelineId::DIRECTORY, &cut.timelines[0], &Key::new(KeySpace::Stream), false).await?.history
+    let history = match (0..).map(TimelineId).zip(&cut.timelines).find(|(_, timeline)| timeline.source.has_rows()) {
+        Some((id, timeline)) if cut.list_salvaged_timelines().is_empty() => {
+            pins.read_page(id, timeline, &Key::new(KeySpace::Stream), false).await?.history
         }
         _ => Default::default(),
     };
