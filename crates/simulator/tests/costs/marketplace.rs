@@ -1,10 +1,3 @@
-//! Bounds the trips, frames, log entries, allocations and bytes of each kind of transaction in `examples/furlong`.
-//!
-//! A trip is a one-way network hop on the critical path, including the request and the answer. Every hop takes exactly
-//! `TRIP_TIME` and all else takes almost no time, so the median latency gives the trips, whatever the messages are.
-//! A wait for a timer or for another transaction counts as the trips that would fit in it. Frames are those between
-//! nodes, including those after the answer, less those of an idle cluster. `--no-capture` prints the costs.
-
 use std::{cell::Cell, collections::BTreeSet, time::Duration};
 
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
@@ -16,36 +9,34 @@ use vatline_model::Token;
 use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
 use vatline_value::Value;
 
-const TRIP_TIME: Duration = Duration::from_millis(2);
+pub const TRIP_TIME: Duration = Duration::from_millis(2);
 const LABEL_COUNT: usize = 60;
 const RIGHTS_PER_LABEL: usize = 10;
 /// Transactions at this interval share no frame or entry.
 const ISOLATED_INTERVAL: Duration = Duration::from_millis(200);
 /// 1,200 per second.
-const HOT_INTERVAL: Duration = Duration::from_micros(833);
+pub const HOT_INTERVAL: Duration = Duration::from_micros(833);
 /// 10,000 per second, so that transactions share frames and syncs, as on a busy node.
-const BUSY_INTERVAL: Duration = Duration::from_micros(100);
+pub const BUSY_INTERVAL: Duration = Duration::from_micros(100);
 /// Long enough for the cleanup that follows an answer.
 const CLEANUP_TIME: Duration = Duration::from_secs(3);
 /// Long enough for the directory to drop the unused spare vats and balance the rest.
 const SETUP_CLEANUP_TIME: Duration = Duration::from_secs(150);
-/// To the leaders that a query has read, to their followers, and back.
-const VALIDATION_TRIP_COUNT: f64 = 4.0;
 
 #[derive(Debug)]
-struct Cost {
-    trip_count: f64,
-    frame_count: f64,
-    entry_count: f64,
+pub struct Cost {
+    pub trip_count: f64,
+    pub frame_count: f64,
+    pub entry_count: f64,
 }
 
 /// Per transaction, over all replicas. The allocations are those of the protocol threads, and one for each frame.
 #[derive(Debug)]
-struct Work {
-    allocation_count: u64,
-    allocated_bytes: u64,
-    logged_bytes: u64,
-    sent_bytes: u64,
+pub struct Work {
+    pub allocation_count: u64,
+    pub allocated_bytes: u64,
+    pub logged_bytes: u64,
+    pub sent_bytes: u64,
 }
 
 struct Label {
@@ -56,18 +47,18 @@ struct Label {
 
 /// A right, its payee, its catalog and the buyer are in four timelines, which have four leaders.
 #[derive(Clone, Copy)]
-struct Sale {
-    right: Token,
-    buyer: Token,
+pub struct Sale {
+    pub right: Token,
+    pub buyer: Token,
 }
 
-struct Marketplace {
-    runner: ApplicationCluster,
-    sales: Vec<Sale>,
+pub struct Marketplace {
+    pub runner: ApplicationCluster,
+    pub sales: Vec<Sale>,
 }
 
 impl Marketplace {
-    fn new(node_count: u32, has_hot_catalog: bool) -> Self {
+    pub fn new(node_count: u32, has_hot_catalog: bool) -> Self {
         let mut options = ClusterOptions {
             network_latency: TRIP_TIME,
             max_sync_time: Duration::from_micros(8),
@@ -117,7 +108,7 @@ impl Marketplace {
         latencies
     }
 
-    fn measure_work(&mut self, interval: Duration, create_request: fn(Sale) -> Request) -> Work {
+    pub fn measure_work(&mut self, interval: Duration, create_request: fn(Sale) -> Request) -> Work {
         thread_local! {
             static ALLOCATION_TOTALS: Cell<[u64; 2]> = const { Cell::new([0; 2]) };
         }
@@ -138,7 +129,12 @@ impl Marketplace {
         Work { allocation_count, allocated_bytes, logged_bytes, sent_bytes }
     }
 
-    fn measure_cost(&mut self, request_count: u32, interval: Duration, create_request: fn(Sale) -> Request) -> Cost {
+    pub fn measure_cost(
+        &mut self,
+        request_count: u32,
+        interval: Duration,
+        create_request: fn(Sale) -> Request,
+    ) -> Cost {
         let (start, initial) = (self.runner.cluster.time(), self.runner.count_traffic().unwrap());
         let latencies = self.run_requests(request_count, interval, create_request);
         let runner = &mut self.runner;
@@ -173,25 +169,21 @@ fn create_labels(runner: &mut ApplicationCluster) -> Vec<Label> {
     labels.into_iter().zip(objects).map(create_label).collect()
 }
 
-fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
+pub fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
     Marketplace::new(30, false).measure_cost(30, ISOLATED_INTERVAL, create_request)
 }
 
-fn measure_hot_purchase_cost(node_count: u32) -> Cost {
+pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
     Marketplace::new(node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
 }
 
-fn create_purchase(sale: Sale) -> Request {
+pub fn create_purchase(sale: Sale) -> Request {
     Request::call(sale.right, "purchase", [sale.buyer.into(), false.into()])
-}
-
-fn create_query(sale: Sale) -> Request {
-    Request::query(sale.right, "auditSale", [sale.buyer.into()])
 }
 
 /// A cost far below its bound fails too: either the measurement is broken, or the bound no longer protects a gain.
 #[track_caller]
-fn assert_within_bounds(actual: Cost, max: Cost) {
+pub fn assert_within_bounds(actual: Cost, max: Cost) {
     println!("{actual:?}");
     let [counts, max_counts] = [&actual, &max].map(|cost| [cost.trip_count, cost.frame_count, cost.entry_count]);
     let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (0.75 * max..=max).contains(count));
@@ -199,120 +191,10 @@ fn assert_within_bounds(actual: Cost, max: Cost) {
 }
 
 #[track_caller]
-fn assert_work_within_bounds(actual: Work, max: Work) {
+pub fn assert_work_within_bounds(actual: Work, max: Work) {
     println!("{actual:?}");
     let [counts, max_counts] =
         [&actual, &max].map(|work| [work.allocation_count, work.allocated_bytes, work.logged_bytes, work.sent_bytes]);
     let is_within_bounds = counts.iter().zip(max_counts).all(|(count, max)| (max * 3 / 4..=max).contains(count));
     assert!(is_within_bounds, "actual={actual:?} must be from 75 to 100% of max={max:?}");
-}
-
-#[test]
-fn one_timeline_call_has_bounded_work() {
-    let work =
-        Marketplace::new(9, false).measure_work(BUSY_INTERVAL, |sale| Request::call(sale.right, "recordPlay", []));
-    assert_work_within_bounds(
-        work,
-        Work { allocation_count: 36, allocated_bytes: 16_500, logged_bytes: 1_100, sent_bytes: 770 },
-    );
-}
-
-#[test]
-fn ordinary_purchase_has_bounded_work() {
-    let work = Marketplace::new(9, false).measure_work(10 * TRIP_TIME, create_purchase);
-    assert_work_within_bounds(
-        work,
-        Work { allocation_count: 470, allocated_bytes: 187_000, logged_bytes: 10_000, sent_bytes: 8_500 },
-    );
-}
-
-#[test]
-fn hot_purchase_has_bounded_work() {
-    let work = Marketplace::new(9, true).measure_work(HOT_INTERVAL, create_purchase);
-    assert_work_within_bounds(
-        work,
-        Work { allocation_count: 440, allocated_bytes: 195_000, logged_bytes: 9_300, sent_bytes: 8_800 },
-    );
-}
-
-#[test]
-fn one_timeline_call_has_bounded_cost() {
-    let cost = measure_isolated_cost(|sale| Request::call(sale.right, "recordPlay", []));
-    assert_within_bounds(cost, Cost { trip_count: 4.0, frame_count: 4.0, entry_count: 1.0 });
-}
-
-#[test]
-fn ordinary_purchase_has_bounded_cost() {
-    let cost = measure_isolated_cost(create_purchase);
-    assert_within_bounds(cost, Cost { trip_count: 12.0, frame_count: 65.0, entry_count: 12.5 });
-}
-
-#[test]
-fn query_has_bounded_cost() {
-    let cost = measure_isolated_cost(create_query);
-    assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });
-}
-
-/// Returns the median and the p99 of the queries' trips, and the p99 of the purchases' trips.
-fn measure_hot_query_trips() -> [f64; 3] {
-    let Marketplace { mut runner, sales } = Marketplace::new(9, true);
-    let is_query = |index: u32| index.is_multiple_of(4);
-    let mut requests = (0..3600).zip(sales.iter().cycle()).map(|(index, &sale)| ScheduledRequest {
-        send_time: HOT_INTERVAL * index,
-        retry_timeout: Duration::ZERO,
-        request: if is_query(index) { create_query(sale) } else { create_purchase(sale) },
-    });
-    let replies = runner.run_schedule(&mut requests).unwrap();
-    assert!(replies.iter().all(|reply| reply.result.is_ok()));
-    let [[median, p99], [_, purchase_p99]] = [true, false].map(|selects_queries| {
-        let selected = (0..).zip(&replies).filter(|(index, _)| is_query(*index) == selects_queries);
-        let mut latencies: Vec<_> = selected.map(|(index, reply)| reply.time - HOT_INTERVAL * index).collect();
-        latencies.sort_unstable();
-        [50, 99].map(|percent| latencies[latencies.len() * percent / 100].div_duration_f64(TRIP_TIME))
-    });
-    println!("median={median} p99={p99} purchase_p99={purchase_p99}");
-    [median, p99, purchase_p99]
-}
-
-#[test]
-fn query_of_a_hot_row_has_bounded_trips() {
-    let [median, p99, purchase_p99] = measure_hot_query_trips();
-    assert!(median.round() <= 11.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
-}
-
-#[test]
-fn hot_purchase_on_9_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.9 });
-}
-
-#[test]
-fn hot_purchase_on_30_nodes_has_bounded_cost() {
-    assert_within_bounds(measure_hot_purchase_cost(30), Cost { trip_count: 20.0, frame_count: 22.0, entry_count: 3.5 });
-}
-
-#[test]
-#[should_panic(expected = "must be from 75 to 100% of max")]
-fn known_issue_ordinary_purchase_has_the_cost_of_release_0_2_0() {
-    let cost = measure_isolated_cost(create_purchase);
-    assert_within_bounds(cost, Cost { trip_count: 9.0, frame_count: 53.0, entry_count: 9.0 });
-}
-
-#[test]
-#[should_panic(expected = "must be from 75 to 100% of max")]
-fn known_issue_query_has_the_cost_of_release_0_2_0() {
-    let cost = measure_isolated_cost(create_query);
-    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 22.0, entry_count: 0.0 });
-}
-
-#[test]
-#[should_panic(expected = "too many trips")]
-fn known_issue_query_of_a_hot_row_has_the_trips_of_release_0_2_0() {
-    let [median, p99, purchase_p99] = measure_hot_query_trips().map(f64::round);
-    assert!(median <= 9.0 && p99 <= purchase_p99, "too many trips: median={median} p99={p99}");
-}
-
-#[test]
-#[should_panic(expected = "must be from 75 to 100% of max")]
-fn known_issue_hot_purchase_on_9_nodes_has_the_cost_of_release_0_2_0() {
-    assert_within_bounds(measure_hot_purchase_cost(9), Cost { trip_count: 15.0, frame_count: 18.0, entry_count: 3.4 });
 }
