@@ -3,7 +3,7 @@
 #
 # Builds `vatline` with profile-guided optimization, and prints the path of the binary. It builds twice, and in between
 # records a profile of local clusters under several loads. Furlong is not among them, since it measures the result.
-# Only the Rust code is profiled. See journal/profile-guided-builds.md for the gain.
+# Only the Rust code is profiled. See journal/decisions/performance/profile-guided-builds.md for the gain.
 #
 # It needs an llvm-profdata of the compiler's LLVM version: `rustup component add llvm-tools`, or set LLVM_PROFDATA.
 # BASE_PORT is the first port of the training cluster.

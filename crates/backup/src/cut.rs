@@ -2,7 +2,8 @@
 //!
 //! Every entry and every message between timelines carries a hybrid clock, and what depends on an entry is sent after it
 //! commits. So the cut contains the causes of everything in it. It equals a power loss of all nodes, and the restored
-//! cluster resolves its prepared attempts and delivers its messages by ordinary recovery. See `journal/backup.md`.
+//! cluster resolves its prepared attempts and delivers its messages by ordinary recovery.
+//! See `journal/decisions/backup/backup.md`.
 //!
 //! # Invariants
 //! - The timestamp is at least the clock of every entry on a majority of each timeline, and so of every acknowledged one.

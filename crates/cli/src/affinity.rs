@@ -1,7 +1,7 @@
 //! Gives each shard of a busy node a core of its own, on a machine that several nodes share.
 //!
 //! Linux often wakes a thread on a core that is in use, although another is idle. The thread that loses then waits for
-//! a scheduler tick, and every batch of a hot row waits for it. See `journal/efficiency.md`.
+//! a scheduler tick, and every batch of a hot row waits for it. See `journal/decisions/performance/efficiency.md`.
 //!
 //! The last quarter of the allowed cores is never reserved, and runs the disk threads of the nodes that hold a
 //! reservation. A reservation is a name in the abstract socket namespace, so it is exclusive among all local nodes and

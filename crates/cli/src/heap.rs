@@ -9,7 +9,7 @@
 //! - Free pages count toward the machine's limit but not toward the memory budget. So from half of that limit on, the
 //!   heap has no reserve, and beyond two thirds it returns memory as soon as it is freed.
 //!
-//! See `journal/efficiency.md`.
+//! See `journal/decisions/performance/efficiency.md`.
 
 #![allow(unsafe_code, reason = "mimalloc's options and `madvise` have no safe interface")]
 

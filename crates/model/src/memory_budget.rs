@@ -1,7 +1,8 @@
 //! The memory budget of a node.
 //!
 //! Usage is measured and not declared: the driver supplies a counter of the live heap bytes, so every buffer of every
-//! layer draws on the budget. The layers only read the resulting [`MemoryPressure`]. See `journal/memory-budget.md`.
+//! layer draws on the budget. The layers only read the resulting [`MemoryPressure`].
+//! See `journal/decisions/memory/memory-budget.md`.
 
 use std::{
     fmt,

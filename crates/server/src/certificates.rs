@@ -213,7 +213,10 @@ fn parse_identity(identity: &Identity) -> anyhow::Result<(Vec<CertificateDer<'st
     Ok((chain, PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes()).context("invalid private key")?))
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange; see journal/peer-connections.md")]
+#[allow(
+    deprecated,
+    reason = "ring has no post-quantum key exchange; see journal/decisions/network/peer-connections.md"
+)]
 pub(crate) fn build_provider() -> Arc<CryptoProvider> {
     use ring::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];

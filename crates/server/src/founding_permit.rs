@@ -2,7 +2,7 @@
 //!
 //! It is written with the cluster's configuration, and deleted when the node has stored its first replica. Permission is
 //! the presence of a file, so no loss of files can grant it. It is kept under another name, so that a copy which is put back
-//! permits nothing. See `journal/founding.md`.
+//! permits nothing. See `journal/decisions/replication/founding.md`.
 
 use std::{
     fs, io,

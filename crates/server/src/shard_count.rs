@@ -8,7 +8,7 @@ use vatline_model::NodeId;
 use crate::config::Config;
 
 /// 0 lets a node use all cores of its machine. It becomes the default when all tests of real processes pass with
-/// `VATLINE_SHARDS=2`; see `journal/shards.md`.
+/// `VATLINE_SHARDS=2`; see `journal/decisions/performance/shards.md`.
 const DEFAULT_COUNT: u8 = 1;
 /// One thread serves the sockets of all shards.
 const MAX_DETECTED_COUNT: usize = 16;

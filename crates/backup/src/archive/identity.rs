@@ -1,4 +1,4 @@
-//! Tells an archive's directory from the empty mount point of its volume. See `journal/archive-id.md`.
+//! Tells an archive's directory from the empty mount point of its volume. See `journal/decisions/record/archive-id.md`.
 //!
 //! `vatline archive init` writes a random id to the directory. A node stores the first id that it reads there on its own disk,
 //! and uses the location only while that has the same id. A bucket needs none, since it fails by itself.

@@ -8,7 +8,7 @@ use std::{
 
 use mimalloc::MiMalloc;
 
-/// A larger block would fragment the heap. See `journal/efficiency.md`.
+/// A larger block would fragment the heap. See `journal/decisions/performance/efficiency.md`.
 const MAX_HEAP_BLOCK_BYTES: usize = 16 << 20;
 const MIN_PAGE_BYTES: usize = 4096;
 

@@ -2,7 +2,7 @@
 //!
 //! A transaction makes about a hundred short-lived allocations. mimalloc hands out every free block of a page before it
 //! reuses one, so most of them would miss the CPU cache. The stack returns the block that was freed last. See
-//! `journal/efficiency.md`.
+//! `journal/decisions/performance/efficiency.md`.
 //!
 //! It also counts the bytes that mimalloc has handed out, for the memory budget.
 

@@ -58,7 +58,7 @@ pub struct Arguments {
     /// It shortens the latency of nodes that share a machine. `cluster start` passes it if there are enough cores. It
     /// is off by default, because nodes in separate containers cannot see each other's choice.
     #[arg(long = "reserve-core")]
-    // See `journal/efficiency.md`.
+    // See `journal/decisions/performance/efficiency.md`.
     is_reserving_core: bool,
 }
 

@@ -34,7 +34,7 @@ struct Policy {
 
 const NORMAL_POLICY: Policy =
     Policy { min_ratio: IMBALANCE_RATIO, min_window_count: 10, cool_down: Duration::from_secs(60) };
-/// Near saturation the busiest node limits the cluster. See `journal/efficiency.md`.
+/// Near saturation the busiest node limits the cluster. See `journal/decisions/performance/efficiency.md`.
 const SATURATED_POLICY: Policy = Policy { min_ratio: 1.05, min_window_count: 3, cool_down: Duration::from_secs(4) };
 
 pub(super) type PeerLoads = BTreeMap<NodeId, Load>;

@@ -1,4 +1,5 @@
-//! The acceptance of a rollback, which starts a new history of the cluster. See `journal/cluster-histories.md`.
+//! The acceptance of a rollback, which starts a new history of the cluster.
+//! See `journal/decisions/record/cluster-histories.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,7 +1,7 @@
 //! Revisions and facet ids, which share one field of a [`crate::Reference`].
 //!
 //! Both are a number and a nonce. In postcard they are one 128-bit varint with the nonce in its high half, so those without
-//! a nonce have the encoding of releases up to 0.3.0. See `journal/bug-restore-reissues-token.md`.
+//! a nonce have the encoding of releases up to 0.3.0. See `journal/bugs/secrets/restore-reissues-token.md`.
 
 use std::num::NonZeroU64;
 

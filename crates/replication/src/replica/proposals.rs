@@ -1,7 +1,7 @@
 //! How a leader turns its batches into log entries.
 //!
 //! A batch above `fragment_bytes` takes several entries, of which only a few are in flight at once. So no step, frame or
-//! sync that other timelines wait for grows with the batch. See `journal/bounded-steps.md`.
+//! sync that other timelines wait for grows with the batch. See `journal/decisions/performance/bounded-steps.md`.
 //!
 //! # Invariants
 //! - The queued payloads take the entries from the end of the log to just before `Leader::next_index`.

@@ -1,5 +1,5 @@
 //! Copies the newly committed entries of all replicas for the archive, with the reports from which a reader of the archive
-//! can tell up to which clock it is complete. See `journal/point-in-time-recovery.md`.
+//! can tell up to which clock it is complete. See `journal/decisions/backup/point-in-time-recovery.md`.
 //!
 //! # Invariants
 //! - The driver takes a capture before it executes each checkpoint job, so no entry leaves the log uncaptured.

@@ -1,7 +1,7 @@
 //! The key ranges of a timeline that hold many deleted rows and no live one, so that scans can skip them.
 //!
 //! A deleted row stays in the row cache until a checkpoint, and in the state store until a compaction. A scan that
-//! passes a run of them records it as a gap. See `journal/deleted-rows.md`.
+//! passes a run of them records it as a gap. See `journal/decisions/disks/deleted-rows.md`.
 //!
 //! # Invariants
 //! - Gaps are disjoint.

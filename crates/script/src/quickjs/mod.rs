@@ -1,7 +1,7 @@
 //! A safe interface to the parts of QuickJS that the engine uses. All `unsafe` code of the crate is in this module.
 //!
 //! It binds `rquickjs-sys` directly, because the engine needs exotic objects without a heap allocation each, an
-//! allocator that can refuse, and control of the interrupt interval (`journal/script-engine.md`).
+//! allocator that can refuse, and control of the interrupt interval (`journal/decisions/runtime/script-engine.md`).
 //!
 //! # Invariants
 //! - Every [`Value`] and [`OwnedAtom`] owns one reference and keeps its [`Context`] alive.

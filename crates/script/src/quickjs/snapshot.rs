@@ -3,7 +3,7 @@
 //! Until the snapshot is taken, blocks come from one mapping, the image. The image is then write-protected. The first
 //! write to a page faults, and the handler saves the page and unprotects it. A reset copies the saved pages back, and the
 //! allocator frees all later blocks. The pages stay writable, so a steady workload causes no faults and no system calls.
-//! `journal/libraries.md` has the alternatives.
+//! `journal/decisions/runtime/libraries.md` has the alternatives.
 
 use std::{
     alloc::Layout,

@@ -2,7 +2,7 @@
 //!
 //! The last survivor of a cluster and a node that has missed a rotation see the same peers, and any secret that a request
 //! presents can be a retired one. So the permission is given on the node's host. It expires, since the node can rejoin its
-//! cluster and miss a later rotation. See `journal/salvage-permit.md`.
+//! cluster and miss a later rotation. See `journal/decisions/backup/salvage-permit.md`.
 
 use std::{
     fs::{self, Permissions},

@@ -27,7 +27,8 @@ pub struct ProcessorCosts {
 }
 
 impl ProcessorCosts {
-    /// Fitted to 600 one-core virtual machines, with executions as a part of `byte_time`; see `journal/large-cluster.md`.
+    /// Fitted to 600 one-core virtual machines, with executions as a part of `byte_time`;
+    /// see `journal/decisions/performance/large-cluster.md`.
     pub const SMALL_MACHINE: Self = Self {
         frame_time: Duration::from_micros(240),
         transport_packet_time: Duration::from_micros(110),
@@ -37,7 +38,8 @@ impl ProcessorCosts {
         max_stall_time: Duration::from_millis(32),
     };
 
-    /// Returns the costs of a node with `1 / slowdown` of a core of a large machine; see `journal/simulated-cpu-time.md`.
+    /// Returns the costs of a node with `1 / slowdown` of a core of a large machine;
+    /// see `journal/decisions/testing/simulated-cpu-time.md`.
     pub fn for_large_machine(slowdown: u32) -> Self {
         Self {
             frame_time: Duration::from_micros(14) * slowdown,

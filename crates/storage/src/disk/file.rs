@@ -1,7 +1,8 @@
 //! A directory of the host's file system.
 //!
 //! Files use direct I/O where the file system offers it, so that the log does not evict the state store from the page
-//! cache, and recovery never sees cached pages that a failed sync left behind. See `journal/write-ahead-log.md`.
+//! cache, and recovery never sees cached pages that a failed sync left behind.
+//! See `journal/decisions/disks/write-ahead-log.md`.
 
 use std::{
     fs::{self, File, OpenOptions},

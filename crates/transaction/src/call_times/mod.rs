@@ -1,4 +1,5 @@
-//! Sums the phase times of answered transactions by class, method, path and duration. See `journal/phase-times.md`.
+//! Sums the phase times of answered transactions by class, method, path and duration.
+//! See `journal/decisions/tools/phase-times.md`.
 
 mod timer;
 

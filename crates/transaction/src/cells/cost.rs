@@ -1,6 +1,6 @@
 //! The time that leaders spend on validating and applying footprints.
 //!
-//! The unit is one row that is read, about a microsecond. See `journal/bounded-steps.md`.
+//! The unit is one row that is read, about a microsecond. See `journal/decisions/performance/bounded-steps.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! Bounds the rows that are on their way to this node, over all its executions.
 //!
 //! The rounds that run at one time share a small credit. The fetches whose replies exceed it, and those that a wide round
-//! has not sent in its first step, take turns here. See `journal/fetch-flow-control.md`.
+//! has not sent in its first step, take turns here. See `journal/decisions/admission/fetch-flow-control.md`.
 
 use std::collections::VecDeque;
 

@@ -16,7 +16,7 @@ const VAT_COST: Duration = Duration::from_micros(4);
 const ROW_COST: Duration = Duration::from_nanos(500);
 const KIB_COST: Duration = Duration::from_micros(1);
 /// A step starts this many times its predecessor's cost after it, if no turn is queued. Even that idle time is not free:
-/// a server batches its outputs for longer as its utilization rises. See `journal/class-scan.md`.
+/// a server batches its outputs for longer as its utilization rises. See `journal/decisions/deploys/class-scan.md`.
 const MIN_INTERVAL_FACTOR: u32 = 7;
 /// After this many times that cost, it starts even before queued turns.
 const MAX_INTERVAL_FACTOR: u32 = 32;

@@ -1,0 +1,447 @@
+# Bugs
+
+`scripts/index-journal.mjs` generates this index.
+
+## admission
+
+- [Near the capacity, a backlog of conflicts outlasts a short fault (open)](admission/backlog-after-fault.md)
+- [Calls on healthy vats were refused for a window that a lost timeline had filled](admission/calls-shed-for-lost-stream-window.md)
+- [After a burst, transactions that shared a counter or a read committed almost nothing](admission/collapse-after-burst.md)
+- [Large prepares flooded a link](admission/large-prepares-flood-link.md)
+- [Large writers delayed a quiet vat](admission/large-writers-delay-quiet-vat.md)
+- [An overloaded node refused the repeat of a call that committed](admission/overloaded-repeat-refused.md)
+- [A burst of queries stopped the calls on their objects](admission/queries-starve-calls.md)
+- [A few slow queries get most quick ones refused (partly open)](admission/query-windows-never-grow.md)
+- [Quiet vats are refused in a burst of many others](admission/quiet-vats-refused-in-burst.md)
+- [Short waits for locks, or a distant second round, got most queries refused](admission/slow-rounds-shrink-query-windows.md)
+- [Calls that waited for a vat stopped the other calls of a hot object](admission/stream-window-held-by-waiting-calls.md)
+
+## backup
+
+- [Does a backup just after an outage stall commits?](backup/backup-after-outage.md)
+- [Backups failed although every timeline was available](backup/backup-blocked-by-unfinished-move.md)
+- [A backup held a client's later calls without its earlier ones](backup/backup-call-order.md)
+- [A backup held calls of a hot object that the cluster aborted](backup/backup-holds-unchosen-batch.md)
+- [One cut link between the command and a node prevented every backup](backup/backup-needs-link-to-every-node.md)
+- [A backup held executions that the cluster had aborted](backup/backup-with-aborted-attempt.md)
+- [A backup stored a key that the cluster no longer used](backup/backup-with-outdated-key.md)
+- [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
+- [The `backup` command of 0.1.0 never ended](backup/old-backup-command.md)
+- [Release 0.2.0 restored a later backup, and corrupted it](backup/old-release-restores-new-backup.md)
+- [A backup with `--omit-cluster-key` could contain the key](backup/omitted-key-in-backup.md)
+- [An object that 0.2.0 grew above 24 MiB failed every backup](backup/oversized-object-fails-backup.md)
+- [After a restore, a reference into a newer vat blocked a channel for good](backup/reference-into-vat-newer-than-backup.md)
+- [Archived objects were overwritten, and a complete backup was reported as failed](backup/repeated-object-writes.md)
+- [A host's files of another cluster took effect](backup/restored-node-keeps-old-secrets.md)
+- [A restored node waited for the members of the old cluster](backup/restored-node-waits-for-old-members.md)
+- [A survivor that had missed a rotation of the cluster key refused the salvage](backup/salvage-after-missed-key-rotation.md)
+- [A salvaged vat applied a stream's commit without its predecessors](backup/salvage-applies-branch-after-gap.md)
+- [A vat that was moving to lost nodes made a salvage impossible](backup/salvage-blocked-by-unfinished-move.md)
+- [A salvage halves payments between two healthy vats](backup/salvage-halves-payment-of-healthy-vats.md)
+- [A salvage had objects that no deploy could read](backup/salvage-has-forgotten-generation.md)
+- [A salvage listed transactions as partial that the restore completed, and omitted partial ones](backup/salvage-lists-completed-transactions.md)
+- [A salvage did not name the old partial transactions of a vat without turns](backup/salvage-of-empty-replica.md)
+- [A salvage left a payment half applied, and did not say which](backup/salvage-partial-transaction.md)
+- [A salvage reported whole payments as partial](backup/salvage-reports-whole-payment-as-partial.md)
+- [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
+- [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
+- [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+
+## clients
+
+- [The TypeScript client split shared objects and dropped hidden data](clients/argument-identity-and-hidden-data.md)
+- [A repeat with an assigned id was refused, and the call committed](clients/assigned-id-repeat-refused.md)
+- [An assigned id that a node could not unseal ran again](clients/assigned-id-without-key.md)
+- [A client that reached no replica refused a healthy vat](clients/client-cut-off-from-all-replicas.md)
+- [One cut link made HTTP or a client refuse a healthy timeline](clients/client-cut-off-from-leader.md)
+- [Clients reported a healthy timeline as unavailable](clients/client-gives-up-on-healthy-timeline.md)
+- [The TypeScript client and the command line changed arguments](clients/clients-change-arguments.md)
+- [On a slow uplink, a deploy was uploaded again and again](clients/deploy-on-slow-uplink.md)
+- [After an outage whose end a client had missed, a failover refused calls at once](clients/failover-after-outage.md)
+- [The HTTP gateways counted toward `max_client_connections`](clients/gateways-count-as-clients.md)
+- [An HTTP call without an id has no outcome if its response is lost](clients/http-call-without-id.md)
+- [A key that another gateway had sent was refused, and committed](clients/key-refused-by-other-gateway.md)
+- [On a slow uplink, the TypeScript client repeated a large call until its timeout](clients/large-call-on-slow-uplink.md)
+- [Large responses never arrive on a slow link](clients/large-responses-on-slow-link.md)
+- [The Rust client hung when its relay was lost](clients/lost-relay-hangs-client.md)
+- [A missing result read as `undefined`](clients/missing-result-reads-undefined.md)
+- [`/v1/query` answered an object for a method that returns nothing](clients/query-of-undefined.md)
+- [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
+- [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
+- [The TypeScript client kept its process alive, or ended it](clients/typescript-client-and-its-process.md)
+
+## concurrency
+
+- [Three concurrent updates of a map entry lost one](concurrency/early-map-write-loses-update.md)
+- [Equal labels accepted a race that the counts had rejected](concurrency/equal-labels-hide-local-value.md)
+- [A harmless local flag in a migration aborted the call that started it](concurrency/harmless-race-aborts-migration.md)
+- [The executions with labels took a large call past the watchdog](concurrency/label-executions-exceed-watchdog.md)
+- [A correct program aborted because of a late constant](concurrency/late-constant-aborts-updates.md)
+- [A local cache aborted a correct call](concurrency/local-cache-aborts-reordered-writes.md)
+- [A serial execution missed a change of a local variable](concurrency/local-variable-gets-sequential-value.md)
+- [A long call aborted as a race](concurrency/long-call-aborts-reordered-writes.md)
+- [Ordinary uses of a running balance aborted as a race](concurrency/lost-label-aborts-correct-call.md)
+- [A migration committed the sequential value of a racing local variable](concurrency/migration-commits-sequential-local-value.md)
+- [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
+- [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
+- [Reordered updates committed wrong amounts](concurrency/reordered-updates.md)
+- [Concurrent functions committed the order of their execution](concurrency/reordered-writes.md)
+- [A serial execution committed the right values in the wrong records](concurrency/serial-execution-exchanges-values.md)
+- [Races on local state were judged without their values](concurrency/shared-read-gets-sequential-value.md)
+- [A tried call had an outcome that it does not have in sequence](concurrency/tried-call-hides-reordering.md)
+- [Sums aborted if their functions could not run in sequence](concurrency/updates-without-sequential-order.md)
+
+## deploys
+
+- [A getter hid the stored field from `migrate`](deploys/accessor-hides-field.md)
+- [Deploys did not compare a `declare` field](deploys/ambient-field-is-unchecked.md)
+- [A migration that converted an enum and changed a discriminant aborted](deploys/changed-discriminant-aborts-migration.md)
+- [A deploy changed a computed bound of a Counter unnoticed](deploys/computed-counter-bound-changes-unnoticed.md)
+- [An object of 0.1.0 missed a computed initializer](deploys/computed-initializer-of-first-release-is-lost.md)
+- [A correct conditional step aborted every call](deploys/conditional-step-aborts.md)
+- [A new field that a constructor set indirectly stayed undefined](deploys/constructor-helper-field-is-undefined.md)
+- [A deleted field returned after a rollback with a higher version](deploys/deleted-field-returns-after-higher-version.md)
+- [A deleted field returned after a rollback](deploys/deleted-field-returns-after-rollback.md)
+- [An unrelated deploy restored a deleted field](deploys/deleted-field-returns.md)
+- [A deploy recreated a destroyed root](deploys/deploy-revives-root.md)
+- [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
+- [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
+- [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
+- [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
+- [An idle object ran a computed initializer with a later constant](deploys/edited-constant-changes-initializer.md)
+- [An edited constant changes an old step through a condition or a variable](deploys/edited-constant-in-old-condition.md)
+- [An old step called a method that a later version had changed](deploys/edited-helper-changes-old-step.md)
+- [An edit of a literal default aborts an idle object of 0.1.0](deploys/edited-literal-default-aborts-old-object.md)
+- [An idle object ran an initializer with a later value of another module](deploys/edited-module-changes-idle-object.md)
+- [An old step calls an edited method through a reference](deploys/edited-remote-method-changes-old-step.md)
+- [An idle object ran an old step or initializer with a later rate](deploys/edited-static-field-changes-idle-object.md)
+- [A caught exception in an old step skipped a later step](deploys/exception-in-old-step-skips-new-step.md)
+- [An array that is filled with an enum member hides a renumbering](deploys/filled-array-hides-renumbered-enum.md)
+- [Nothing enforced the deploy of the unchanged source](deploys/first-deploy-after-upgrade.md)
+- [The first deploy after an upgrade missed edited imports, and refused unchanged sources](deploys/first-deploy-comparison.md)
+- [The first deploy after an upgrade could renumber an enum that only supplies types](deploys/first-deploy-edits-type-only-module.md)
+- [The first deploy after an upgrade did not compare packages](deploys/first-deploy-ignores-packages.md)
+- [The first deploy refused a Counter that was refactored under 0.2.0](deploys/first-deploy-refuses-refactored-counter.md)
+- [The first deploy after an upgrade from 0.1.0 refused the unchanged source](deploys/first-deploy-refuses-type-only-module.md)
+- [The first deploy after an upgrade refuses an unchanged enum](deploys/first-deploy-refuses-unchanged-enum.md)
+- [The first deploy after an upgrade could reorder definitions or redirect an `export *`](deploys/first-deploy-reorders-definitions.md)
+- [A migration that read a getter aborted](deploys/getter-aborts-migration.md)
+- [An upgrade omitted an overridden initializer that a helper class read](deploys/helper-class-reads-omitted-initializer.md)
+- [A step converted the new initializer of an idle object](deploys/idle-object-skips-initializer.md)
+- [An idle object missed a step, and the deploy was accepted](deploys/idle-object-skips-step.md)
+- [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
+- [A new initializer read a field that the same deploy converts](deploys/initializer-reads-field-of-same-deploy.md)
+- [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
+- [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
+- [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
+- [A migration moved a renumbered enum member without converting it](deploys/moved-enum-member-is-misread.md)
+- [A moved enum member passed for a converted one](deploys/moved-enum-member-passes-for-converted.md)
+- [A migration ran twice after it moved within a hierarchy](deploys/moved-migration-runs-twice.md)
+- [A property with the same name hid a stale one](deploys/namesake-hides-stale-property.md)
+- [An old step creates an object that skips its migration](deploys/old-step-creates-unmigrated-object.md)
+- [An idle object missed the initializer of a field that became optional again](deploys/optional-field-misses-intermediate-initializer.md)
+- [An overridden initializer aborted an upgrade](deploys/overridden-initializer-aborts-upgrade.md)
+- [An earlier release's application with many overrides did not load](deploys/overridden-initializers-exceed-load-limit.md)
+- [An upgrade ran an overriding initializer out of order](deploys/overriding-initializer-runs-out-of-order.md)
+- [An edited initializer of an overwritten field changed another field](deploys/overwritten-initializer-changes-reader.md)
+- [A revert that kept an unrelated field was no rollback](deploys/partial-revert-skips-step.md)
+- [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
+- [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
+- [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
+- [A raised version was taken for a rollback](deploys/raised-version-as-rollback.md)
+- [A step that recomputed a stale nested property aborted](deploys/recomputed-property-aborts.md)
+- [A refused deploy let a concurrent one remove a class that has objects](deploys/refused-deploy-ends-retirement.md)
+- [A deploy was reported as refused, and was installed](deploys/refused-deploy-is-installed.md)
+- [Edits of a method that steps call exhausted the size limit of a bundle](deploys/remote-dependencies-exhaust-bundle-limit.md)
+- [The history forgot a removed field whose name a migration assigned](deploys/removed-field-returns-stale.md)
+- [Removing a map made entries of another unreadable](deploys/removed-map-blocks-other-map.md)
+- [A removed overriding initializer precedes an initializer of the base class](deploys/removed-override-precedes-base-initializer.md)
+- [A migration left the members of a renumbered enum unconverted](deploys/renumbered-enum-left-unconverted.md)
+- [A step that replaced the previous one passed for a rollback](deploys/replaced-step-taken-for-rollback.md)
+- [A deploy moved a rest parameter under a pending timer](deploys/rest-parameter-moves-under-timer.md)
+- [A deploy succeeded and was not installed](deploys/result-commits-without-its-edit.md)
+- [After 60 s of a partition, old code created objects of a dropped class](deploys/retirement-expires.md)
+- [A conditional return in an old step skips the later steps](deploys/return-in-old-step-skips-new-step.md)
+- [A second enum made a correct migration abort](deploys/second-enum-aborts-migration.md)
+- [A second enum in a union or an intersection made a correct migration abort](deploys/second-enum-in-union-aborts-migration.md)
+- [Two deploys that the model of deploy histories found](deploys/sleeping-objects-skip-comparison.md)
+- [Stale values still reached the newer code after a rollback](deploys/stale-field-after-rollback.md)
+- [A stale total reached the newer code after a rollback](deploys/stale-total-after-rollback.md)
+- [A stale value replaced the initializer of a new field](deploys/stale-value-replaces-initializer.md)
+- [A copy of a stale element counted as its replacement](deploys/step-copies-stale-element.md)
+- [A step left a stale key whose value it had emptied](deploys/step-leaves-stale-key.md)
+- [An object missed a step if an earlier release had deployed the version that it skipped](deploys/step-of-earlier-release-is-skipped.md)
+- [A step that only read a stale field counted as recomputing it](deploys/step-reads-stale-field.md)
+- [A skipped write into a stale object counted as recomputing it](deploys/step-skips-write-into-stale-object.md)
+- [A step that only used a stale object counted as recomputing it](deploys/step-uses-stale-object.md)
+- [An idle object misses a step that only calls or sends](deploys/step-without-field-write-is-missed.md)
+- [A stored deploy that a node could not install was reported as refused](deploys/stored-deploy-reported-as-refused.md)
+- [A call on a hot object set a timer for a method that a deploy was removing](deploys/streamed-timer-escapes-retirement.md)
+- [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
+- [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
+- [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
+- [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
+- [An upgrade ignored an argument of `super`](deploys/upgrade-ignores-super-argument.md)
+
+## directory
+
+- [A live vat was marked as an abandoned spare](directory/abandoned-live-vat.md)
+- [`node add` gave each node of a new host a failure domain of its own](directory/added-nodes-share-replicas.md)
+- [Cut links delay the repair of a dead node](directory/cut-links-delay-repair.md)
+- [A drain counted the time of its moves as silence](directory/drain-ignores-answers-during-moves.md)
+- [A drain or a move was accepted and never ended](directory/drain-or-move-never-ends.md)
+- [A drain or a repair waited for recovering disks that it did not need](directory/drain-waits-for-recovering-disks.md)
+- [A failed `node add` left a joining member](directory/failed-add-leaves-member.md)
+- [Vats kept two replicas in one failure domain](directory/failure-domains-not-restored.md)
+- [An interrupted `node add` applied after the drain of its node](directory/interrupted-add-applies-after-drain.md)
+- [A paused node applied an interrupted deploy or move, or a refused drain](directory/interrupted-command-applies-late.md)
+- [A paused node reverted a later deploy or move](directory/late-copy-reverts-deploy.md)
+- [Two nodes took back one leadership forever](directory/leadership-taken-back-forever.md)
+- [A long checkpoint interval blocked a drain](directory/long-checkpoint-interval-blocks-drain.md)
+- [A move waited for as long as the link from its leader to a destination was cut](directory/move-waits-for-cut-link.md)
+- [A vat that was created while a node was down needed both other nodes](directory/new-vat-needs-both-founders.md)
+- [New vats need the directory's majority](directory/new-vats-without-directory.md)
+- [A repair kept a destination that no replica reached](directory/repair-keeps-blocked-destination.md)
+- [A returned node deleted a removed replica that had become the last copy](directory/returned-node-deletes-last-copy.md)
+- [A successor's older copy made a node delete the newest one](directory/stale-successor.md)
+- [An isolated node's map was taken for the cluster's](directory/unconfirmed-cluster-map.md)
+- [The upgrade from 0.2.0 cancelled a move to added nodes](directory/upgrade-cancels-move.md)
+
+## disks
+
+- [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
+- [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
+- [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
+- [A copied disk founded a vat a second time](disks/copy-founds-vat-again.md)
+- [An old copy of a disk ended its checks on the evidence of a stale replica](disks/copy-trusts-stale-replica.md)
+- [An old copy of a disk voted without the voters that had joined later](disks/copy-votes-after-old-snapshot.md)
+- [A flipped bit in the last log write lost a commit](disks/corrupt-last-log-write.md)
+- [A node refused its current data after its boot record was damaged](disks/damaged-boot-record-refuses-data.md)
+- [A disk error named no file, or ended the node with SIGABRT](disks/disk-error-messages.md)
+- [An empty disk confirmed an old copy](disks/empty-disk-confirms-old-copy.md)
+- [An empty disk confirmed an old copy with unreplicated vats](disks/empty-disk-confirms-unreplicated-copy.md)
+- [A former copy waited for a discarded disk](disks/former-copy-awaits-discarded-disk.md)
+- [A disk that once was a copy refused its vote in later vats](disks/former-copy-refuses-new-vat.md)
+- [Founders that got their permits back started an empty cluster](disks/founding-again-with-permits.md)
+- [A damaged node moved the only copy of its vats aside](disks/joining-node-counts-as-replica.md)
+- [An old release opened an upgraded data directory](disks/old-binary-opens-upgraded-directory.md)
+- [A disk from before the cluster grew led beside the real leaders](disks/old-disk-leads-after-growth.md)
+- [An old disk made a healthy node discard its replicas](disks/old-disk-refutes-healthy-node.md)
+- [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
+- [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
+- [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
+- [Returning the original data directories emptied new vats](disks/returned-directories-lose-new-vats.md)
+- [The return of a missing disk lost the vats that were created meanwhile](disks/returned-disk-loses-new-vats.md)
+- [Three rollbacks passed an intact witness](disks/rollbacks-that-passed-the-witness.md)
+- [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
+- [A start on an old snapshot hid the next rollback](disks/second-rollback-passes-witness.md)
+- [A node without replicas served data that its witness proved old](disks/single-node-serves-rolled-back-data.md)
+- [A truncated log passed as intact](disks/truncated-log.md)
+- [Two old copies from one stop lose commits](disks/two-old-copies.md)
+- [A disk that the accepted copies had never met returned as trusted](disks/unknown-disk-misses-rollback.md)
+- [After the upgrade from 0.1.0, replacement disks vouched for a lost vat](disks/upgrade-founds-lost-vat.md)
+- [A zeroed sector of the last log write lost a commit](disks/zeroed-log-sector.md)
+
+## memory
+
+- [The memory budget did not cap the block cache](memory/block-cache-exceeds-budget.md)
+- [TLS state and spare capacity escaped the memory budget](memory/connection-state-exceeds-budget.md)
+- [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
+- [Inboxes and queued handlers held the memory that they waited for](memory/queues-exhaust-memory.md)
+- [Requests without a token took a node far beyond its memory budget](memory/requests-exceed-memory-budget.md)
+- [The memory of other work turned a large message into a dead letter](memory/shortage-fails-handler.md)
+- [Connections that sent nothing escaped the memory budget](memory/silent-connections.md)
+- [Uploads of parts and waiting repeats had no bound in bytes](memory/uploads-and-repeats-without-bound.md)
+
+## messages
+
+- [Wrong answers about dead letters](messages/dead-letter-answers.md)
+- [A deposed leader omitted the dead letters of its successor](messages/deposed-leader-omits-dead-letter.md)
+- [The backlog of messages grew without bound when handlers sent](messages/handlers-defeat-backpressure.md)
+- [A long call blocked the other senders of its vat](messages/long-call-holds-channel.md)
+- [A channel waited for the probe of each lost vat in turn](messages/lost-vats-detected-in-turn.md)
+- [A handler with many lookups was `overloaded` forever](messages/many-lookups-block-channel.md)
+- [A message overtook that of a transaction whose write its sender had read](messages/message-order.md)
+- [Other work decided whether a handler with many lookups failed for good](messages/other-work-decides-row-limit.md)
+- [A handler that had waited kept its old time, so its timers fired early](messages/stale-handler-time.md)
+- [A stalled channel got the senders of healthy channels refused](messages/stalled-channel-refuses-senders.md)
+- [Handlers that needed a lost timeline stopped unrelated work](messages/stalled-handlers.md)
+- [A stalled message blocked the timers of its channel](messages/stalled-message-blocks-timers.md)
+- [A timer passed a message that waited for an undecided branch](messages/timer-passes-held-message.md)
+- [The retries of stalled timers filled their vat's channel](messages/timer-retries-fill-channel.md)
+- [A timer stayed pending after a clock step and growth from one node](messages/timer-stays-pending-after-growth.md)
+- [Work that waited for a new vat held a channel or a thread](messages/waits-for-new-vats.md)
+
+## network
+
+- [One cut link stopped the creation of vats, and got a healthy node declared dead](network/cut-link-to-directory-leader.md)
+- [Datagrams kept dead TCP connections alive](network/dead-tcp-connection.md)
+- [A hot leader kept its timeline while a partition spread around it](network/hub-hides-cut-links.md)
+- [Hosts with only IPv6 addresses formed no cluster](network/ipv6-host-names.md)
+- [A debug assertion of the QUIC library ended a node](network/quic-debug-assertion.md)
+- [A relay's cut link lost a share of a hub's messages, and a failed relay closed a healthy stream](network/relay-with-cut-link.md)
+- [Saturated nodes were degraded for cut links that were only slow](network/saturated-links-count-as-cut.md)
+- [Paused relays cut a healthy node off](network/silent-relays.md)
+- [A mirror that stalled was never degraded](network/stalling-mirror-is-never-degraded.md)
+
+## queries
+
+- [A late upgrade of a failed round ended the query's next round](queries/late-upgrade-ends-next-round.md)
+- [A long query restarted until its timeout](queries/long-query-outlives-history.md)
+- [A query was an uncounted trial of a login](queries/query-bypasses-attempt-limit.md)
+- [A query hung after one of its upgrades had failed](queries/query-hangs-after-failed-upgrade.md)
+- [A query saw a client's second transaction without its first](queries/query-order.md)
+- [A query that followed changing references restarted until it timed out](queries/query-restarts-without-bound.md)
+- [A query showed calls of a hot object that then aborted](queries/query-sees-unchosen-batch.md)
+
+## record
+
+- [The record listed a change for an aborted call of a hot object](record/aborted-streamed-call-in-record.md)
+- [One node's fault hid the archive from all readers](record/archive-read-through-one-node.md)
+- [`vatline logs` showed part of a transaction](record/console-shows-torn-read.md)
+- [`vatline logs` had the lines of a call that aborted](record/console-shows-uncommitted-call.md)
+- [A follower missed a rollback while no node could check its witnesses](record/cursor-without-witness-nodes.md)
+- [A cursor's rollback check misjudged nodes that were down or not asked](record/cursor-witnesses-of-absent-nodes.md)
+- [A deposed leader confirmed a stale end of the record](record/deposed-leader-ends-record.md)
+- [Readers got turns that a rollback had discarded](record/discarded-turns.md)
+- [A drain removed a running node without its record](record/drain-removes-node-without-copy.md)
+- [The last turns of an archive that ended were never uploaded](record/drain-strands-adopted-archive-spools.md)
+- [Draining a timeline's nodes in turn lost its record](record/drained-record.md)
+- [Concurrent drains told followers to skip turns](record/drains-report-turns-as-expired.md)
+- [An empty disk confirmed a deposed leader's end of the record](record/empty-disk-confirms-leader.md)
+- [A node's first upload went to the mount point of a missing volume](record/first-upload-to-mount-point.md)
+- [A follower accepted timelines that do not exist](record/follower-accepts-unknown-timelines.md)
+- [A TypeScript follower never learned that a seed had moved](record/follower-keeps-old-seed-address.md)
+- [After a return to old data directories, a follower skipped new turns](record/follower-skips-turns-after-rollback.md)
+- [An object's history omitted transactions of release 0.1.0](record/history-omits-first-release.md)
+- [An object's history succeeded without the turns of stopped nodes](record/history-omits-stopped-nodes.md)
+- [A stopped node that was draining or joining blocked `skip_to_end`](record/inactive-node-blocks-skip-to-end.md)
+- [A host with a majority of the nodes uploaded to an empty mount point](record/majority-host-uploads-to-mount-point.md)
+- [The outbound example could skip a payout](record/outbound-skips-payout.md)
+- [Pruning the archive blocked the reads of a timeline](record/pruned-archive-blocks-reads.md)
+- [The record described rows, and not what had committed](record/record-descriptions.md)
+- [Readers took a majority of answering nodes for a confirmed end](record/record-end-without-leader.md)
+- [Readers took what one replica had for the end of the record](record/record-end.md)
+- [Slow pages stopped the followers of the record](record/record-follower-collapse.md)
+- [The record omitted changes of a large call](record/record-omits-changes-of-large-call.md)
+- [A node's record reported a gap in turns that it had](record/record-reads-shorter-run.md)
+- [One argument ended every node that read its turn](record/record-reserved-key.md)
+- [A search by id denied calls that it could not see](record/record-search-by-id.md)
+- [The record presented the hybrid clock as a date](record/record-times.md)
+- [A node that was behind served turns with `class: null`](record/record-unknown-class.md)
+- [A return to old data directories lost the new turns of the archive](record/rollback-loses-archived-turns.md)
+- [A search by id omitted a call that had left the nodes](record/search-by-id-hides-expired-turns.md)
+- [A read error removed turns from the archive's spool](record/spool-read-error.md)
+- [A removed replica discarded its last turns](record/turns-of-removed-replica.md)
+- [Nodes uploaded into the mount point of a missing archive volume](record/unmounted-archive-passes-as-empty.md)
+- [A stopped node without a witness blocked a valid cursor](record/unrelated-node-blocks-valid-cursor.md)
+- [Discarded turns were shown as committed, and hid their replacements](record/unverified-turns.md)
+
+## replication
+
+- [Three bugs of idle vats](replication/idle-vats.md)
+- [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
+- [A cluster whose disks were all slow stopped committing](replication/slow-syncs.md)
+- [A snapshot replaced a refuted replica that had later commits](replication/snapshot-replaces-newer-replica.md)
+- [A node with a stalled checkpoint kept leading, and refused all writes](replication/stalled-checkpoint.md)
+- [A cluster of two nodes did not detect the step of a clock](replication/two-node-clock-step.md)
+- [A timeline with two voters never recovered from the loss of one](replication/two-voters.md)
+- [The start of a snapshot deleted the replica that it would replace](replication/unfinished-snapshot.md)
+- [A wrong clock counted again after an outage](replication/wrong-clock-after-outage.md)
+
+## runtime
+
+- [An abandoned thread's result was taken for that of its rerun](runtime/abandoned-thread-answers-rerun.md)
+- [The polls of array searches took a program beyond its CPU limit](runtime/array-search-exceeds-cpu-limit.md)
+- [A built-in function blocked the protocol thread](runtime/builtin-blocks-protocol-thread.md)
+- [A call missed a queued `PersistentMap.set`](runtime/call-misses-queued-write.md)
+- [A compiled class had callable private methods and no guards](runtime/compiled-class-exposes-private-method.md)
+- [A namespace failed to load, and static constants were shared](runtime/constants-beside-libraries.md)
+- [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
+- [Objects shared a mutable constant that a library had returned](runtime/library-constant-shared.md)
+- [A library with state aborted the nodes under `RLIMIT_DATA`](runtime/library-under-data-limit.md)
+- [Two objects shared an array that was nested in a zod default](runtime/library-value-shared.md)
+- [A call that reached a missing method logged nothing](runtime/missing-method-drops-console-lines.md)
+- [Objects grew past their size limit](runtime/object-size.md)
+- [A refused allocation crashed the node](runtime/refused-allocation-crashes.md)
+- [A changed copy of an entry and a non-enumerable property were dropped without an error](runtime/silently-dropped-writes.md)
+- [State outlasted a transaction or a failed `tryCall`](runtime/state-outlasts-call.md)
+- [Precise types became `any`](runtime/types-become-any.md)
+- [A failed `tryCall` kept a write that it had frozen](runtime/undo-of-frozen-value.md)
+- [A failed `tryCall` restarted its caller's loop](runtime/undo-restarts-loop.md)
+- [`this` of an undone call denoted another object](runtime/undone-object-handle.md)
+- [The watchdog charged other threads' CPU time to an execution](runtime/watchdog-charges-other-threads.md)
+- [A call whose timeout was shorter than the watchdog's got no outcome](runtime/watchdog-failure-without-outcome.md)
+- [The write barrier aborted correct calls](runtime/write-barrier-aborts.md)
+
+## secrets
+
+- [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
+- [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
+- [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
+- [An interrupted `node add` blocked rotations of the certificates](secrets/interrupted-add-blocks-rotation.md)
+- [One lost secrets file made a replaced token commit again](secrets/lost-secrets-file-revives-token.md)
+- [A deeply nested field blocked `rotate token`](secrets/nested-field-blocks-rotation.md)
+- [A node that had missed a rotation trusted its own secrets](secrets/node-with-outdated-secrets.md)
+- [The command of 0.2.0 converted a replaced token into the live one](secrets/old-command-converts-replaced-token.md)
+- [An old disk confirmed its node's retired secrets](secrets/old-disk-confirms-secrets.md)
+- [A limit: an object's own timer of 0.1.0 becomes a dead letter after `replaceRef`](secrets/old-timer-after-replace-ref.md)
+- [The repeat of a committed call read as without effect after a rotation](secrets/repeat-with-replaced-token.md)
+- [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
+- [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [Leads on rotations and salvages](secrets/rotation-and-salvage-leads.md)
+- [A rotation made `node add` deny a node that it had added](secrets/rotation-denies-added-node.md)
+- [`rotate` reported success and left the live secret working](secrets/rotation-leaves-live-secret.md)
+- [Interrupted, forced and large rotations locked out clients, a node or the operator](secrets/rotation-locks-out.md)
+- [A rotation succeeded while a vat's majority still had the old secret](secrets/rotation-misses-timeline-majority.md)
+- [A rotation of the certificates locked out a node that was being added](secrets/rotation-omits-added-node.md)
+- [A rotation made running commands report a false refusal](secrets/rotation-reports-false-refusal.md)
+- [A rotation took a restarted node's older version for the stored one](secrets/rotation-trusts-restarted-node.md)
+- [A rotation of the credential succeeded and left the leaked one working](secrets/second-credential-rotation.md)
+- [Logs, errors and the record showed tokens](secrets/tokens-in-output.md)
+
+## streams
+
+- [A hot object stayed locked although all its timelines were healthy](streams/hot-object-blocks-without-directory.md)
+- [A mirror that returned did not decide the pending batches](streams/mirror-lacks-chosen-batch.md)
+- [On 6 nodes, the loss of the hot timeline locked healthy accounts](streams/mirrors-on-sequencer-nodes.md)
+- [A sequencer that answered and could not decide kept its participants locked](streams/partial-partition-locks-connected-vat.md)
+- [Three suspicions about streams](streams/stream-leads.md)
+- [A streamed call took an object above its size limit](streams/streamed-write-exceeds-object-limit.md)
+
+## testing
+
+- [The benchmark reported false violations after a long outage](testing/benchmark-unresolved-calls.md)
+- [The availability check blamed an outage for a refusal after it](testing/checker-refusal-after-outage.md)
+- [The fault tests stalled their own proxies](testing/fault-proxies-stall.md)
+- [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)
+- [Bugs that the simulator found](testing/simulator-bugs.md)
+
+## tools
+
+- [A timeline's page named another cause on each load](tools/console-error-depends-on-reply-order.md)
+- [The console miscounted dead letters](tools/console-miscounts-dead-letters.md)
+- [`inspect` failed on a deeply nested field](tools/inspect-deep-value.md)
+- [`inspect` could not list large entries](tools/inspect-large-entries.md)
+- [`status` was clean while a replica needed a snapshot](tools/status-hides-lag.md)
+- [`vatline test` omitted dead letters during a handover, and ignored a nested test](tools/test-runner-handover.md)
+- [`vatline test` repeated a long turn for each lookup](tools/test-runner-repeats-execution.md)
+- [`vatline test` gave false passes and false failures](tools/test-runner-verdicts.md)
+
+## transactions
+
+- [Calls that started after a loss locked healthy objects](transactions/calls-after-a-loss.md)
+- [A call that kept conflicting committed with an earlier time](transactions/conflicting-call-keeps-old-time.md)
+- [A call started after its timeout, when a partition ended](transactions/expired-call-runs.md)
+- [A failed call with `newVat` used up a spare](transactions/failed-call-uses-spare.md)
+- [A lost timeline left cells of healthy ones locked](transactions/locks-after-lost-timeline.md)
+- [A call that scanned up to `Date.now()` never committed](transactions/new-time-starves-retries.md)
+- [The orphaned prepare of a large call kept its locks for 10 s](transactions/orphaned-large-prepare.md)
+- [The reservation of a long call outlived its leader by up to 10.5 s](transactions/orphaned-reservation.md)
+- [A replica that had a commit gave no outcome without a majority](transactions/outcome-without-majority.md)
+- [A call that never ran aborted its transaction for a lost timeline](transactions/queued-call-names-lost-timeline.md)
+- [Results never expired](transactions/results-never-expire.md)
+- [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
+- [Two fixes made transactions with large scans hang](transactions/scan-validation.md)
+- [A long call, a long query, sending calls and a query's upgrades starved](transactions/starvation.md)
+- [Calls failed for good on rows that no committed state had](transactions/unvalidated-failures.md)

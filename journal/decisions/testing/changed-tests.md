@@ -1,0 +1,384 @@
+# Tests that changed with the fixes since 08092b6
+
+Testers, which are models and had written none of the changes, compared each changed test with its original. These were weaker.
+
+| Test | Change | Now |
+|---|---|---|
+| `failed_relay_is_replaced` | The client's timeout fell by up to 500 ms, and the limit by only 100 ms | The original timeout and limits are back. The simulated client now avoids a node that has timed out until it would answer a ping, as the real one does |
+| `hot_object_of_a_small_cluster_outlives_any_majority_of_the_directory` | Its case of 6 nodes became an expected failure that matched almost any message | [Fixed](../../bugs/streams/hot-object-blocks-without-directory.md), and the case passes again |
+| `one_failed_mirror_costs_no_timeout_and_all_of_them_less_than_a_second` | The mirror is one timeline. The limit of 50 ms applies to its followers, and that of 1 s to its leader | Kept: it is a cost of the durable mirror, like the higher limits of hot calls in `costs.rs` |
+| `mirror_that_returns_after_a_long_partition_does_not_revive_an_aborted_batch` | A closure now has everything that the mirror has, so only a participant is absent | Renamed, with the same assertions and one more |
+| The scenario of a reverted cut | It accepted no answer in place of `Reverted` | That is accepted only if the leader of the participant `A` was killed. The root is `B` |
+| `costs.rs` | A query may take 10 trips instead of 6, and a hot one 15 instead of 9 | Kept: it is the cost of ordering queries without clocks |
+| The `availability` check | It excuses `overloaded` for an HTTP request that spans the end of an outage | Kept in CI. [`strict availability`](fault-tests.md#strict-forms) lacks that excuse |
+| `rolled_back_code_cannot_leave_a_derived_field_stale` | It lost the refusal of writes with that mechanism, which admitted three stale values | Those are [fixed](../../bugs/deploys/stale-field-after-rollback.md), with tests |
+
+The console's test `lost nodes and timelines are reported` expected turns from the last running node of three. Such a node now
+[serves no record](../../bugs/secrets/node-with-outdated-secrets.md) for a credential alone, so the test expects that reason and no turn. A tester found it as strict for the new
+behavior. It no longer shows turns from a replica whose timeline lacks a majority, which a test of the CLI does.
+
+The script `applications/k7_race_detector_misses` required a sequential result or an abort for a race on a local variable, and for the order of two concurrent
+`push` calls. Both are [documented as the program's own](../../bugs/concurrency/race-detector-misses.md), so it now requires exactly the result of Node.js, and no abort.
+A tester found both weaker. The first is kept, since local variables were never promised a check. The second concerns persistent state, so its original assertion is back in
+`applications/reordered_updates_keep_execution_order`, and since [its fix](../../bugs/concurrency/reordered-writes.md) also in the script itself.
+
+That fix commits the sequential result where six cases of `crates/script/tests/engine/races.rs` expected something else. Three buyers that empty an array or a `Map` had no
+other effect, so each now also adds to a `Counter`, and must still abort. `left > 9 ? 0 : 90` had to abort under `Promise.all`, and must now give the sequential result in
+every schedule. Two cases asserted the bug, 21 and 120: with a call before their update they must give 12 and 210, and without one `reordered_writes.rs` requires an abort.
+The `breakapps3` tester found all six as strict, and the script stricter: each still forbids every result but the sequential one.
+
+The first deploy over code of an earlier release [needs the unchanged source](../../bugs/deploys/first-deploy-after-upgrade.md). The tests that deploy another one, in `earlier_histories.rs`,
+`stored_types.rs`, `upgrades.rs` and `compatibility.rs`, now use `--accept-changed-source`, and keep all their assertions. The `breakapps3` tester found them as strict.
+
+The [parity block](../../bugs/disks/zeroed-log-sector.md) made each log frame 4 KiB longer. In `crates/storage/tests`, the tests of an invalid last frame now
+damage its parity too, and the idle phase of `steady_load_needs_no_new_space_and_an_idle_log_shrinks` writes 3 frames of 8 KiB instead of 5 of 4 KiB.
+The test of bit damage no longer excuses the last frame. `limit_on_uncheckpointed_bytes_includes_the_running_checkpoint` still allows an excess
+of two minimal frames, which are now 16 KiB instead of 8. The `break-storage` tester compared these, and the replication tests of 3046821, d1f6027
+and f051a6b: they are as strict. The idle phase writes more bytes against the same limit, damage to one block has a stricter test of its own, and the larger excess is the
+cost of the parity. The scripts that f051a6b deleted were unchanged copies.
+
+`the_parameters_of_a_message_keep_their_order` expected a refusal although no message was pending. The refusal now
+[depends on the messages](../../bugs/deploys/pending-message-misread.md), and `pending_messages.rs` has its cases with one. `format_2_is_stable` became
+`format_2_decodes`, and format 3 has the test of the encoding. The programs of `accepted_deploys_give_the_values_of_the_model` have further members.
+A tester found them as strict: the exchange of parameters is still refused with a message, and the model keeps its 256 cases.
+
+`an_object_of_an_undone_call_denotes_no_other_object` expected an abort when a listener of an undone call ran. The listener's registration is
+[now undone](../../bugs/runtime/state-outlasts-call.md), so the test requires that both accounts keep their totals. A tester found it as strict.
+The abort remains in the code, and no longer has a test.
+
+`a_migration_can_be_removed_once_no_object_needs_it` expects the same refusal with [its new wording](../../bugs/deploys/idle-object-skips-step.md). The fixture of the
+unreleased bundle format 3 was generated again, with the added fields. A tester found both as strict.
+
+`a_rollback_that_cannot_read_migrated_objects_must_convert_them_back` and two cases of `an_idle_object_can_take_a_shorter_path` deployed a rollback that is
+[now refused as ambiguous](../../bugs/deploys/replaced-step-taken-for-rollback.md). They apply the remedy and expect the same values. The fixture of format 3 has two more fields.
+A reviewer found that a search that does not wait at all would have passed, so the failure is now accepted only after a wait.
+
+`a_bulk_load_of_small_rows_is_slowed` failed on a saturated machine while it committed one call a second: its harness gave each client 60 s to be admitted, which
+timed the whole load. The waits of `memory.rs` now fail after 60 s without any commit. The loads, results and memory limits are unchanged.
+A tester found it weaker only in that one client may now wait until the others have finished, and kept it.
+A second tester agrees. Only the test runner's 600 s now bound the whole load.
+
+`syntax::tests::parses_each_form` expects the [tagged form](../../bugs/record/record-reserved-key.md) of an object with a reserved key. A tester found it as strict:
+the input is the same, and the comparison is exact, so it still fails if the key's string is parsed as JSON.
+
+In 4b1870a, the mock of `record-follower.test.ts` gained a leader, and reports a vat without a majority when fewer than two nodes answer.
+`a_replica_without_a_majority_does_not_end_a_search` gained assertions on `timeline turns`. A tester found both as strict, since no assertion changed.
+The mock's dead seed is not its leader, so that test does not cover a dead leader.
+
+## With the [durable ballot 0](../../bugs/transactions/locks-after-lost-timeline.md)
+
+| Test | Change |
+|---|---|
+| `ordinary_purchase_has_bounded_cost` | 12 trips, 65 frames and 12.5 entries instead of 9, 53 and 9. It is the cost of the fix |
+| `burst_causes_no_recovery_and_its_backlog_ends_within_2_s` | Its baseline ended when the burst began, and its last 40 ms now overlap that: 1 to 3 of those calls took up to 440 ms. A further second at the same rate lies in between, whose calls have a limit of 1 s instead of 250 ms. The other limits are unchanged |
+| `loss_of_a_participant_and_of_all_holders_fails_calls_until_the_participant_returns` | It asserted the bug. One successor expects no lock under that fault, and another the same refusal when the directory is lost too |
+| `no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call` | A crash alone no longer gives such a cut, so the root's last entry is lost too, and its successor recovers alone. The same assertions apply to the participant that has accepted the commit |
+| `query_that_follows_constantly_changing_references_has_a_bounded_execution_count` | Its client no longer repeats the query after a timeout. The repetition's job was counted as a sixth, in 3 of seeds 1 to 40 both before and after the fix |
+
+A tester compared these and both models. The burst test and the cost limits are weaker, and the rest is as strict or stricter.
+The old burst test was not wrong. Restored, it passed on seed 1, failed on 4 of seeds 1 to 10 by 1 to 3 calls of under 400 ms, and failed on seed 1 after unrelated commits.
+Its limit is therefore a known issue, with an ignored test. The present test again requires 250 ms of 585 of the last 600 calls before the burst.
+A quarter of the windows' growth, half their initial size, and both together each missed the old limit too, and broke another of the test's.
+
+## With the [durable mirror](../../bugs/streams/hot-object-blocks-without-directory.md)
+
+A tester compared these. The first table has the changes of the first four.
+
+| Test | Verdict |
+|---|---|
+| `one_failed_mirror_…` | Weaker: the failure of one node, the mirror's leader, may cost 1 s instead of 50 ms. An election cannot meet the old limit |
+| `costs.rs` | Weaker by the added round of replication. The measured 14 trips on 9 nodes did not need their limit raised from 15 to 16 |
+| `participant_that_returns_…` | As strict. Its case of a mirror with a longer copy no longer exists |
+| `failed_relay_is_replaced` | The original limits, with a client that avoids a silent node. It is weaker in that calls to that node no longer time out one by one |
+| The `lose-mirrors` fault | As strict: it stops the majority of the mirror's timeline, where it stopped two of three mirrors |
+| `closure-takes-shortest-copy.patch`, `one-receipt-suffices.patch` | They broke quorums of mirrors, which are gone. `mirror-forgets-copies.patch` breaks their replacement. The tester did not run it |
+
+## With the [timeouts of large calls](../../bugs/testing/record-tests-time-out.md)
+
+| Test | Change |
+|---|---|
+| `a_search_waits_for_an_answered_large_transaction`, `a_truncated_turn_is_in_the_history_of_every_object_that_it_changed` | The large call has a timeout of 300 s instead of 10 s. A search that fails with "may have further turns" is repeated. Any other failure, or a successful search without the turn, fails the test |
+| `the_end_follows_an_answered_large_transaction` | The same timeout for the same call |
+
+The harness of the process fault tests counts a 504 whose code is not `timeout` as the refusal of that request, since [a keyed call now gets that](../../bugs/clients/key-refused-by-other-gateway.md) in place of 503.
+A reviewer found it as strict for calls, to which it is now limited. The two rollback tests that follow the changelog's new remedy are as strict too.
+
+The script `clients/command_line_changes_arguments` expects the same object in its tagged form `$object`, as `parses_each_form` does.
+
+The fault `rolled-back-disk` also deletes the node's [`log-witness`](../../bugs/disks/rolled-back-device.md), so that a peer must still detect the rollback.
+The ignored `known_issue_hot_purchases_recover_from_a_spreading_partition_on_any_seed` runs 36 seeds, since its first 12 [now pass](../../bugs/network/hub-hides-cut-links.md).
+A tester compared both by reading. The fault is as strict: it leaves the node with exactly the evidence that it had before. The partition test has the same scenario and limits,
+and CI gained seed 4. Like its original, it stops at the first failing seed, so it does not show that the other seeds still pass.
+
+Two nodes now [refuse a rolled-back log](../../bugs/disks/single-node-serves-rolled-back-data.md). So `a_refuted_disk_keeps_its_only_copy_for_a_salvage`, `a_salvage_finds_the_turns_in_the_log_of_a_refuted_disk`,
+`replication/refuted_disk_discards_only_copy` and `backup/salvage_reports_whole_payment_as_partial` delete the witness, as the refusal says. Their assertions are unchanged.
+A tester compared all four by reading, and ran them. They are as strict: each restores a copy of the files, which the boot marker reveals without the witness, so the node takes the same path.
+
+## With [the first upload to the archive](../../bugs/record/first-upload-to-mount-point.md)
+
+`an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` put their blocking file in place before the node starts instead of
+after, since a node now creates the directory at its start. Their assertions are unchanged.
+The `breakcore3` tester, a model, found them as strict: the originals also blocked the directory before the first marker.
+
+## With the [memory of large handlers](../../bugs/memory/shortage-fails-handler.md)
+
+`an_execution_beyond_its_guaranteed_size_fails_for_good_before_the_budget_is_exhausted` is now `an_execution_beyond_half_of_the_limit_fails_...`. Its execution is one byte larger, since the threshold has moved to its former size.
+The `breakcore3` tester found it as strict: the former size is in a new test. `a_repeat_is_not_refused_after_its_token_was_replaced` and "a key is not reported as without effect..." only gained assertions and cases.
+
+## A comparison of all fault tests, models and checkers
+
+The `review3` reviewer, a model, read every file of `crates/faults`, `crates/simulator` and `crates/commit/tests` that had lost lines since 08092b6.
+
+| Change | Verdict |
+|---|---|
+| The ignored long walks of the commit model ended at seed 100,000 instead of 500,000 | Weaker without need. Restored |
+| `root-forgets-early.patch` was deleted, although its rule remains | Weaker without need. Restored as `record-forgotten-early.patch` |
+| A hot purchase on 9 nodes had 16 trips instead of 15 | Weaker without need. Restored; it takes 14 |
+| `delivery-acknowledged-early`, `message-overtakes-undecided` and `outbox-ships-before-batches` no longer applied | Updated, with the same bugs |
+| The other limits of `costs.rs`, among them a median of 15 trips for a hot query; the mirror's leader; the excuse in `availability` | Weaker, and kept as above |
+| No model has the ballots for attempts of 0.2.0 any more | Weaker. `legacy_polling.rs` and `killed_cluster.rs` test them. [A model was added later](../transactions/legacy-attempt-checks.md) |
+| The injected bugs of the commit model must violate `TRUE_CONCLUSION` instead of `AGREEMENT` | As strict: it now includes agreement, and `search_finds_a_bug` still violates the latter |
+| `peak.rs` takes a seed | Stricter: seed 0 keeps its limits, and seed 4 is added |
+| `old-disk-not-detected.patch`, and the other edited patches | The same bugs, or their counterparts in the new protocol |
+| `rolled-back-disk` deletes the witness; `lose-mirrors`; the proxies; `holders.rs`, now in `recovery.rs` with a longer sweep | As strict |
+| The checkers of order, counters, messages, revocation and backups; the searches of both models; all other scenarios | As strict or stricter |
+| The simulator's requests have the new fields `previous` and `includes_mirror` | As strict |
+| The setup of the two archive tests; the refusals in `http_api.rs` and `routing.test.ts` | As strict or stricter |
+
+All 28 mutations then ran at 00d0459. Seeds caught 20, each by seed 383, and scenarios caught 6. The process tests were not run on them.
+**`message-overtakes-undecided` and `outbox-ships-before-batches` survived** the scenarios of messages and streams, and the first also 200 s of seeds.
+Both disable the barrier that holds messages behind an undecided sender. By reading, the [lock of a channel](../../bugs/messages/message-order.md) now keeps later senders
+from committing, so only attempts that an earlier release prepared still need that barrier. `channel-not-locked` replaces both. No test was known to fail without the barrier. [One now does, and that reading was wrong](../transactions/legacy-attempt-checks.md).
+
+## A second comparison, from 08092b6 to a6e7f8a
+
+The `strictness7` reviewer, a model that wrote none of them, read the changes to 90 files of fault tests and checkers, and ran nothing. It found nine weaker places.
+The `strict6` fixer, a model, then ran their strict forms.
+
+| Weaker place | Outcome |
+|---|---|
+| `WITHOUT_WITNESS` excused a mirror that lacks a chosen batch, even a retained one. This file had omitted that | Restored. It hid [a bug](../../bugs/streams/mirror-lacks-chosen-batch.md), which is fixed. The original exemption, for a forgotten batch, now has an expected failure |
+| `backup.rs` no longer cut the power of each frame's sender. This file had called its successor as strict | Restored beside it, and passes. No frame now gives a restore that commits an aborted call, so only the successor requires one |
+| A failed leader of the mirror may cost 1 s instead of 50 ms | An expected failure. It costs 342 to 394 ms |
+| `outbox-ships-before-batches.patch` was deleted, although its rule remains | Restored. A new scenario with a retried dead letter loses a message with it, and passes without it |
+| The client of `failed_relay_is_replaced` avoids a silent node | The original client is an expected failure: after a pause, one of the last calls took 624 ms instead of 100. That call was not traced |
+| Two ignored searches of the stream model no longer finish | Partly restored. With 60 s for each fault, 10 of 13 finished for two streams, and are now in CI. For two attempts 1 of the 7 that were tried finished. None found a violation |
+| `history/conflicting_call_keeps_old_time` took its threshold from one sample | It takes the least of three, and the time must also be in the second half of the call. It remains a timing check, and was not run on a build with the bug. The scenario in `retries.rs` is exact |
+| `availability` excused `overloaded` for any HTTP request across the end of an outage | It does so only for a request to a stopped node. The form without that excuse remains `history/strict_fault_tests` |
+| Five limits of `costs.rs` rose | A hot purchase on 30 nodes has its limit of 20 trips again. The other four are expected failures |
+
+## Large writers (f0a3a6b, a38eb58)
+
+Checked by the `breakload3` tester, a model.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns` | One vat may commit 1,365 turns instead of 63, and they read instead of appending | Weaker by need: the larger share is the fix, and the limit is exactly the new share. Neither form can tell whether a small write is charged. The lower limit and the case of background turns are new |
+| `inline_lane_does_not_fill_a_string_above_its_limit` | It compared the times of both lanes. This tester replaced it with a count of the bytes written to the string | Stricter: 8,300 of 4,000,000 bytes instead of a tenth of the time. Without `string-fill.patch`, each of its three methods fills all |
+
+## With the [acknowledgement of uploads](../../bugs/clients/large-call-on-slow-uplink.md)
+
+`read_message` in `transport/tests.rs` skips the frames that equal an empty notification byte for byte. The `breakdir3` tester found it as strict: such a frame
+is no response and has no address, and every other frame still reaches the assertions.
+
+## With [unknown timelines](../../bugs/record/follower-accepts-unknown-timelines.md)
+
+The mock of `failover/record.rs` now names timeline 1 only in answers to requests that include it. The assertions are unchanged.
+The `breakdir4` tester, a model, found it as strict: the answers about timeline 1 and about all vats are the same, and a real node applies that filter too.
+
+## With the [fixed limit on heap and rows](../../bugs/memory/shortage-fails-handler.md)
+
+`an_execution_within_half_of_the_limit_continues_until_an_overdraft_and_can_be_retried` and `an_execution_beyond_half_of_the_limit_fails_...` asserted final failures that depended on other usage.
+`only_the_size_of_an_execution_decides_whether_its_failure_is_final` replaces both.
+
+## Recovered batches, the record's end, archives, timers and deadlines (03ee68e, e976d21, b25ba08, ff8c2db, a7b72e3, f8bbc23)
+
+Checked by the `breakcore4` tester, a model. These commits only add tests, except for the following.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The two tests of a deposed leader in `failover/record.rs`, and the mock of `record-follower.test.ts` | The mocks report voters, and one test also runs with an empty disk | Stricter |
+| `the_first_upload_of_a_node_waits_for_the_shared_volume` | Its three nodes have a host each | As strict |
+| The mock of the Rust client | It offers a clock, so the client sends deadlines | The assertions are unchanged. No mock now stands for a node of 0.2.0, which gets durations |
+
+## Replays, deploy checks and retries (e6ca386, fbce387, 81ddab6, 6dddd52, 5e0f85f, a0e1d60)
+
+Checked by the `breakapps4` tester, a model. As strict: these commits only add tests, imports and two methods of a test's class.
+
+## Second reading of 6b7cd94, bef013f and 7c48e8e
+
+By the `last3` fixer, a model, which wrote none of them. The new tests pass, and a scenario of messages fails with `channel-not-locked`.
+
+| Change | Verdict |
+|---|---|
+| `inline_lane_does_not_fill_a_string_above_its_limit` counts bytes | Stricter, and independent of speed. The background lane proves that the tracked block is the string, and the test fails if no block is tracked. The state is per thread. It no longer notices time that is spent outside the fill |
+| `channel-not-locked` replaces two mutations | Justified, since they survived, and all 26 patches apply. **It is not as strict:** it checks the lock, and no mutation checks the barrier in `find_barrier` or the delayed first shipment. Attempts that an earlier release prepared hold no lock, and still rely on both |
+| `only_the_size_of_an_execution_decides_whether_its_failure_is_final` | Stricter for the new rule: it checks both sides of half of the limit at 17 levels of other usage, including exactly 3/8. The removed assertions required the bug. One is looser: after `drop(rows)` it accepts `overloaded` at every level, where the old test required success at 65% usage. `the_exempt_execution_reaches_its_limit_unless_the_budget_is_overdrawn` requires success at 70% |
+
+## The fixture of bundle format 3
+
+`format_3_is_stable` has a new `format-3.bin`, because that unreleased format gained `stale_properties` and `enum_names`. Its bundle sets both. The fixtures of formats 1 and 2 are unchanged.
+
+## `history/repair_keeps_blocked_destination`
+
+Its `repair_delay` is 8 s instead of 1 s. With the fix, the repair ended before the script had seen it blocked in 3 of 4 runs, which is no trigger.
+The assertion and its limit of 30 s are unchanged, and the script still fails without the fix.
+
+The `management4` tester, a model, which did not write the change, finds it as strict: the same 30 s now allow 3 delays instead of 30, and a missing trigger is no pass.
+It showed the bug in 2 of 2 runs on dca55ab, and passed 2 of 2 on 1ac9751.
+
+## The fixture of replication's messages
+
+In `format-1.txt`, the vote request and the snapshot's header gained their voters, for [a fix](../../bugs/disks/copy-votes-after-old-snapshot.md). No release has peer protocol 3. The stored formats are unchanged.
+
+## The report of a failed installation
+
+`a_failed_installation_is_reported` required a refusal, which was [the bug](../../bugs/deploys/stored-deploy-reported-as-refused.md). It now requires the same node, version and cause in the reply.
+
+## The warm-up of a retry budget
+
+Its bound is now [in requests instead of time](../../bugs/admission/quiet-vats-refused-in-burst.md#three-more-causes), so three tests have the new exact counts.
+`new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones` and its counterpart in TypeScript expect three free requests of a vat instead of two.
+`warmup_ends_for_a_client_that_repeats_no_vat` expects the end after 8,192 requests instead of 250 ms, and has a new counterpart.
+
+## Second reading of b85a05d and 7a45594
+
+By the `deploys4` tester, a model, which wrote neither.
+
+| Test | Verdict |
+|---|---|
+| `format_3_is_stable` | As strict: it compares the exact bytes in both directions, with values in both new parts. No release has that format |
+| `a_failed_installation_is_reported` | As strict: it checks the same node, version and cause, and a new test of the server checks what the client returns. The other tests of the directory no longer fail on an installation error, which only this test's bundle causes |
+
+That tester then added the holder of a stale property to `format-3.bin` and its bundle, for [a fix](../../bugs/deploys/recomputed-property-aborts.md). The assertions are unchanged.
+
+The `leads4` tester, a model, checked that fixture. It is as strict: the only difference from its predecessor is the four inserted bytes of the string `tax`,
+the test compares the exact bytes in both directions, and no release has that format.
+It then inserted one byte, the guard of that property, for [a fix](../../bugs/deploys/namesake-hides-stale-property.md). The assertions are unchanged.
+
+## The overhead of rows
+
+`row_overhead_is_not_the_usage_of_other_work` expected three results for one execution, depending on other work, which was [the bug](../../bugs/messages/other-work-decides-row-limit.md).
+It keeps all five inputs, has a sixth, and expects `limit_exceeded` for those three.
+
+The `engine4` tester, a model, read both changes, and wrote neither. Both tests are as strict. The fixture differs only by the inserted byte 9, and is still compared in both directions.
+The budget's test still expects one exact result for each input. It no longer expects that execution to commit on an idle node, which is a break that the changelog states.
+
+## `execution_that_saw_half_a_transaction_gives_no_limit_exceeded`
+
+The `review4` reviewer, a model, found that it passed without [its fix](../../bugs/transactions/unvalidated-failures.md). Since ea51bfe its 16,000 equal scans count as one, and a call after the
+transfer's answer no longer read half of it. It now has scans that a further test shows to exceed the limit, and also compares during the transfer. It fails with `failure-not-validated`.
+
+## Second reading of 089af90 and 357ae2b
+
+By the `availability4` fixer, a model, which wrote neither.
+
+| Test | Verdict |
+|---|---|
+| `new_budget_of_a_node_refuses_no_quiet_vat_and_bounds_the_requests_of_busy_ones` | As exact, but the bound is weaker: 3,002 requests of busy vats instead of 2,002. The check of quiet vats is unchanged |
+| Its counterpart in TypeScript | As exact. A busy vat still gets no request. A new one gets 3 instead of 2, also after 250 ms, and 13 instead of 3 after a load that is four times longer |
+| `warmup_ends_for_a_client_that_repeats_no_vat` | As exact, but the bound after 250 ms is weaker: 8,201 requests instead of 9. Before that time the old rule had no bound on the total |
+| `format-1.txt` | As strict. Two `message` lines gained the bytes `020201`, and one its new length. No stored format changed, and 0.2.0 has peer protocol 2 |
+
+So the three tests of the budget allow more than before. That is the cost of the fix, which `docs/overload.md` states, and they have no tolerance beyond it.
+The tests in TypeScript failed for each of seven mutations: a total of 8,191, 8,193 or none, 2 or 4 requests per vat, a divisor of 7, and a request count that is never halved. Those in Rust were only read.
+
+## Two scripts whose observation a fix removed
+
+`history/conflicting_call_keeps_old_time` read the time of each execution from its console line, which discarded executions no longer publish. It now requires
+that the returned time is less than one and a half executions old.
+
+`clients/outbound_worker_skips_payouts_after_pause` waits for equal `positions` instead of equal cursors, since two cursors at the end can have different witnesses. Its assertion is unchanged.
+
+## Second reading of d0164a0, 1819f9d and 49a757f
+
+By the `last4` tester, a model, which wrote none of them. It read the tests, and did not run them.
+
+| Test | Verdict |
+|---|---|
+| `execution_that_saw_half_a_transaction_gives_no_limit_exceeded` | Stricter for its bug: 84 comparisons instead of 10, most of them during the transfer, with scans that another test shows to exceed the limit. One assertion is weaker: the call after the transfer had to be `Committed`, and `wait_for_errors` accepts any response but `Aborted`. That assertion has been restored |
+| `record_rollback.rs` | As strict. `copy_directories` was split and runs the same commands. No assertion changed |
+| `a rollback of all nodes invalidates only later cursors` | Stricter. It keeps every step and assertion, and adds two refusals |
+| `known_issue_wide_queries_on_slow_links_are_not_refused_after_a_pause` | As strict. With `recovery_second=5` it has the same 1,600 queries, seed, pause and assertion |
+
+## Restarts that left no time for a checkpoint
+
+`an_unreachable_archive_loses_no_turn` and `discarded_turns_are_counted_and_reported_as_a_gap` timed out at d2f89c6 on an idle machine.
+They restarted a node until it retained no turn, but a restart drops only checkpointed turns. A start and the read took 39 to 43 ms, and the node was stopped
+25 ms later, before its checkpoint was due at 75 to 100 ms. In a separate cluster, six such restarts kept the turn, and one pause of 0.5 s dropped it.
+So the tests were wrong. The log stays bounded under such restarts, since replayed bytes count toward `checkpoint_bytes`.
+
+`restart_until` now waits for each node's checkpoint before the next restart. `expire_first_call` of `record.rs` had the same loop. No assertion or timeout changed.
+
+## Second reading of the two adapted scripts
+
+By the `clients5` tester, a model, which wrote neither. `clients/outbound_worker_skips_payouts_after_pause` is as strict.
+`history/conflicting_call_keeps_old_time` is weaker: it no longer compares the times of discarded executions, and it takes its threshold from one timing sample.
+
+## Second reading of 9ca7769 and 392bc71
+
+The `disks5` tester, a model, read both and ran neither. The restarts are as strict, although the inner wait has its own timeout of 60 s. The restored assertion is stricter.
+
+## A locator that matched two cells
+
+`the record shows a transaction by its turn, its id and its object` failed when the earlier page was still displayed, because two of its cells contain `created`.
+It now waits until no first match exists, so it still passes only without any such cell. The `strictness7` reviewer, a model, found it as strict.
+
+## Second reading of a6e7f8a to da49dc7
+
+The `strictness10` reviewer, a model, read 45 changed files, and found four weaker places.
+
+| Test | What was missing | Now |
+|---|---|---|
+| `neither_an_absent_node_nor_an_empty_disk_hides_a_rollback` | A rollback and an empty disk at the same start | Restored as a third case |
+| `damaged_backups_and_wrong_keys_are_refused` | A manifest of version 1 | Added |
+| `a_value_that_was_stored_without_a_type_is_checked_when_it_is_read` | One case without its new self-assignment | Expects the refusal |
+| `move_to_disks_of_an_earlier_release_continues_unless_they_lack_replicas` | The call of `register_disk` | Not restored: that function now always reads a row of the directory, which the test's replicator does not lead |
+
+`history/conflicting_call_keeps_old_time` still depends on timing, and can report a bug on a busy machine. CI does not run it.
+
+## The target of `lose-sequencer`
+
+On a saturated machine, `promises_hold_without_any_one_role_of_a_stream` failed once, only in its check of coverage. Node 1 had become the sequencer 2.4 s before the fault,
+which killed nodes 5 and 7: `choose_hot_timeline` took the second hot timeline without checking its leader. It now repeats the search. No check, load or duration has changed.
+The `history11` tester, a model, read that change and judged it as strict. It judged two edits of 7b0c9da, which guard against a busy machine, slightly weaker:
+`only_counts_decide_after_label_timeout` has higher time limits than production, and `build_requests_with_one_witness` waits for a cursor with a digest.
+
+## From 0.3.0: backfills, conflict cycles, the disk state and epochs
+
+A reviewer, a model that had written none of the changes, read the changed and deleted tests from d97d768 to 45fb86c. It judged the deleted tests of the analyzer by their names, and ran the earlier form of doubtful ones.
+It found no wrong commit that had become acceptable beyond the new rules. Two edits of the replication tests hid outages.
+
+| Edit | What the earlier form showed | Fix |
+|---|---|---|
+| `old_disk_does_not_refute_a_node_*` flagged both old disks as copies | All three failed. Node 1 returns on an undetectable old disk and catches up, and then node 2 returns on one. No timeline had a majority, although only one replica was faulty at a time | The [lineages](../../bugs/disks/old-disk-refutes-healthy-node.md) are back, and a revoked witness refutes whatever its lineage. The tests run both kinds of disk. Requiring `accept-rollback` instead would contradict the fault model |
+| The harness gave a copy no founding permit and no coverage | Six tests failed. For vats the edit matches the directory. But new hosts can have unspent permits beside copied data. They founded the directory again, which replaced the withheld replicas with rowless ones, and `accept-rollback` did not end the outage | A disk with replicas of an earlier incarnation has spent its permit: `founding_permits_beside_copies_do_not_found_the_directory_again` |
+
+| Group | Verdict |
+|---|---|
+| `crates/faults` | Stricter: two new faults, and versions must be consecutive. No existing limit, load or seed changed |
+| `crates/commit/tests`, `.config/nextest.toml` | The stream model has one more safety condition. No bound or timeout changed |
+| Simulator | As strict; the costs of the small machine are unchanged. The mutation `failure-not-validated` no longer applied, and is updated. `deposed_leader_does_not_report_its_vat_as_checked` is back beside its replacement |
+| `known_issue_conflicting_calls_end_under_extreme_settings` | **Lost.** Its seed no longer reaches the bug, which is open and has no test. A search of 6,000 further seeds found no other |
+| Other tests of replication, storage and the directory | As strict about safety. A majority of copies, or the copy of a single node, needs `accept-rollback`, by design |
+| End-to-end tests and both clients | As strict, with the new commands in their setups. A rollback gets a refusal where it got 503. The mark of a turn that an earlier release truncated had lost its test: `record/tests/truncated_turns.rs`. The stop of `examples/outbound` at such a turn **remains untested** |
+| Deploy checks and upgrades | The tests of the analyzer went with it. Restored, because their subjects remain: random edits of hierarchies, timers and inferred types (`model/edits.rs`), a timer of formats 1 and 2 through the first deploy, a property that moves, and a collection that replaces an unchanged field. All pass |
+| Concurrent functions | The random test had lost its third level of forks, its mixed joins and its oracle outside the engine. `model/strand_trees.rs` has them again, and accepts any order of whole branches. Of 3,000 programs, 1,091 committed such a result, and the others had conflicts and aborted |
+
+These are weaker by design. Nothing verifies the conversion of a confirmed enum. A step that is added to an existing `migrate` without a higher version is accepted, and does not run.
+Races on local variables commit JavaScript's result, and so does a tried call that fails before its concurrent write.
+
+`deleted_field_returns_after_higher_version` expected 0 and gets 100. An object deletes `credit`, one deploy removes the declaration, and a later one restores it with an initializer.
+A removal now requires every object to delete the field, so afterwards no stored value tells a redeemed credit from another. The field is new, and `docs/deploy-checks.md` says so.
+`a_deleted_field_stays_deleted_while_its_class_declares_it` has the part of the promise that remains.
+
+| Deleted programs, on the new code | Result |
+|---|---|
+| 484 distinct bodies of `reordered_writes.rs`, without those of packages, migrations and limits | 36 abort. 448 commit, with the result and the messages of Node.js apart from one's random ids and one's error text. 19 of the aborts had committed, and each follows from the rule |
+| 26 scripts on concurrent functions | 13 pass. The calls of the other 13 gave 12 aborts, and 25 commits with the result of Node.js |
+| 61 scripts on deploys | 44 pass, 16 stop at a refusal that names its remedy, and one is the field above. Eight had only met the request for `migration resume`; with that command, each gets its expected value |
+| 20 scripts on disks, cursors, archives and restores | 4 pass, 4 show stated limits, and 2 pass after `accept-rollback`. The other 10 need witnesses or a new command, and have Rust tests |
+
+Eight mutations each removed one fix: the nonce of a revision, the random epoch, the salvage permit, the closed cluster, the archive's id, the distrust of a copy, the check of an initializer's inputs,
+and the link between ordered branches. The tests of the first seven failed. No test of a program noticed the last, so `abortCycleThroughCallOrderOfCallbacks` was added. Its first form aborted
+for another reason, and survived the mutation too. The seeded mutations of the simulator were only checked to apply.
