@@ -149,6 +149,7 @@
 - [Independent test of disks, cursors and restores](testing/history-and-disk-testing.md)
 - [One harness for the scripts on real processes](testing/one-reproduction-harness.md)
 - [Exceptions and leads that remain](testing/remaining-exceptions.md)
+- [A rerun of the testers' regression scripts](testing/rerun-of-regression-scripts.md)
 - [The simulator charges CPU time for executions](testing/simulated-cpu-time.md)
 - [The simulator](testing/simulator.md)
 - [An independent test of concurrent functions and of `static queries`](testing/testing-concurrency-and-queries.md)
