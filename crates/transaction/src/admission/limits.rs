@@ -4,7 +4,7 @@
 //! a [`FairQueue`] can refuse it cheaply.
 //!
 //! A used limit doubles with each round of transactions, until the [`Load`] of its resource is reported. Only that shrinks it, and
-//! only then is waiting work refused. So distance, slow disks and failed nodes refuse nothing. See `journal/permits.md`.
+//! only then is waiting work refused. So distance, slow disks and failed nodes refuse nothing. See `journal/decisions/admission/permits.md`.
 
 use std::{
     collections::{BTreeMap, hash_map::Entry},
