@@ -66,6 +66,7 @@
 
 ## messages
 
+- [Jobs over a class](messages/jobs.md)
 - [Tasks and cancellable timers](messages/tasks-and-timers.md)
 
 ## network

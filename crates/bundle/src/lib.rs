@@ -35,6 +35,11 @@ pub const FORMAT_VERSION: u32 = 4;
 pub const BASE_MIGRATION_PROPERTY: &str = "#migrates base classes";
 /// The specifier of the application API, which the engine provides.
 pub const RUNTIME_MODULE: &str = "vatline";
+/// The module with the classes of jobs, which the compiler adds to an application.
+pub const JOBS_MODULE_NAME: &str = "vatline:jobs.ts";
+/// The specifier of the engine's functions for that module.
+pub const JOB_FUNCTIONS_MODULE: &str = "vatline:jobs";
+pub const JOB_CLASS_NAME: &str = "VatlineJob";
 /// The values that [`RUNTIME_MODULE`] exports.
 pub const RUNTIME_EXPORTS: &[&str] = &[
     "Counter",
@@ -52,6 +57,7 @@ pub const RUNTIME_EXPORTS: &[&str] = &[
     "revoke",
     "send",
     "sendLater",
+    "startJob",
     "tryCall",
 ];
 

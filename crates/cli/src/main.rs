@@ -56,6 +56,9 @@ enum Command {
     Outcome(commands::request::OutcomeArguments),
     /// Pass the rows of a JSON Lines or CSV file to a method, each once.
     Import(commands::import::Arguments),
+    /// Call a method once on each object of a class.
+    #[command(subcommand)]
+    Job(commands::job::Command),
     /// Show the class and the fields of an object.
     Inspect(commands::inspect::Arguments),
     /// Show past transactions, by the id of their call or by object and time.
@@ -106,6 +109,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Watch(arguments) => block_on(commands::request::run_watch(arguments)),
         Command::Outcome(arguments) => block_on(commands::request::run_outcome(arguments)),
         Command::Import(arguments) => block_on(commands::import::run(arguments)),
+        Command::Job(command) => block_on(commands::job::run(command)),
         Command::Inspect(arguments) => block_on(commands::inspect::run(arguments)),
         Command::Record(arguments) => block_on(commands::record::run(arguments)),
         Command::Locate(arguments) => block_on(commands::locate::run(arguments)),

@@ -229,7 +229,7 @@ mod tests {
              }}"
         );
         let mut warnings = Vec::new();
-        compile_application(&mut MemorySources::new(&[("app.ts", &source)]).unwrap(), &mut warnings).unwrap();
+        compile_application(&mut MemorySources::new(&[("app.ts", &source)]).unwrap(), false, &mut warnings).unwrap();
         warnings.into_iter().map(|warning| warning.rendered).collect()
     }
 

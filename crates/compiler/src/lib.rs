@@ -56,36 +56,42 @@ pub struct Compilation {
     pub input_paths: Vec<PathBuf>,
 }
 
-/// Compiles the file at `entry_path` and its imports.
+/// Compiles the file at `entry_path` and its imports, and nothing else.
 pub fn compile_file(entry_path: &Path) -> Result<Bundle, CompileError> {
-    compile_file_with_details(entry_path).result
+    compile_application(&mut DiskSources::new(entry_path)?, false, &mut Vec::new())
 }
 
+/// Compiles an application for a deploy, which adds the classes of jobs.
 pub fn compile_file_with_details(entry_path: &Path) -> Compilation {
     let mut warnings = Vec::new();
     let (result, input_paths) = match DiskSources::new(entry_path) {
-        Ok(mut sources) => (compile_application(&mut sources, &mut warnings), sources.into_read_paths()),
+        Ok(mut sources) => (compile_application(&mut sources, true, &mut warnings), sources.into_read_paths()),
         Err(error) => (Err(error), vec![entry_path.to_owned()]),
     };
     Compilation { result, warnings, input_paths }
 }
 
-/// Compiles `(relative path, source text)` pairs. The first is the entry module.
+/// Compiles `(relative path, source text)` pairs. The first is the entry module. The bundle supports jobs only if a text has `startJob`.
 pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError> {
-    compile_application(&mut MemorySources::new(sources)?, &mut Vec::new())
+    let adds_jobs = sources.iter().any(|(_, text)| text.contains("startJob"));
+    compile_application(&mut MemorySources::new(sources)?, adds_jobs, &mut Vec::new())
 }
 
 /// Compiles a test file and its imports. Tests run outside transactions, so the rules for applications do not apply.
 /// The first module is the test file, and modules may import [`TEST_MODULE`].
 pub fn compile_test_file(test_path: &Path) -> Result<Vec<Module>, CompileError> {
     let allocator = Allocator::default();
-    let graph = Graph::load(&allocator, &mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE])?;
+    let graph = Graph::load(&allocator, &mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE], false)?;
     emit::emit_modules(&graph, None, false)
 }
 
-fn compile_application(sources: &mut dyn Sources, warnings: &mut Vec<Diagnostic>) -> Result<Bundle, CompileError> {
+fn compile_application(
+    sources: &mut dyn Sources,
+    adds_jobs: bool,
+    warnings: &mut Vec<Diagnostic>,
+) -> Result<Bundle, CompileError> {
     let allocator = Allocator::default();
-    let graph = Graph::load(&allocator, sources, &[RUNTIME_MODULE])?;
+    let graph = Graph::load(&allocator, sources, &[RUNTIME_MODULE], adds_jobs)?;
     let mut report = Report::default();
     let class_table = classes::ClassTable::collect(&graph, &mut report);
     let root_class = class_table.find_root_class(&graph, &mut report);

@@ -11,7 +11,7 @@ use vatline_bundle::QueryRefusal;
 use crate::{
     classes::{ClassTable, PersistentClass, get_class_name},
     diagnostics::Report,
-    graph::{Graph, TASKS_MODULE_NAME},
+    graph::Graph,
     this_writes::writes_to_this,
 };
 
@@ -35,7 +35,7 @@ impl<'a> QueryLists<'a> {
                     report.add_error(file, member.span(), message, HELP);
                     continue;
                 };
-                has_own_list |= file.name != TASKS_MODULE_NAME;
+                has_own_list |= !file.is_embedded();
                 let methods = class.find_callable_methods();
                 for name in names.iter().filter(|name| !methods.contains_key(name.value.as_str())) {
                     let message = format!(

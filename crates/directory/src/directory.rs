@@ -35,6 +35,7 @@ use crate::{
     profile::{NodeProfile, ProfileAnnouncer},
     silent_nodes::SilentNodes,
     unknown_vats::{RequiredVats, UnknownVatRequest, UnknownVats},
+    vat_listings::VatListings,
 };
 
 const DEPLOY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -98,6 +99,7 @@ pub struct Directory {
     operations: Operations,
     hosting: Hosting,
     unknown_vats: UnknownVats,
+    vat_listings: VatListings,
     required_vats: RequiredVats,
     silent_nodes: SilentNodes,
     profile_announcer: Option<ProfileAnnouncer>,
@@ -159,6 +161,7 @@ impl Directory {
             operations: Operations::new(seeds, root_object, sign_reference),
             hosting: Hosting::new(registration),
             unknown_vats: UnknownVats::default(),
+            vat_listings: VatListings::default(),
             required_vats: RequiredVats::default(),
             silent_nodes: SilentNodes::default(),
             profile_announcer: None,
@@ -423,6 +426,7 @@ impl Directory {
         self.operations.tick(context, exchanges, replicator);
         self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
         self.unknown_vats.tick(context, exchanges);
+        self.vat_listings.tick(context, exchanges);
         self.required_vats.tick(context, exchanges);
         self.silent_nodes.tick(context.now);
         self.pools.iter_mut().for_each(|pool| pool.tick(context, exchanges));
@@ -669,6 +673,15 @@ impl Placement for Directory {
     #[inline]
     fn is_cluster_closed(&self) -> Option<bool> {
         self.context.map.is_closed()
+    }
+
+    fn poll_vats(
+        &mut self,
+        job: vatline_model::ObjectId,
+        first_vat: TimelineId,
+        limit: usize,
+    ) -> Option<Vec<TimelineId>> {
+        self.vat_listings.poll_vats(&mut self.context, job, first_vat, limit)
     }
 
     fn is_message_retired(&self, message: &vatline_model::Message) -> bool {

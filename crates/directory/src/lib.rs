@@ -27,6 +27,7 @@ mod restore;
 mod retirement;
 mod silent_nodes;
 mod unknown_vats;
+mod vat_listings;
 
 pub use config::{Config, MAX_NODE_ID, Settings, StartError};
 pub use directory::{Directory, DirectoryReport, Event};

@@ -1,7 +1,8 @@
 // Accounts that log every transaction that changes them, so that the final state shows the order of all commits.
 
-import { Counter, Persistent, PersistentMap, create, facet, revoke, send, type Ref } from "vatline";
+import { Counter, Persistent, PersistentMap, create, facet, getRef, revoke, send, type Ref } from "vatline";
 import { createDispatchers } from "./effects.js";
+import { startVisits } from "./groups.js";
 import { REVISION } from "./revision.js";
 import { Cursor, Ledger, Table, Tally } from "./scenarios.js";
 
@@ -198,7 +199,11 @@ export default class Bank extends Persistent {
   }
 
   createDispatchers(neighbors: Ref<Account>[]) {
-    return createDispatchers(neighbors);
+    return createDispatchers(getRef(this), neighbors);
+  }
+
+  startVisits(jobId: string) {
+    return startVisits(this, jobId);
   }
 
   createAccount(near: Ref<Account>) {

@@ -1,7 +1,9 @@
-// Tasks and cancellable timers that log their own events, so that a query can check them. The simulator runs it too.
+// Tasks, cancellable timers and jobs that log their own events, so that a query can check them. The simulator runs it too.
 
 import { Persistent, PersistentMap, cancelTimer, create, getRef, sendLater, type Ref } from "vatline";
 import { TaskQueue, type ClaimedTask, type TaskOutcome } from "vatline/tasks";
+
+import { Group, type JobStarter } from "./groups.ts";
 
 type Queue = TaskQueue<number, number>;
 
@@ -16,7 +18,10 @@ export class Dispatcher extends Persistent {
   claimedTasks: ClaimedTask<number>[] = [];
   stepCount = 0;
 
-  constructor(private queue: Ref<Queue>) {
+  constructor(
+    private queue: Ref<Queue>,
+    private group: Ref<Group>,
+  ) {
     super();
   }
 
@@ -27,6 +32,7 @@ export class Dispatcher extends Persistent {
     else if (number % 4 === 3) await this.workOnTasks(0.6);
     else await peer.startEffects(number);
     if (number % 10 === 4) await peer.cancelLastTimer();
+    await this.group.runStep(number);
     if (number % 7 === 0) throw new Error("this step has no effect");
   }
 
@@ -69,13 +75,14 @@ export class Dispatcher extends Persistent {
   async listViolations(): Promise<string[]> {
     const [entries, taskCount] = [await this.events.scan(), await this.queue.getTaskCount()];
     const violations = entries.filter(([, events]) => !COMPLETE_EVENTS.test(events)).map((entry) => entry.join(": "));
-    return [...violations.slice(0, 10), ...(taskCount > 0 ? [`task_count=${taskCount}`] : [])];
+    return [...[...violations, ...(await this.group.listViolations())].slice(0, 10), ...(taskCount > 0 ? [`task_count=${taskCount}`] : [])];
   }
 }
 
 /** Creates one in the vat of each of `neighbors`, or in a new vat for `null`. The queue is with the last. */
-export async function createDispatchers(neighbors: (Ref | null)[]): Promise<Ref<Dispatcher>[]> {
+export async function createDispatchers(root: Ref<JobStarter>, neighbors: (Ref | null)[]): Promise<Ref<Dispatcher>[]> {
   const getPlacement = (near: Ref | null | undefined) => (near ? { near } : { newVat: true as const });
   const queue = await create(TaskQueue<number, number>, [], getPlacement(neighbors.at(-1)));
-  return Promise.all(neighbors.map((near) => create(Dispatcher, [queue], getPlacement(near))));
+  const groups = await Promise.all(neighbors.map((near) => create(Group, [root], getPlacement(near))));
+  return Promise.all(groups.map((group) => create(Dispatcher, [queue, group], { near: group })));
 }

@@ -157,6 +157,7 @@ impl Operator {
         let path = directory.path().join("app.ts");
         fs::write(&path, include_str!("../application/app.ts"))?;
         fs::write(directory.path().join("effects.ts"), include_str!("../application/effects.ts"))?;
+        fs::write(directory.path().join("groups.ts"), include_str!("../application/groups.ts"))?;
         fs::write(directory.path().join("scenarios.ts"), include_str!("../application/scenarios.ts"))?;
         fs::write(directory.path().join("revision.ts"), format!("export const REVISION = {revision};"))?;
         let timeout_option = format!("--timeout={}", LIVENESS_TIMEOUT.as_secs());

@@ -39,7 +39,7 @@ pub fn get_frame_length(input: &[u8]) -> Option<usize> {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     pub protocol_version: u32,
-    /// Required for [`RequestBody::Admin`], [`CallKind::CreateRoot`] and [`CallKind::ReplaceReference`].
+    /// Required for [`RequestBody::Admin`] and if [`CallKind::needs_operator`].
     pub operator_credential: Option<String>,
 }
 
@@ -128,6 +128,14 @@ pub enum CallKind {
     CreateRoot,
     /// See [`crate::InvocationKind::ReplaceReference`].
     ReplaceReference { revokes_facets: bool },
+    /// See [`crate::InvocationKind::StartJob`].
+    StartJob,
+}
+
+impl CallKind {
+    pub fn needs_operator(self) -> bool {
+        !matches!(self, Self::Acknowledging | Self::Retained)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub enum InvocationKind {
     /// Upgrades `target` with the code of a [`Candidate`], within the limits of a transaction. The caller discards the
     /// turn. The arguments are a [`DryRunRequest`], and the result is a [`DryRunResult`].
     DryRun,
+    /// Starts a job over a class for an operator, and returns it. The arguments are those of the job's constructor.
+    StartJob,
 }
 
 /// A planned deploy that is not active.
@@ -298,6 +300,11 @@ pub trait Turn {
     /// Returns false if `timeline` is a spare, which only a reference from after a restored backup can name. It fetches nothing.
     fn is_vat_claimed(&mut self, _timeline: TimelineId) -> bool {
         true
+    }
+
+    /// See [`crate::Placement::poll_vats`]. Only a turn on the protocol thread of its root gets an answer.
+    fn poll_vats(&mut self, _job: crate::ObjectId, _first_vat: TimelineId, _limit: usize) -> Option<Vec<TimelineId>> {
+        None
     }
 
     /// Undoes all writes, messages and claims, for another execution. The reads remain. Requires that no savepoint is open.

@@ -11,6 +11,8 @@ use crate::{ObjectId, Row, SmallBytes, TimelineId};
 
 /// The maximum length of a row key, in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;
+/// A page ends with the row that takes it above this size. Only the result of a collection's scan must stay within it.
+pub const MAX_SCAN_BYTES: usize = 20 << 20;
 
 /// The first byte of every key in a vat's timeline. The values are part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

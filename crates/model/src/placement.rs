@@ -1,6 +1,6 @@
 //! What the directory offers to the transaction layer. Every answer comes from the node's cache and may be stale.
 
-use crate::{NodeId, TimelineId};
+use crate::{NodeId, ObjectId, TimelineId};
 
 pub trait Placement {
     /// Returns the nodes that host `timeline`, with the preferred leader first. Empty if the timeline is unknown.
@@ -23,6 +23,12 @@ pub trait Placement {
     /// Reports that a transaction or an outbox waits for `timeline`. If that is newer than the backup from which the
     /// cluster was restored, the directory adds it as an empty spare. Never call it with an id that a request chose freely.
     fn require_timeline(&mut self, _timeline: TimelineId) {}
+
+    /// Returns up to `limit` vats from `first_vat` on, in ascending order. It omits none that existed at the first call for
+    /// `job`. Returns `None` until the directory has answered; the caller polls.
+    fn poll_vats(&mut self, _job: ObjectId, _first_vat: TimelineId, _limit: usize) -> Option<Vec<TimelineId>> {
+        None
+    }
 
     /// Returns whether the cluster was restored and awaits `vatline cluster open`, or `None` if this node cannot tell yet.
     /// `Some(false)` is final.

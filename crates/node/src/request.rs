@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId,
     admin::{AdminRequest, backup::BackupRequest, directory::DirectoryRequest, replication::ReplicationRequest},
-    client::{Call, CallKind, RequestBody, ResponseBody},
+    client::{Call, RequestBody, ResponseBody},
 };
 use vatline_transaction::{ClientRequest, WatchRequest};
 use vatline_value::{ClusterKey, TokenVerifier, ValueError, validate_transaction_id};
@@ -107,7 +107,7 @@ fn authorize_call(
     timeout: Duration,
 ) -> Result<ClientRequest, Failure> {
     let Call { kind, id, target, method, arguments, acknowledged } = call;
-    if matches!(kind, CallKind::CreateRoot | CallKind::ReplaceReference { .. }) {
+    if kind.needs_operator() {
         check_operator(is_operator)?;
     }
     let target = verifier.verify_token(&target)?;
@@ -196,7 +196,7 @@ pub(crate) fn export_response(key: Option<&ClusterKey>, body: ResponseBody) -> R
 
 #[cfg(test)]
 mod tests {
-    use vatline_model::{ClassId, ObjectId, Reference, Token, TransactionId};
+    use vatline_model::{ClassId, ObjectId, Reference, Token, TransactionId, client::CallKind};
     use vatline_value::Value;
 
     use super::*;

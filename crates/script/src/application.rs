@@ -27,6 +27,7 @@ const SANDBOX_MODULES: &[(&str, &str)] = &[
     ("vatline:console", include_str!("js/console.js")),
     ("vatline:harden", include_str!("js/harden.js")),
     ("vatline:host", "export const host = globalThis.host; delete globalThis.host;"),
+    (vatline_bundle::JOB_FUNCTIONS_MODULE, include_str!("js/jobs.js")),
     ("vatline:library-constants", include_str!("js/library-constants.js")),
     ("vatline:migrations", include_str!("js/migrations.js")),
     ("vatline:restore", include_str!("js/restore.js")),

@@ -30,6 +30,13 @@ define_natives! {
     Send = "send",
     SendLater = "sendLater",
     CancelTimer = "cancelTimer",
+    CreateJob = "createJob",
+    AuthorizeJob = "authorizeJob",
+    CountObjects = "countObjects",
+    CreateInVat = "createInVat",
+    ListObjects = "listObjects",
+    ListVats = "listVats",
+    ResolveObject = "resolveObject",
     TryCall = "tryCall",
     GetRefStatus = "getRefStatus",
     IsHostObject = "isHostObject",
@@ -84,5 +91,6 @@ impl Native {
         use Native::*;
         matches!(self, InvokeMethod | Create | Facet | Revoke | CounterGet | CounterSet | ListAppend | ListGetLength)
             || matches!(self, MapGet | MapHas | MapGetSize | MapScan | ListSlice | GetRefStatus | CancelTimer)
+            || matches!(self, CreateJob | CountObjects | CreateInVat | ListObjects)
     }
 }

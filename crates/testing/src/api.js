@@ -220,6 +220,16 @@ function createCluster(rootToken, timeMs) {
       await run("drainMessages");
       return taskCount;
     },
+    async waitForJob(job) {
+      for (let waitedMs = 0; waitedMs < 86_400_000; ) {
+        const progress = await job.getProgress();
+        if (progress.status === "finished" || progress.status === "cancelled") return progress;
+        const stepMs = Math.max(20, Math.ceil(waitedMs / 4));
+        await this.advanceTime(stepMs);
+        waitedMs += stepMs;
+      }
+      throw new Error("the job has not ended within 24 hours of virtual time");
+    },
     drainMessages: () => run("drainMessages"),
     listDeadLetters: async () => (await sendCommand({ type: "listDeadLetters" })).map(convertDeadLetter),
     locate: async (target) => sendCommand({ type: "locate", token: requireToken(target) }),

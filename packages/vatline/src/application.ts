@@ -19,4 +19,4 @@ export {
 export { refuseUse as create, refuseUse as destroy, refuseUse as facet, refuseUse as getRef };
 export { refuseUse as getRefStatus, refuseUse as isSameObject, refuseUse as revoke };
 export { refuseUse as replaceRef, refuseUse as send, refuseUse as tryCall };
-export { refuseUse as cancelTimer, refuseUse as sendLater };
+export { refuseUse as cancelTimer, refuseUse as sendLater, refuseUse as startJob };

@@ -108,6 +108,32 @@ export function sendLater<Target>(target: Ref<Target>, delayMs: number): TimerSe
  */
 export function cancelTimer(id: string): Promise<boolean>;
 
+export interface JobProgress {
+  status: "running" | "cancelling" | "cancelled" | "finished";
+  succeededCount: number;
+  /** The calls that have left a dead letter, and that no retry has completed. */
+  failedCount: number;
+}
+
+export interface Job extends Persistent {
+  /** Clients may query and watch it. */
+  getProgress(): JobProgress;
+  /** Stops the job after the batches that have started. */
+  cancelJob(): void;
+}
+
+/**
+ * Starts a job when the transaction commits. It calls `method` exactly once on each object of `objectClass` or a subclass that exists
+ * from then to its end, each in a transaction of its own. Only the root object may start one. `maxPerSecond` defaults to 10,000.
+ */
+export function startJob<Target extends Persistent, Name extends keyof Target & string>(
+  root: Persistent,
+  objectClass: abstract new (...args: never) => Target,
+  method: Name,
+  args: Target[Name] extends (...args: infer Args) => unknown ? Args : never,
+  options?: { maxPerSecond?: number },
+): Promise<Ref<Job>>;
+
 /** The reason why a tried call failed. */
 export interface CallFailure {
   code: ErrorCode;

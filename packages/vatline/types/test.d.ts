@@ -1,6 +1,6 @@
 // The API of the tests that `vatline test` runs.
 
-import type { CallFailure, ErrorCode, Ref, WatchedRef } from "./index.js";
+import type { CallFailure, ErrorCode, Job, JobProgress, Ref, WatchedRef } from "./index.js";
 
 /** A new cluster on which the application has just been deployed. Its time is virtual. */
 export interface TestCluster {
@@ -30,6 +30,9 @@ export interface TestCluster {
     queue: { claimTasks(maxCount: number, leaseMs: number): Promise<{ tasks: { input: Input }[] }> },
     handleTask: (input: Input, context: { idempotencyKey: string; attempt: number }) => unknown,
   ): Promise<number>;
+
+  /** Advances the clock until `job` has finished or is cancelled. */
+  waitForJob(job: Ref<Job>): Promise<JobProgress>;
 
   /** Returns the messages whose handlers failed. A test that leaves one and never calls this fails. */
   listDeadLetters(): Promise<DeadLetter[]>;

@@ -11,6 +11,7 @@ pub mod dev;
 pub mod import;
 pub mod init;
 pub mod inspect;
+pub mod job;
 pub mod locate;
 pub mod logs;
 pub mod migration;

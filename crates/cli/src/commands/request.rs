@@ -82,7 +82,7 @@ impl Target {
     }
 }
 
-fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
+pub fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
     (1..).zip(texts).map(|(number, text)| parse_argument(text).with_context(|| format!("argument {number}"))).collect()
 }
 

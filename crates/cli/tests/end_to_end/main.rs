@@ -17,6 +17,7 @@ mod http_api;
 mod idle_objects;
 mod idle_vats;
 mod import;
+mod jobs;
 mod killed_cluster;
 mod lifecycle;
 mod live_queries;

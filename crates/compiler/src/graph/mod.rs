@@ -5,10 +5,10 @@ mod module;
 use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{allocator::Allocator, ast::ast::*, semantic::SemanticBuilder};
-use vatline_bundle::{RUNTIME_EXPORTS, RUNTIME_MODULE};
+use vatline_bundle::{JOB_FUNCTIONS_MODULE, JOBS_MODULE_NAME, RUNTIME_EXPORTS, RUNTIME_MODULE};
 
-use self::module::{Binding, TASKS_SPECIFIER};
-pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule, TASKS_MODULE_NAME};
+use self::module::{Binding, EMBEDDED_MODULES};
+pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
 use crate::{CompileError, TEST_MODULE, diagnostics::Report, sources::Sources, syntax::list_fields};
 
 /// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
@@ -28,6 +28,7 @@ impl<'a> Graph<'a> {
         allocator: &'a Allocator,
         sources: &mut dyn Sources,
         runtime_specifiers: &[&str],
+        mut adds_jobs: bool,
     ) -> Result<Self, CompileError> {
         // An error matters only in a module that has code, which is known once all are loaded.
         let (mut reports, mut syntax_report) = (Vec::new(), Report::default());
@@ -66,14 +67,16 @@ impl<'a> Graph<'a> {
                 let specifier = source.value.as_str();
                 let meaning = if has_code && kind.is_value() { Meaning::Value } else { Meaning::Type };
                 if runtime_specifiers.contains(&specifier)
+                    || (specifier == JOB_FUNCTIONS_MODULE && file.is_embedded())
                     || (meaning == Meaning::Type && dependencies.contains_key(specifier))
                 {
                     continue;
                 }
+                if let Some((_, name, _)) = EMBEDDED_MODULES.into_iter().find(|module| module.0 == Some(specifier)) {
+                    dependencies.insert(specifier, find_module_index(name.into()));
+                    continue;
+                }
                 match sources.resolve_import(&file.name, specifier, meaning) {
-                    _ if specifier == TASKS_SPECIFIER => {
-                        dependencies.insert(specifier, find_module_index(TASKS_MODULE_NAME.into()));
-                    }
                     Ok(name) => {
                         if name.ends_with("js")
                             && let Ok(name) = sources.resolve_import(&file.name, specifier, Meaning::Type)
@@ -111,6 +114,10 @@ impl<'a> Graph<'a> {
             program.body.iter().for_each(|statement| module.bind_statement(statement));
             modules.push(module);
             reports.push(report);
+            // The order of the application's own modules and classes does not depend on it.
+            if names.len() == modules.len() && std::mem::take(&mut adds_jobs) {
+                names.push(JOBS_MODULE_NAME.into());
+            }
         }
         let mut graph = Self { modules };
         graph.mark_code();

@@ -12,9 +12,11 @@ use oxc::{
 
 use crate::{CompileError, sources::Sources, syntax::get_annotation};
 
-/// The compiler has the source of this module, so that an application needs no installed package.
-pub(super) const TASKS_SPECIFIER: &str = "vatline/tasks";
-pub(crate) const TASKS_MODULE_NAME: &str = "vatline:tasks.ts";
+/// The specifier, the name and the source of each module that the compiler supplies, so that an application needs no installed package.
+pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 2] = [
+    (Some("vatline/tasks"), "vatline:tasks.ts", include_str!("../tasks.ts")),
+    (None, vatline_bundle::JOBS_MODULE_NAME, include_str!("../jobs.ts")),
+];
 
 pub(crate) struct SourceFile<'a> {
     pub name: String,
@@ -28,9 +30,13 @@ impl<'a> SourceFile<'a> {
         Self { name: name.to_owned(), text: "", source_type: SourceType::mjs() }
     }
 
+    pub fn is_embedded(&self) -> bool {
+        EMBEDDED_MODULES.iter().any(|&(_, name, _)| name == self.name)
+    }
+
     pub(super) fn read(allocator: &'a Allocator, sources: &mut dyn Sources, name: &str) -> Result<Self, CompileError> {
-        let text =
-            if name == TASKS_MODULE_NAME { Ok(include_str!("../tasks.ts").into()) } else { sources.read_module(name) };
+        let embedded = EMBEDDED_MODULES.into_iter().find(|&(_, embedded_name, _)| embedded_name == name);
+        let text = embedded.map_or_else(|| sources.read_module(name), |(.., text)| Ok(text.into()));
         let text = text.map_err(|reason| CompileError::for_file(name, format!("cannot read the file: {reason}")))?;
         let text = text.strip_prefix('\u{feff}').unwrap_or(&text);
         let (prefix, source_type) = match SourceType::from_path(name) {

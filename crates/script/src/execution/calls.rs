@@ -40,6 +40,7 @@ impl<'a> Runner<'a> {
                 let reference = self.decode_value(&invocation.arguments)?.get_element(0)?;
                 Operation::Upgrade { target: self.require_target(&reference, "upgrade")? }
             }
+            InvocationKind::StartJob => self.prepare_job(self.decode_arguments(&invocation.arguments)?)?,
             InvocationKind::DryRun => Operation::Upgrade { target },
             InvocationKind::Inspect => Operation::Inspect { target },
             InvocationKind::ReplaceReference { revokes_facets } => {

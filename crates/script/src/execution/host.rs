@@ -53,6 +53,9 @@ impl Host for Runner<'_> {
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
             Native::SendLater => self.create_timer_sender(first, second),
+            Native::AuthorizeJob => self.authorize_job(first, second, third).map(return_undefined),
+            Native::ListVats => self.list_vats(first, second),
+            Native::ResolveObject => self.resolve_object(first),
             Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),
             Native::IsHostObject => Ok(context.new_boolean(first.get_host_handle().is_some())),
             Native::NewCounter => self.create_counter(first, second),
@@ -196,6 +199,10 @@ impl Runner<'_> {
             Native::Facet => self.prepare_facet(first, second),
             Native::Revoke => self.prepare_revocation(first),
             Native::CancelTimer => self.prepare_cancellation(first),
+            Native::CreateJob => self.prepare_job_of_root(arguments),
+            Native::CountObjects => self.prepare_object_count(first, second),
+            Native::CreateInVat => self.prepare_creation_in_vat(first, second, third),
+            Native::ListObjects => self.prepare_object_list(first, second, third),
             Native::GetRefStatus => {
                 self.require_target(first, "getRefStatus").map(|target| Operation::GetStatus { target })
             }

@@ -19,6 +19,7 @@ mod guards;
 mod host;
 mod identity;
 mod inspect;
+mod jobs;
 mod objects;
 mod opaque;
 mod prefetch;

@@ -289,6 +289,6 @@ impl Runner<'_> {
     }
 }
 
-fn get_class_count_row(timeline: TimelineId) -> RowAddress {
+pub fn get_class_count_row(timeline: TimelineId) -> RowAddress {
     RowAddress { timeline, key: Key::new(KeySpace::ClassCount) }
 }

@@ -7,6 +7,7 @@ use vatline_value::{split_annotation, visit_references};
 
 use super::{
     Runner,
+    jobs::JobOperation,
     scheduler::{Frame, Operation},
 };
 use crate::{
@@ -68,7 +69,9 @@ impl Runner<'_> {
             }
             Operation::Revoke { facet } if !facet.facet.is_some_and(layout::is_created_by_target) => probe_facet(facet),
             Operation::Collection { collection, operation } => self.probe_collection(collection, operation),
+            Operation::Job(JobOperation::CountObjects { vat, .. }) => self.read_class_counts(*vat).map(drop),
             Operation::Revoke { .. }
+            | Operation::Job(_)
             | Operation::CancelTimer { .. }
             | Operation::Create { .. }
             | Operation::Inspect { .. }

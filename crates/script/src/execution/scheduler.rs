@@ -20,6 +20,7 @@ use super::{
     blocking::Blocking,
     collections::CollectionOperation,
     counters::Attachment,
+    jobs::JobOperation,
     objects::{Instance, Placement},
     queue::{Resolver, Task, TaskQueue},
     unawaited::Origin,
@@ -40,6 +41,7 @@ pub enum Operation {
     GetStatus { target: Reference },
     CancelTimer { owner: Reference, id: vatline_model::FacetId },
     Collection { collection: Rc<Attachment>, operation: CollectionOperation },
+    Job(JobOperation),
     Inspect { target: Reference },
     Upgrade { target: Reference },
     ReplaceReference { target: Reference, revokes_facets: bool },
@@ -47,7 +49,7 @@ pub enum Operation {
 
 impl Operation {
     pub fn is_call(&self) -> bool {
-        matches!(self, Self::Call { .. } | Self::Create { .. })
+        matches!(self, Self::Call { .. } | Self::Create { .. } | Self::Job(JobOperation::Start { .. }))
     }
 }
 
@@ -176,6 +178,7 @@ impl Runner<'_> {
             Operation::CancelTimer { owner, id } => self.cancel_timer(owner, *id),
             Operation::Revoke { facet } => self.revoke_facet(facet),
             Operation::Collection { collection, operation } => self.run_collection_operation(collection, operation),
+            Operation::Job(operation) => self.run_job_operation(operation),
             Operation::Upgrade { target } => self.upgrade_if_stored(target),
             Operation::ReplaceReference { target, revokes_facets } => {
                 self.replace_target_reference(target, *revokes_facets)

@@ -38,6 +38,7 @@ impl Runner<'_> {
                 (CollectionOperation::Write(..) | CollectionOperation::Flush(_), _) => return None,
             },
             Operation::Revoke { .. }
+            | Operation::Job(_)
             | Operation::Inspect { .. }
             | Operation::ReplaceReference { .. }
             | Operation::Upgrade { .. } => return None,

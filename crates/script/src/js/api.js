@@ -5,6 +5,11 @@ import { host } from "vatline:host";
 export const { create, destroy, facet, getRef, getRefStatus, isSameObject, replaceRef, revoke, send, tryCall } = host;
 export const { cancelTimer, sendLater } = host;
 
+export async function startJob(root, objectClass, method, args = [], options = undefined) {
+  const job = await host.createJob(root, objectClass, method, args, options);
+  return await job.createFacet();
+}
+
 export class Persistent {
   constructor() {
     return host.adoptInstance(new.target);

@@ -16,7 +16,7 @@ use vatline_model::{
         AdminRequest, directory::DirectoryRequest, record::RecordRequest, replication::ReplicationRequest,
         transaction::TransactionRequest,
     },
-    client::{CallKind, Request, RequestBody, Response, ResponseBody},
+    client::{Request, RequestBody, Response, ResponseBody},
 };
 use vatline_node::CredentialId;
 
@@ -71,8 +71,7 @@ impl Access {
 }
 
 fn needs_credential(body: &RequestBody) -> bool {
-    let is_operator_call = |kind| matches!(kind, CallKind::CreateRoot | CallKind::ReplaceReference { .. });
-    matches!(body, RequestBody::Admin(_)) || body.get_call().is_some_and(|call| is_operator_call(call.kind))
+    matches!(body, RequestBody::Admin(_)) || body.get_call().is_some_and(|call| call.kind.needs_operator())
 }
 
 fn has_target_token(body: &RequestBody) -> bool {

@@ -1,4 +1,4 @@
-//! Tasks and cancellable timers under random faults, on the script engine. The application checks its own events.
+//! Tasks, cancellable timers and jobs under random faults, on the script engine. The application checks its own events.
 
 use std::time::Duration;
 
@@ -24,8 +24,13 @@ use crate::{
     simulation::PROGRESS_TIMEOUT,
 };
 
-const ENTRY_SOURCE: &str = "import { Persistent } from 'vatline'; import { createDispatchers } from './effects.ts';
-    export default class Root extends Persistent { setUp() { return createDispatchers([null, null, null]); } }";
+const ENTRY_SOURCE: &str = "import { Persistent, getRef } from 'vatline';
+    import { createDispatchers } from './effects.ts';
+    import { startVisits } from './groups.ts';
+    export default class Root extends Persistent {
+      setUp() { return createDispatchers(getRef(this), [null, null, null]); }
+      startVisits(jobId: string) { return startVisits(this, jobId); }
+    }";
 
 pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
     let mut rng = SmallRng::seed_from_u64(seed);
@@ -85,7 +90,11 @@ pub fn run_effect_scenario(seed: u64) -> Result<Statistics, Violation> {
 }
 
 fn create_dispatchers(simulation: &mut Simulation) -> Result<Vec<Token>, Violation> {
-    let sources = [("app.ts", ENTRY_SOURCE), ("effects.ts", include_str!("effects.ts"))];
+    let sources = [
+        ("app.ts", ENTRY_SOURCE),
+        ("effects.ts", include_str!("effects.ts")),
+        ("groups.ts", include_str!("groups.ts")),
+    ];
     let application = build_application(&sources).expect("the application is valid");
     let deploy = DirectoryRequest::Deploy { id: 0, previous: None, application, options: Default::default() };
     let DeployReply { root, .. } = simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(deploy))?;

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::{Key, KeyRange, Row, Scan, ScanPage, TimelineId, Timelines};
+use vatline_model::{Key, KeyRange, MAX_SCAN_BYTES, Row, Scan, ScanPage, TimelineId, Timelines};
 
-/// A page ends with the row that takes it above this size. Only the result of an application's own scan must stay within it.
-pub(crate) const MAX_SCAN_BYTES: usize = 20 << 20;
 /// Rounding the margin of a base scan lets a loop that writes and scans reuse one fetch.
 const MIN_MARGIN: usize = 16;
 

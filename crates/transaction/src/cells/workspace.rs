@@ -6,16 +6,16 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    AddError, Bounds, CellValue, ClassId, Failure, Key, KeyRange, KeySpace, Message, NotFetched, Row, RowAddress,
-    SavepointEnd, Scan, TimelineId, Turn, decode_counter,
+    AddError, Bounds, CellValue, ClassId, Failure, Key, KeyRange, KeySpace, Message, NotFetched, ObjectId, Row,
+    RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter,
 };
 
 use super::{
-    Addition, Digest, Footprint, Footprints, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead, Schedule, Sending,
-    StepCost, Write, can_grow,
+    Addition, Digest, Footprint, Footprints, MAX_SCAN_BYTES, Needs, RowBase, RowFootprint, SIZE_COLUMN, ScanRead,
+    Schedule, Sending, StepCost, Write, can_grow,
     cost::MAX_COMMIT_COST,
     limits::{MAX_NEW_VAT_COUNT, MAX_PARTICIPANT_COUNT, check_limit},
-    scan::{MAX_SCAN_BYTES, OverlaidScan},
+    scan::OverlaidScan,
     table::Table,
 };
 
@@ -40,6 +40,11 @@ pub(crate) trait RowSource {
     /// Returns true if the source has stopped supplying rows, so that the execution must move to the background lane.
     fn is_over_budget(&self) -> bool {
         false
+    }
+
+    /// See [`Turn::poll_vats`].
+    fn poll_vats(&mut self, _job: ObjectId, _first_vat: TimelineId, _limit: usize) -> Option<Vec<TimelineId>> {
+        None
     }
 
     /// Blocks until `needs` are fetched, if this source can block.
@@ -406,7 +411,7 @@ impl Turn for WorkspaceTurn<'_> {
             }
             workspace.record_scan(timeline, range, &base);
         }
-        if overlaid.result.byte_count > MAX_SCAN_BYTES {
+        if overlaid.result.byte_count > MAX_SCAN_BYTES && !scan.range.start.is_in(KeySpace::Object) {
             if workspace.needs.blocking_timeline.is_none() {
                 workspace.needs.oversized_scan.get_or_insert((timeline, overlaid.result.byte_count));
             }
@@ -510,6 +515,10 @@ impl Turn for WorkspaceTurn<'_> {
             self.workspace.get_state(&address).original = Some(Row::from_value(&[]));
         }
         self.read_cell(&address, &[]).is_ok_and(|claim| claim.is_some())
+    }
+
+    fn poll_vats(&mut self, job: ObjectId, first_vat: TimelineId, limit: usize) -> Option<Vec<TimelineId>> {
+        self.source.poll_vats(job, first_vat, limit)
     }
 
     fn restart(&mut self) {

@@ -89,6 +89,7 @@ impl Executor {
             let mut source = LocalSource {
                 leaders: &*context.leaders,
                 timelines: context.host.timelines,
+                placement: context.host.placement,
                 pinned_rows,
                 fetched: cache,
                 read_bytes: 0,

@@ -45,6 +45,7 @@ impl Executor {
                 let kind = match kind {
                     CallKind::Acknowledging | CallKind::Retained => InvocationKind::Call,
                     CallKind::CreateRoot => InvocationKind::CreateRoot,
+                    CallKind::StartJob => InvocationKind::StartJob,
                     CallKind::ReplaceReference { revokes_facets } => {
                         InvocationKind::ReplaceReference { revokes_facets }
                     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::{ClassId, Key, Now, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{ClassId, Key, Now, ObjectId, Placement, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use super::guesses::Guesses;
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
 pub(super) struct LocalSource<'a> {
     pub leaders: &'a Leaders,
     pub timelines: &'a mut dyn Timelines,
+    pub placement: &'a mut dyn Placement,
     /// They take precedence.
     pub pinned_rows: &'a BTreeMap<RowAddress, Row>,
     pub fetched: &'a mut Fetched,
@@ -57,6 +58,10 @@ impl RowSource for LocalSource<'_> {
 
     fn is_over_budget(&self) -> bool {
         self.read_bytes > MAX_INLINE_READ_BYTES
+    }
+
+    fn poll_vats(&mut self, job: ObjectId, first_vat: TimelineId, limit: usize) -> Option<Vec<TimelineId>> {
+        self.placement.poll_vats(job, first_vat, limit)
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {

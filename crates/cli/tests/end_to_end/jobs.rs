@@ -1,0 +1,52 @@
+//! `vatline job`.
+
+use rustix::process::Signal;
+use serde_json::{Value as Json, json};
+
+use crate::harness::{TestCluster, wait_until};
+
+fn start_bank(node_count: u16) -> TestCluster {
+    let cluster = TestCluster::start(node_count);
+    cluster.run(&["deploy", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/test_api/jobs.ts")]);
+    cluster
+}
+
+fn read_counts(cluster: &TestCluster) -> Json {
+    cluster.run_json(&["query", "root", "getCounts"])["result"].clone()
+}
+
+#[test]
+fn each_object_is_visited_once_although_the_leader_of_the_job_is_killed() {
+    let cluster = start_bank(3);
+    (0..6).for_each(|_| drop(cluster.run(&["call", "root", "openBranch", "100"])));
+    let arguments = ["job", "run", "Account", "payInterest", "5", "--max-per-second=300", "--id=january"];
+    let (leader, job) = (cluster.find_leader("root"), cluster.run(&arguments));
+    wait_until(|| read_counts(&cluster)[0] != 0);
+    cluster.signal_node(leader, Signal::KILL);
+    let expected = json!({"job": job.trim(), "status": "finished", "succeeded_count": 600, "failed_count": 0});
+    assert_eq!(cluster.run_json(&[&arguments[..], &["--wait"]].concat()), expected);
+    assert_eq!(read_counts(&cluster), json!([600, 0]));
+}
+
+#[test]
+fn a_job_reports_failures_and_retries_and_can_be_cancelled() {
+    let cluster = start_bank(1);
+    let account = cluster.run(&["call", "root", "openBranch", "3"]);
+    cluster.assert_failure(&["job", "run", "Acount", "payInterest", "1"], "no class \"Acount\"");
+    cluster.assert_failure(&["job", "run", "Account", "pay", "1"], "no public method \"pay\"");
+    cluster.assert_failure(&["job", "run", "Account", "payInterest"], "amount");
+
+    cluster.run(&["call", account.trim(), "setFrozen", "true"]);
+    let job = cluster.run(&["job", "run", "Account", "payInterest", "1"]);
+    cluster.assert_failure(&["job", "status", job.trim(), "--wait"], "failed_count=1");
+    cluster.run(&["call", account.trim(), "setFrozen", "false"]);
+    let listing = cluster.run(&["dead-letters", "list", "--filter=Account("]);
+    let columns = Vec::from_iter(listing.lines().nth(1).unwrap().split_whitespace());
+    cluster.run(&["dead-letters", "retry", columns[0], columns[1]]);
+    wait_until(|| cluster.run(&["job", "status", job.trim()]).trim() == "finished: 3 succeeded, 0 failed");
+    assert_eq!(read_counts(&cluster), json!([3, 0]));
+
+    let job = cluster.run(&["job", "run", "Account", "payInterest", "1", "--max-per-second=0.001"]);
+    assert_eq!(cluster.run_json(&["job", "cancel", job.trim(), "--wait"])["status"], "cancelled");
+    cluster.assert_failure(&["job", "status", job.trim(), "--wait"], "the job was cancelled");
+}

@@ -1,0 +1,1 @@
+../../../faults/application/groups.ts
