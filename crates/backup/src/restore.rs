@@ -14,10 +14,11 @@ use vatline_directory::RestoredMap;
 use vatline_model::{Key, KeySpace, NodeId, Row, RowUpdate, TimelineId, admin::directory::Member};
 use vatline_replication::RestoredReplicas;
 use vatline_storage::{Checkpoint, DataDirectory, DataDirectoryOptions, DiskCondition, LogSequence, StateStore};
+use vatline_transaction::CutRows;
 
 use crate::{
     Location, Manifest,
-    archive::{CommitRows, Recovery},
+    archive::Recovery,
     format::{MANIFEST_NAME, ManifestFile, decode_chunk},
     location::{convert_error, read_object},
 };
@@ -115,9 +116,9 @@ impl Backup {
             map.close_cluster();
         }
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
-        let (mut claimed_timelines, mut commit_rows) = (BTreeSet::new(), CommitRows::default());
+        let (mut claimed_timelines, mut cut_rows) = (BTreeSet::new(), CutRows::default());
         self.visit_rows(report_progress, |timeline, rows| {
-            commit_rows.add_rows(timeline, &rows);
+            cut_rows.add_backup_rows(timeline, &rows);
             claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
             writer.write_rows(map.get_replicas(timeline), timeline, &rows)
         })
@@ -125,15 +126,24 @@ impl Backup {
         let mut positions = Vec::from_iter(manifest.timelines.iter().map(|record| record.position));
         writer.apply_updates(&map, &[])?;
         if let Some(recovery) = recovery {
-            let write_updates = |updates: Vec<(TimelineId, Vec<(Key, RowUpdate)>)>| {
+            let write_updates = |mut updates: Vec<(TimelineId, Vec<(Key, RowUpdate)>)>| {
                 let claims =
                     updates.iter().filter(|(_, rows)| rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)));
                 claimed_timelines.extend(claims.map(|(timeline, _)| timeline));
-                updates.iter().for_each(|(timeline, rows)| commit_rows.add_updates(*timeline, rows));
+                for (timeline, rows) in &mut updates {
+                    cut_rows.add_updates(*timeline, rows);
+                    // A backup omits the same rows.
+                    let is_map_row =
+                        |key: &Key| *timeline == TimelineId::DIRECTORY && *key >= Key::new(KeySpace::Object);
+                    rows.retain(|(key, _)| !key.is_in(KeySpace::Mirror) && !is_map_row(key));
+                }
                 writer.apply_updates(&map, &updates)
             };
             positions = recovery.replay(report_progress, write_updates).await?;
-            writer.apply_updates(&map, &recovery.find_later_aborts(commit_rows).await?)?;
+            for (timeline, key, row) in cut_rows.list_abort_writes() {
+                writer.write_rows(map.get_replicas(timeline), timeline, &[(key, row)])?;
+            }
+            writer.apply_updates(&map, &[])?;
         }
         let read_root = |root: vatline_model::Reference| {
             writer.stores[&map.get_replicas(root.timeline)[0]]

@@ -53,7 +53,7 @@ pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use codec::decode_stored_message;
 pub use executor::{BackgroundJob, JobId, JobResult};
-pub use leader::{CommittedTurns, LaterAborts, decide_salvaged_attempts, remove_branches_after_gaps};
+pub use leader::{CommittedTurns, CutRows, decide_salvaged_attempts, remove_branches_after_gaps};
 pub use live::WatchRequest;
 pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
 pub use stream::recover_lost_batches;

@@ -26,7 +26,6 @@ mod series;
 mod spool;
 #[cfg(test)]
 mod tests;
-mod undecided;
 mod upload;
 
 use std::{
@@ -51,7 +50,6 @@ use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
-pub(crate) use undecided::CommitRows;
 use vatline_model::{
     NodeId, Timestamp,
     admin::{

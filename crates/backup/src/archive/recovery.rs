@@ -90,14 +90,6 @@ impl Recovery {
             store,
         })
     }
-
-    /// Returns the objects that have the entries between the cut and `horizon`, and whether they have all of those.
-    pub(super) async fn list_later_objects(&self, horizon: Timestamp) -> Result<(Vec<ObjectId>, bool)> {
-        let mut planner =
-            Planner { target_clock: Some(horizon), ..Planner::new(&self.manifest, RecoveryTarget::Latest) };
-        planner.read_objects(&*self.store).await.with_context(|| format!("cannot read {}", self.location))?;
-        Ok((planner.objects.iter().map(|(id, _)| *id).collect(), horizon <= planner.complete_clock))
-    }
 }
 
 struct Planner<'a> {

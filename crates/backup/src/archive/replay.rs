@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use vatline_model::{Key, KeySpace, RowUpdate, TimelineId, Timestamp, admin::replication::ChainPosition};
+use vatline_model::{Key, RowUpdate, TimelineId, Timestamp, admin::replication::ChainPosition};
 use vatline_replication::fold_entries;
 
 use super::{
@@ -77,12 +77,7 @@ impl TimelineReplay {
                 previous = entry.end;
             }
         }
-        let mut updates = fold_entries(entries, hash_seed);
-        // A backup omits the same rows.
-        let is_directory = self.timeline == TimelineId::DIRECTORY;
-        updates
-            .retain(|(key, _)| !(key.is_in(KeySpace::Mirror) || (is_directory && *key >= Key::new(KeySpace::Object))));
-        Ok(updates)
+        Ok(fold_entries(entries, hash_seed))
     }
 }
 

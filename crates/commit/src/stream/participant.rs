@@ -41,6 +41,13 @@ pub struct Promise {
     proposals: Vec<Proposal>,
 }
 
+impl Promise {
+    /// Removes the batches from `first_number` on, for a restore that discards them on all timelines.
+    pub fn discard_batches(&mut self, first_number: u64) {
+        self.proposals.iter_mut().for_each(|proposal| proposal.batches.retain(|batch| batch.number < first_number));
+    }
+}
+
 /// The last commit of a stream that was applied while another of its branches stayed prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum LastCommit {

@@ -20,7 +20,7 @@ use vatline_model::{
     client::ResponseBody,
     decode_counter, encode_counter,
 };
-use vatline_replication::{RestoredReplicas, fold_entries};
+use vatline_replication::RestoredReplicas;
 use vatline_simulator::{
     Simulation,
     application::create_script_engine,
@@ -32,7 +32,7 @@ use vatline_simulator::{
 };
 use vatline_storage::{Checkpoint, LogSequence};
 use vatline_transaction::{
-    CommittedTurns, LaterAborts, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns, recover_lost_batches,
+    CommittedTurns, PreparedTurn, decide_salvaged_attempts, decode_prepared_turns, recover_lost_batches,
     remove_branches_after_gaps,
 };
 
@@ -51,9 +51,9 @@ type Rows = Vec<(Key, Row)>;
 
 #[derive(Clone)]
 pub struct Backup {
-    cut: Timestamp,
+    pub cut: Timestamp,
     catalog: Catalog,
-    pages: BTreeMap<TimelineId, RowPage>,
+    pub pages: BTreeMap<TimelineId, RowPage>,
     /// Whether the hold was complete, and no replica is late. The cut must be consistent in any case.
     is_ordered: bool,
 }
@@ -108,7 +108,7 @@ pub fn take_backup(simulation: &mut Simulation, catalog: Catalog) -> Result<Back
     take_disturbed_backup(simulation, &nodes, catalog, disturb_cluster)
 }
 
-fn take_disturbed_backup(
+pub fn take_disturbed_backup(
     simulation: &mut Simulation,
     reachable_nodes: &[NodeId],
     catalog: Catalog,
@@ -172,7 +172,7 @@ pub fn read_catalog(simulation: &mut Simulation) -> Result<Catalog, Violation> {
     simulation.request_admin(Route::AnyNode, &AdminRequest::Directory(request))
 }
 
-fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
+pub fn decode_rows(page: &RowPage) -> Vec<(Key, Row)> {
     postcard::from_bytes(&page.rows).unwrap()
 }
 
@@ -297,35 +297,6 @@ fn read_statuses(
     Ok(prepared.map(|(timeline, _)| (*timeline, statuses.get(timeline).copied())).collect())
 }
 
-/// Changes `backup` as a point-in-time recovery to its cut would, from the logs of the running nodes.
-fn add_later_aborts(simulation: &Simulation, mut backup: Backup) -> Backup {
-    let mut aborts = LaterAborts::default();
-    for node in simulation.cluster.list_nodes().filter_map(|node| simulation.cluster.get_node(node)) {
-        for &timeline in backup.pages.keys() {
-            let Some(history) = node.replicator().copy_recent_history(timeline, 0, Timestamp(0), usize::MAX) else {
-                continue;
-            };
-            let entries = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.entries());
-            for (key, update) in
-                entries.filter(|entry| entry.clock > Some(backup.cut)).flat_map(|entry| fold_entries([entry], 0))
-            {
-                aborts.add_write(timeline, &key, &update.into_row(|| Ok::<_, ()>(Row::default())).unwrap());
-            }
-        }
-    }
-    let timelines = (0..backup.catalog.timeline_count).map(TimelineId);
-    let rows: Vec<_> =
-        timelines.map(|timeline| backup.pages.get(&timeline).map(decode_rows).unwrap_or_default()).collect();
-    for (timeline, key, row) in aborts.list_writes(&rows) {
-        let page = backup.pages.get_mut(&timeline).unwrap();
-        let mut rows = decode_rows(page);
-        rows.retain(|(other, _)| *other != key);
-        rows.extend((!row.is_empty()).then_some((key, row)));
-        page.rows = postcard::to_stdvec(&rows).unwrap().into();
-    }
-    backup
-}
-
 #[test]
 fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
     let (reverted_count, silent_count) = (std::cell::Cell::new(0), std::cell::Cell::new(0));
@@ -367,9 +338,6 @@ fn no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call() {
                 let is_reverted = statuses[&A] == Some(CutStatus::Reverted);
                 assert!(is_reverted || is_leader_killed, "statuses={statuses:?}");
                 if is_reverted { &reverted_count } else { &silent_count }.update(|count| count + 1);
-                let mut recovered = restore_backup(2, add_later_aborts(simulation, backup))?;
-                recovered.run_for(Duration::from_secs(3))?;
-                assert_eq!([get_length(&mut recovered, A, 0)?, get_length(&mut recovered, B, 0)?], [0, 0]);
             }
             Ok(())
         });
@@ -427,24 +395,6 @@ fn no_leader_vouches_for_a_cut_with_a_batch_that_is_discarded_later() -> TestRes
     simulation.cluster.start_node(hot_nodes[0]);
     simulation.run_for(Duration::from_secs(2))?;
     assert_eq!(read_statuses(&mut simulation, &backup)?[&HOT], None);
-    Ok(())
-}
-
-#[test]
-fn a_recovery_discards_the_batch_that_the_cluster_has_discarded_after_the_cut() -> TestResult {
-    let mut simulation = start_separated_cluster()?;
-    let backup = take_backup_with_pending_batch(&mut simulation)?;
-    simulation.run_for(Duration::from_secs(3))?;
-    for (backup, expected_counts) in [(add_later_aborts(&simulation, backup.clone()), [0, 1, 0]), (backup, [1, 0, 0])] {
-        let mut restored = restore_backup(2, backup)?;
-        restored.run_for(Duration::from_secs(5))?;
-        let counts = [
-            sum_reports(&restored, None, |report| report.accepted_batches_total),
-            sum_reports(&restored, None, |report| report.refused_batches_total),
-            sum_reports(&restored, None, |report| report.prepared_count),
-        ];
-        assert_eq!(counts, expected_counts);
-    }
     Ok(())
 }
 

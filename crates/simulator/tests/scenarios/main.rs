@@ -5,6 +5,7 @@
 //! with all the checkers.
 
 mod admission;
+mod archive;
 mod backup;
 mod cells;
 mod channels;

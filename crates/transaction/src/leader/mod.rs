@@ -9,13 +9,13 @@
 mod apply;
 mod branches;
 mod contention;
+mod cut_rows;
 mod dead_letters;
 mod fetch;
 mod history;
 mod inbox;
 mod joint_response;
 mod large_footprints;
-mod later_aborts;
 mod legacy;
 mod locks;
 mod outbox;
@@ -39,11 +39,11 @@ use std::{
 };
 
 pub(crate) use contention::touches_columns;
+pub use cut_rows::CutRows;
 pub(crate) use dead_letters::{StoredDeadLetter, list_dead_letters};
 pub(crate) use fetch::MAX_SCAN_BYTES;
 pub(crate) use history::{Change, HistoryAccount};
 pub(crate) use joint_response::JointResponse;
-pub use later_aborts::LaterAborts;
 pub(crate) use locks::LockRequest;
 pub(crate) use participant::get_record_key;
 pub(crate) use recovery::probe_recipients;

@@ -273,7 +273,12 @@ impl Leader {
                     host.timelines.insert_row(self.timeline, get_acceptor_key(attempt), encode_row(&acceptor));
                 }
                 Effect::StoreAcceptor { attempt, acceptor, is_new: false } => {
-                    host.timelines.write_row(self.timeline, get_acceptor_key(attempt), encode_row(&acceptor));
+                    let key = get_acceptor_key(attempt);
+                    let row = super::cut_rows::encode_changed_acceptor(
+                        &acceptor,
+                        &host.timelines.read_row(self.timeline, &key),
+                    );
+                    host.timelines.write_row(self.timeline, key, row);
                 }
                 Effect::StoreRecord { record, .. } => {
                     host.timelines.write_row(self.timeline, get_record_key(record.attempt), encode_row(&record));

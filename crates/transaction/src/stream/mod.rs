@@ -27,7 +27,7 @@ pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;
 pub(crate) use salvage::list_known_batches;
 pub use salvage::recover_lost_batches;
-pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers};
+pub(crate) use sequencing::{PENDING_BATCH_TAG, Sequencers, encode_pending_rows};
 use serde::{Deserialize, Serialize};
 use vatline_commit::{
     AttemptId,

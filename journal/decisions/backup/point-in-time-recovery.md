@@ -15,13 +15,19 @@ A backup's cut is a prefix of each log by hybrid clock, and that works at any cl
 Coordinated cuts like a backup's would also order unrelated calls of one client, and exclude attempts that were later aborted. They hold all answers for two round trips, and fail under faults, so
 they were not built for each second. Moving the cut back past each aborted attempt was also rejected: it would drop acknowledged commits in order to omit an undecided one.
 
-The first version therefore treated the cut as a power loss, and so could commit an execution whose abort a client had seen. The recovery now reads on until every prepared row is deleted.
+The first version therefore treated the cut as a power loss, and so could commit an execution whose abort a client had seen. The second read on past the cut for evidence of an abort.
+That was still wrong where the archive ended before the abort, as it does when a lost timeline holds the restorable point. The burden of proof is now reversed, and nothing after the cut is read.
 
-| Evidence of a later abort | Verdict |
+| Rule | Verdict |
 |---|---|
-| The prepared row is deleted without a turn | A participant need not have a turn, and a retry has the same tag |
-| The record of a recovery's decision | It can be written and deleted within one entry |
-| For an attempt, the value of the highest accepted ballot. For a batch, the witness's closure | Chosen. Both are durable before the decision. The cut loses its accepted commits, or gains that closure |
+| Commit unless a later ballot or closure aborts | Wrong if the archive ends first |
+| Move the cut back until every prepared call is decided | Drops acknowledged commits |
+| Commit if all participants hold an accepted commit, in any ballots | Wrong: the witness can hold an abort whose ballot lies between theirs |
+| Commit if all hold one in the same ballot | Drops an acknowledged call once a recovery has overwritten one acceptance of ballot 0 |
+| Search the entries for each first acceptance | An entry keeps only the last write of a row |
+| Commit if a participant has applied it, or all have ever accepted ballot 0. An overwritten acceptor row keeps that in a column. For a batch: the sequencer has applied it, or the mirror or the closure has it | Chosen. It costs one row read per recovery ballot |
+
+The same rule could decide a backup's cut, if backups kept the mirrors' rows. That would delete `leader/reversals.rs` and the retries of a cut.
 
 ## Knowing that the archive is complete
 
