@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use vatline_client::{Client, Error, Seed};
+use vatline_client::{Client, Destination, Error, MemberList, Seed};
 use vatline_model::{
     NodeId,
     admin::{
@@ -39,4 +39,12 @@ pub(crate) async fn find_latest_map(client: &Client) -> Result<(NodeId, MapDescr
             client.add_nodes(nodes.clone());
         }
     }
+}
+
+/// Returns every shard of the members in the latest map. Each has its own record.
+pub(crate) async fn list_shards(client: &Client) -> Result<Vec<NodeId>> {
+    let (map_node, _) = find_latest_map(client).await?;
+    let request = AdminRequest::Directory(DirectoryRequest::ListMembers);
+    let memberships = client.send_admin_request(Destination::Node(map_node), &request).await?;
+    Ok(MemberList { memberships, map_node, is_confirmed: false }.list_node_ids())
 }

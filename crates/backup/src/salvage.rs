@@ -24,7 +24,7 @@ use vatline_transaction::{
 
 use crate::{
     Manifest,
-    latest_map::find_latest_map,
+    latest_map::list_shards,
     partial::{Classifier, PartialTransaction, format_tag, get_tag, iter_partners},
     unreadable::{UnreadableObjects, list_unreadable_objects},
 };
@@ -166,7 +166,7 @@ struct SurvivorReader<'a> {
     epoch_ends: Vec<EpochEnds>,
     describe_run: DescribeRun,
     client: Client,
-    /// The nodes that answer, each with its replicas.
+    /// The shards that answer, each with its replicas.
     nodes: Vec<(NodeId, BTreeSet<TimelineId>)>,
     deadline: Instant,
 }
@@ -180,9 +180,9 @@ impl<'a> SurvivorReader<'a> {
         timeout: Duration,
     ) -> Self {
         let client = client.with_timeout(NODE_TIMEOUT);
-        let members = find_latest_map(&client).await.map(|(_, map)| map.members).unwrap_or_default();
+        let shards = list_shards(&client).await.unwrap_or_default();
         let request = AdminRequest::Record(RecordRequest::ListTimelines);
-        let replies = client.send_admin_requests(members.iter().map(|member| (member.id, request.clone()))).await;
+        let replies = client.send_admin_requests(shards.into_iter().map(|shard| (shard, request.clone()))).await;
         let nodes = replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect();
         Self { salvaged_runs, epoch_ends, describe_run, client, nodes, deadline: Instant::now() + timeout }
     }

@@ -2,9 +2,14 @@
 
 use std::path::Path;
 
+use rustix::process::Signal;
 use serde_json::json;
+use vatline_client::parse_token;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::{
+    backup::LEDGER_PATH,
+    harness::{TestCluster, wait_until},
+};
 
 /// Restarts all nodes, and waits until their replicas are on the shards of `shard_count`.
 fn restart_with_shards(cluster: &TestCluster, shard_count: u8) {
@@ -66,4 +71,41 @@ fn drain_takes_the_replicas_and_the_record_of_every_shard() {
     deposit_into_all(&cluster, &accounts, 1);
     assert_eq!(cluster.run_json(&["node", "drain", "2"])["is_record_copied"], true);
     deposit_into_all(&cluster, &accounts, 2);
+}
+
+#[test]
+fn salvage_searches_the_record_of_every_shard() {
+    let cluster = TestCluster::start(2);
+    restart_with_shards(&cluster, 2);
+    cluster.run(&["deploy", LEDGER_PATH]);
+    for timeline in [json!(0), cluster.run_json(&["locate", "root"])["timeline"].take()] {
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", "1"]);
+    }
+    let open_account = |node| {
+        let account = cluster.run(&["call", "root", "openAccount"]);
+        let timeline = parse_token(&account).unwrap().reference.timeline;
+        cluster.run(&["timeline", "move", &timeline.to_string(), "--to", node]);
+        (account, timeline)
+    };
+    let (payer, lost_timeline) = open_account("2");
+    let (payee, payee_timeline) = std::iter::repeat_with(|| open_account("1"))
+        .find(|(_, timeline)| vatline_directory::select_shard_index(*timeline, 2) == 1)
+        .unwrap();
+    cluster.run(&["call", &payer, "transfer", &payee, "10"]);
+    cluster.run(&["call", &payee, "credit", "1"]);
+    cluster.signal_node(2, Signal::KILL);
+    wait_until(|| {
+        cluster.run_json(&["status"])["unavailable_timelines"].as_array().unwrap().contains(&json!(lost_timeline))
+    });
+
+    cluster.allow_salvage();
+    let path = cluster.temporary_directory.path().join("salvage");
+    let report =
+        &cluster.run_json(&["backup", path.to_str().unwrap(), "--salvage", "--omit-missing-timelines"])["salvage"];
+    let is_transfer = |partial: &serde_json::Value| {
+        partial["missing_timelines"] == json!([lost_timeline])
+            && partial["turns"][0]["timeline"] == json!(payee_timeline)
+    };
+    assert!(report["partial_transactions"].as_array().unwrap().iter().any(is_transfer), "{report}");
+    assert!(!report["unsearched_timelines"].as_array().unwrap().contains(&json!(payee_timeline)), "{report}");
 }
