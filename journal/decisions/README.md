@@ -175,3 +175,4 @@
 - [A commit with one round of replication](transactions/short-commit.md)
 - [Who owns what in the transaction layer](transactions/transaction-structure.md)
 - [Calls and queries as typed states](transactions/typed-transactions.md)
+- [Votes return rows: built twice, not shipped](transactions/votes-return-rows.md)
