@@ -43,6 +43,7 @@
 - [A salvage did not name the old partial transactions of a vat without turns](backup/salvage-of-empty-replica.md)
 - [A salvage left a payment half applied, and did not say which](backup/salvage-partial-transaction.md)
 - [A salvage reported whole payments as partial](backup/salvage-reports-whole-payment-as-partial.md)
+- [A salvage searched only the record of each node's first shard](backup/salvage-searches-first-shard.md)
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)

@@ -87,3 +87,16 @@ others leave unused.
 - `VATLINE_SHARDS=2` runs any test of real processes on shards.
   Its first run found what the fault tests had not: `rotate` compared shards with hosts, and so refused to run while one node was down. Some tests that name the
   files of the first shard also fail there. Until all pass, the default count stays 1.
+
+## Open work
+
+The speed of shards has not been measured. The following comes from reading the code.
+
+- **The default.** It is `DEFAULT_COUNT` in `server/src/shard_count.rs`. Local members already divide the cores and the memory. `vatline dev` must then set one shard
+  itself, and so must the tests that `.cargo/config.toml` does not reach: those of the npm package, and those that embed a `Server`, which does not read the variable.
+  No test consolidates several nodes of a machine online.
+- **Shared packets.** The sockets' thread has a `Pacer`, but that follows only its own utilization. Below 50% it writes as soon as any shard flushes, and the shards'
+  flushes are not aligned. So it can write as often as separate processes would. Delaying its writes by the shards' pause would add a second wait to every trip.
+  Ending all pauses of a host at multiples of one interval would not, and is the first thing to try.
+- **Reserved cores.** `has_core_per_node` counts nodes, although each shard reserves a core.
+- **Queued frames.** `MAX_QUEUED_FRAME_BYTES` is 32 MiB for each shard, whatever the memory budget.

@@ -40,7 +40,7 @@ impl UploadMemory {
     pub fn admit_upload(&mut self, memory: &MemoryBudget, attempt: AttemptId, upload: &mut UploadShare) -> bool {
         upload.share = None;
         if upload.exemption.is_none()
-            && self.total.get_total_bytes() + upload.byte_count <= memory.get_limit_bytes() / 32
+            && self.total.get_total_bytes() + upload.byte_count <= memory.get_shard_bytes() / 32
         {
             upload.share = Some(self.total.create_share(upload.byte_count));
             return true;
@@ -55,6 +55,17 @@ impl UploadMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shards_divide_the_bound_on_uploads() {
+        for (shard_count, is_exemption_expected) in [(1, false), (4, true)] {
+            let memory = MemoryBudget::new(512 << 20, || 0).divide(shard_count);
+            let attempt = postcard::from_bytes(&[1; 64]).unwrap();
+            let mut upload = UploadShare { byte_count: 8 << 20, ..UploadShare::default() };
+            assert!(UploadMemory::default().admit_upload(&memory, attempt, &mut upload));
+            assert_eq!(upload.exemption.is_some(), is_exemption_expected);
+        }
+    }
 
     #[test]
     fn a_backlog_that_holds_memory_refuses_only_the_start_of_a_large_upload() {

@@ -36,7 +36,7 @@ impl JobQueue {
     /// Returns true if a job may wait with `byte_count` of fetched rows. Otherwise it must fetch them again when it runs.
     pub fn can_keep_rows(&self, memory: &MemoryBudget, byte_count: usize) -> bool {
         let held_bytes = self.queued_bytes.get_total_bytes();
-        held_bytes == 0 || byte_count == 0 || held_bytes + byte_count <= memory.get_limit_bytes() / 32
+        held_bytes == 0 || byte_count == 0 || held_bytes + byte_count <= memory.get_shard_bytes() / 32
     }
 
     pub fn has_queued_job(&self) -> bool {

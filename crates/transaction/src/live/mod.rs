@@ -50,9 +50,9 @@ pub struct WatchRequest {
 
 type Answers = VecDeque<(Requester, ResponseBody)>;
 
-/// Returns the memory that the subscriptions of a node can use. Its registry can use as much.
+/// Returns the memory that the subscriptions of a shard can use. Its registry can use as much.
 fn get_max_bytes(services: &Services) -> usize {
-    services.settings.memory.get_limit_bytes() / 8
+    services.settings.memory.get_shard_bytes() / 8
 }
 
 #[derive(Default)]
