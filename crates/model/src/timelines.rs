@@ -91,6 +91,17 @@ pub enum LeaderStatus {
     NoQuorum,
 }
 
+/// Stored rows that are not in memory.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StoreRead {
+    Row(Key),
+    Page { scan: Scan, max_bytes: usize },
+}
+
+/// Identifies the work that waits for [`Timelines::start_store_read`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct ReadTicket(pub u64);
+
 /// The row methods may be called only between `LeadershipGained` and `LeadershipLost`. The node delivers all pending
 /// events after each input to replication and before any other call into an upper layer. No method here raises one.
 pub trait Timelines {
@@ -103,6 +114,32 @@ pub trait Timelines {
     /// Like [`Self::scan_page`], for rows whose size is bounded otherwise.
     fn scan_rows(&mut self, timeline: TimelineId, scan: &Scan) -> Vec<(Key, Row)> {
         self.scan_page(timeline, scan, usize::MAX).rows
+    }
+
+    /// Returns true if [`Self::read_row`] and [`Self::scan_page`] are likely to wait for the disk at rows that are not in memory.
+    /// Otherwise the next two methods do not fail.
+    fn is_store_cold(&self) -> bool {
+        false
+    }
+
+    /// Like [`Self::read_row`], but returns what must be loaded instead of waiting for it.
+    fn try_read_row(&mut self, timeline: TimelineId, key: &Key) -> Result<Row, Box<StoreRead>> {
+        Ok(self.read_row(timeline, key))
+    }
+
+    /// Likewise, for [`Self::scan_page`].
+    fn try_scan_page(
+        &mut self,
+        timeline: TimelineId,
+        scan: &Scan,
+        max_bytes: usize,
+    ) -> Result<ScanPage, Box<StoreRead>> {
+        Ok(self.scan_page(timeline, scan, max_bytes))
+    }
+
+    /// Loads `reads` on another thread, after which the node reports `ticket`, even if the leadership has ended.
+    fn start_store_read(&mut self, _timeline: TimelineId, _reads: Vec<StoreRead>, _ticket: ReadTicket) {
+        unreachable!("no read of a store that is never cold fails")
     }
 
     /// Returns the first row of `range` in the committed entries that the local replica has applied. The replica need not lead,

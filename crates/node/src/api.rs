@@ -10,7 +10,7 @@ use vatline_model::{
     admin::{directory::Member, replication::ReplicationReport, transaction::TransactionReport},
     client::Response,
 };
-use vatline_replication::{CheckpointJob, ExportJob};
+use vatline_replication::{CheckpointJob, ExportJob, ReadJob};
 use vatline_storage::{DiskCondition, LogBatch, LogHandle, StateStore};
 use vatline_transaction::{BackgroundJob, Fetched, JobId};
 use vatline_value::ClusterKey;
@@ -76,6 +76,8 @@ pub enum Effect<'a> {
     /// Execute the job on the checkpoint thread, and then call [`crate::Node::handle_checkpoint_done`]. At most one is
     /// outstanding.
     ApplyCheckpoint(CheckpointJob),
+    /// Execute the job on a thread that may wait for the disk, and pass its result to [`crate::Node::handle_read_result`].
+    ReadStore(ReadJob),
     /// Execute the job on another thread, and respond with its result in JSON.
     ExportRows { connection: ConnectionId, request_id: u64, job: ExportJob },
     /// Run the job on an engine of the background lane, and pass its result to [`crate::Node::handle_job_result`]. Its

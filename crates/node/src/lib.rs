@@ -22,5 +22,7 @@ mod request;
 pub use api::*;
 pub use node::Node;
 pub use vatline_directory::{CredentialId, NodeProfile, ShardCounts, select_shard_index};
-pub use vatline_replication::{ArchiveCapture, ArchiveCursor, CheckpointJob, ExportJob, HistoryRun, Replicator};
+pub use vatline_replication::{
+    ArchiveCapture, ArchiveCursor, CheckpointJob, ExportJob, HistoryRun, ReadJob, ReadResult, Replicator,
+};
 pub use vatline_transaction::{BackgroundJob, Fetched, JobId, JobResult, Needs};

@@ -378,6 +378,14 @@ impl Node {
         self.deliver_timeline_events(now);
     }
 
+    /// Takes the result of an [`Effect::ReadStore`].
+    pub fn handle_read_result(&mut self, now: Now, result: crate::ReadResult) {
+        if let Some(ticket) = self.replicator.handle_read_result(now, result) {
+            self.transactions.handle_store_read(now, ticket);
+        }
+        self.deliver_timeline_events(now);
+    }
+
     /// See [`Transactions::record_step_time`].
     pub fn record_step_time(&mut self, duration: Duration) {
         self.transactions.record_step_time(duration);
@@ -429,15 +437,21 @@ impl Node {
         }
         let has_ready_turns = self.call_transactions(now, Transactions::run);
         self.deactivate_unused_vats(now);
+        self.drain_read_jobs(&mut perform);
         has_ready_turns
     }
 
     fn deactivate_unused_vats(&mut self, now: Now) {
         let unused_vats = std::iter::from_fn(|| self.replicator.poll_unused_timeline());
-        let vats = TimelineSet::from_iter(unused_vats.take(MAX_DEACTIVATIONS_PER_RUN));
-        if vats.is_empty() {
+        let mut vats = TimelineSet::from_iter(unused_vats.take(MAX_DEACTIVATIONS_PER_RUN));
+        let loaded_vats = self.transactions.get_loaded_vats();
+        if vats.is_empty() && loaded_vats.is_empty() {
             return;
         }
+        loaded_vats
+            .iter()
+            .filter(|&&(vat, polled_at)| self.replicator.is_unused_since(vat, polled_at))
+            .for_each(|&(vat, _)| _ = vats.insert(vat));
         for (vat, due_time) in
             self.call_transactions(now, |transactions, host| transactions.select_idle_vats(host, vats))
         {
@@ -603,7 +617,14 @@ impl Node {
         }
     }
 
+    fn drain_read_jobs(&mut self, perform: &mut impl FnMut(Effect<'_>)) {
+        while let Some(job) = self.replicator.poll_read_job() {
+            perform(Effect::ReadStore(job));
+        }
+    }
+
     fn drain_replicator(&mut self, perform: &mut impl FnMut(Effect<'_>)) {
+        self.drain_read_jobs(perform);
         self.flush_log(&mut *perform);
         if let Some(job) = self.replicator.poll_checkpoint_job() {
             perform(Effect::ApplyCheckpoint(job));

@@ -11,9 +11,9 @@ use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use vatline_model::{
-    ByteReserve, MemoryPressure, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport,
+    ByteReserve, MemoryPressure, StoreRead, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport,
 };
-use vatline_storage::{LogSequence, StateStore};
+use vatline_storage::{LogSequence, RowReader, StateStore};
 
 use crate::{
     Config, GroupMember, Membership, ReplicaId,
@@ -23,16 +23,13 @@ use crate::{
     message::{Delivery, LogPosition},
     outbox::Outbox,
     peers::Peers,
+    read_job::{LoadWaiter, ReadJob, ReadTask},
     replica::idle_index::IdleIndex,
     replica::{CampaignPriority, Leader},
     row_cache::{CacheAccount, RowCache},
     sync_progress::SyncProgress,
 };
 
-/// A tick with fewer row reads and log records is idle. The directory and the expiry of results cause a few.
-const MIN_ACTIVE_OPERATION_COUNT: u64 = 16;
-const IDLE_DELAY: Duration = Duration::from_secs(15);
-const MAX_IDLE_CACHE_BYTES: usize = 4 << 20;
 /// A larger row cache is freed on another thread.
 const MAX_FREED_CACHE_BYTES: usize = 1 << 20;
 
@@ -46,6 +43,7 @@ pub(crate) struct Context {
     /// Users choose keys, so maps of keys are seeded.
     pub hash_seed: u64,
     pub store: Arc<dyn StateStore>,
+    pub read_jobs: VecDeque<ReadJob>,
     pub logger: slog::Logger,
     pub outbox: Outbox,
     pub peers: Peers,
@@ -73,9 +71,6 @@ pub(crate) struct Context {
     /// That of the latest capture for the archive. It binds the unloaded replicas too.
     pub archive_fence: Timestamp,
     pub is_stopping: bool,
-    /// The row reads and log records that the last tick has seen.
-    operation_count: u64,
-    idle_time: Duration,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
     /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
@@ -120,6 +115,11 @@ pub(crate) struct Queues {
     pub eviction_order: IndexSet<TimelineId, FxBuildHasher>,
 }
 
+/// Returns the reader that does not wait for the disk.
+pub(crate) fn select_reader(store: &dyn StateStore) -> &dyn RowReader {
+    store.get_cached_reader().unwrap_or(store)
+}
+
 impl Context {
     pub fn new(
         now: Duration,
@@ -136,6 +136,7 @@ impl Context {
             rng,
             epoch_rng: SmallRng::seed_from_u64(epoch_seed),
             store,
+            read_jobs: VecDeque::new(),
             logger: slog::Logger::root(slog::Discard, slog::o!()),
             outbox,
             peers,
@@ -156,8 +157,6 @@ impl Context {
             logged_fence: Timestamp::default(),
             archive_fence: Timestamp::default(),
             is_stopping: false,
-            operation_count: 0,
-            idle_time: Duration::ZERO,
             deposed_leaders: FxHashMap::default(),
             spare_batches: Vec::new(),
             encode_buffer: Vec::new(),
@@ -165,6 +164,15 @@ impl Context {
             spare_raft_entries: Vec::new(),
             config,
         }
+    }
+
+    pub fn start_read(&mut self, store_id: TimelineId, task: ReadTask) {
+        self.read_jobs.push_back(ReadJob { store: self.store.clone(), store_id, task });
+    }
+
+    pub fn start_load(&mut self, store_id: TimelineId, reads: Vec<StoreRead>, waiter: LoadWaiter) {
+        self.counters.background_reads_total += reads.len() as u64;
+        self.start_read(store_id, ReadTask::Load { reads, waiter });
     }
 
     pub fn discard_rows(&mut self, rows: RowCache) {
@@ -203,21 +211,9 @@ impl Context {
         self.cache_account.hit_count + self.cache_account.miss_count + self.outbox.record_count
     }
 
-    /// Call it once per tick.
-    pub fn record_activity(&mut self) {
-        let count = self.count_operations();
-        let is_active =
-            count.abs_diff(std::mem::replace(&mut self.operation_count, count)) >= MIN_ACTIVE_OPERATION_COUNT;
-        self.idle_time = if is_active { Duration::ZERO } else { self.idle_time + self.config.tick_interval };
-        if self.idle_time >= IDLE_DELAY {
-            (self.spare_batches, self.encode_buffer) = Default::default();
-        }
-    }
-
     /// Returns the current size of a cache whose configured size is `byte_count`.
     pub fn scale_cache_size(&self, byte_count: usize) -> usize {
         match self.config.memory.get_pressure() {
-            _ if self.idle_time >= IDLE_DELAY => byte_count.min(MAX_IDLE_CACHE_BYTES),
             MemoryPressure::Low => byte_count,
             MemoryPressure::High | MemoryPressure::Exhausted => byte_count / 16,
         }

@@ -104,7 +104,14 @@ impl ExportJob {
             page.push_row(key, row, u32::MAX, PAGE_BYTES)
         };
         let updates = overlay.rows.range(start.clone()..).take_while(|(key, _)| range.contains(key));
-        let is_last = visit_overlaid_rows(source, &range, false, updates, push_row).is_continue();
+        let is_last = crate::row_cache::expect_readable(visit_overlaid_rows(
+            (source.0, source.1),
+            &range,
+            false,
+            updates,
+            push_row,
+        ))
+        .is_continue();
         (postcard::to_stdvec(&page.rows).expect("rows are serializable"), is_last)
     }
 

@@ -112,14 +112,20 @@ fn build_messages() -> Vec<NodeMessage> {
         clock: Default::default(),
         health: Default::default(),
     };
-    let header =
-        Some(SnapshotHeader { leader_term: 5, recipient: MEMBER, state: AppliedState::new(build_membership()) });
+    let header = Some(SnapshotHeader {
+        leader_term: 5,
+        recipient: MEMBER,
+        state: AppliedState::new(build_membership()),
+        first_index: 1,
+    });
     let mut writes = Vec::new();
     encode_write(&mut writes, WriteKind::Put, b"k", &Row::from_value(b"v").to_bytes());
     let chunk = SnapshotChunk {
         session_id: 8,
         number: 0,
         header,
+        start: Default::default(),
+        end: Default::default(),
         writes: writes.into(),
         final_state: Some(AppliedState::new(build_membership())),
     };
@@ -137,7 +143,7 @@ fn build_messages() -> Vec<NodeMessage> {
         NodeMessage::SnapshotChunk(ROUTE, Box::new(chunk)),
     ];
     let replies = [
-        SnapshotReply::Accepted { number: 1 },
+        SnapshotReply::Accepted { number: 1, position: Box::default() },
         SnapshotReply::Complete,
         SnapshotReply::Outdated(first),
         SnapshotReply::Refused,

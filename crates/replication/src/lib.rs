@@ -32,6 +32,7 @@ mod membership;
 mod message;
 mod outbox;
 mod peers;
+mod read_job;
 mod record;
 mod replica;
 mod replicator;
@@ -46,6 +47,7 @@ pub use export::ExportJob;
 pub use history::{HistoryEntry, HistoryRun, RecentHistory, TurnBatch, compute_turn_digest};
 pub use membership::{GroupMember, Incarnation, Membership, ReplicaId};
 pub use message::Message;
+pub use read_job::{ReadJob, ReadResult};
 pub use replica::ReplicaStatus;
 pub use replicator::{
     BackupReply, Replicator, StartError,

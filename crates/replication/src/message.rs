@@ -387,6 +387,9 @@ pub(crate) struct SnapshotChunk {
     pub number: u64,
     /// Present in the first chunk.
     pub header: Option<SnapshotHeader>,
+    /// The position of the stream before `writes`, and after them.
+    pub start: SnapshotPosition,
+    pub end: SnapshotPosition,
     /// Encoded like those of an entry. The writes of all chunks, applied to no rows, yield the rows of `final_state`.
     pub writes: Bytes,
     /// Present in the last chunk. It is not before the state in the header.
@@ -399,13 +402,27 @@ pub(crate) struct SnapshotHeader {
     /// `state.membership` can predate the recipient.
     pub recipient: GroupMember,
     pub state: AppliedState,
+    /// The first entry that the sender has.
+    pub first_index: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// What the chunks so far have carried. Any replica that has the entries after `index` can continue from it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotPosition {
+    /// The rows below this key have been carried. `None` is above all keys.
+    pub next_key: Option<vatline_model::Key>,
+    /// They have the writes of all entries up to this one.
+    pub index: u64,
+    /// They have no write after this committed entry, which is not before `index`.
+    pub newest_entry: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum SnapshotReply {
-    /// The next chunk may follow.
+    /// The next chunk may follow, and must start at `position`. After the first, that can be where an earlier session ended.
     Accepted {
         number: u64,
+        position: Box<SnapshotPosition>,
     },
     /// The recipient has the snapshot's state, or a later one.
     Complete,

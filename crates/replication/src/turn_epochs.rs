@@ -1,4 +1,4 @@
-//! Tells a turn from another that gets the same index after a rollback of the nodes. See `journal/cursor-epochs.md`.
+//! Tells a turn from another that gets the same index after a rollback of the nodes. See `journal/decisions/record/cursor-epochs.md`.
 //!
 //! The entry with a leader's first turn also writes a row of [`KeySpace::TurnEpoch`]. Its key has that turn's index in big-endian,
 //! and its value a random `u64` in little-endian. A turn's epoch is that of the last row at or before its index, or else 0.
@@ -52,7 +52,7 @@ impl Leader {
     }
 
     /// Returns `None` if the timeline ends before `index`. The turn need not be committed.
-    pub(crate) fn find_turn_id(&mut self, context: &Context, index: u64) -> Option<TurnId> {
+    pub(crate) fn find_turn_id(&mut self, context: &mut Context, index: u64) -> Option<TurnId> {
         let latest = self.latest_epoch_start.unwrap_or_else(|| self.read_epoch_start(context, u64::MAX));
         self.latest_epoch_start = Some(latest);
         let start = if latest.index <= index { latest } else { self.read_epoch_start(context, index) };
@@ -60,7 +60,7 @@ impl Leader {
     }
 
     /// Covers the turns from `from_index` to `last_index`, which must exist. It reads one row for each epoch.
-    pub(crate) fn list_epoch_ends(&mut self, context: &Context, from_index: u64, mut last_index: u64) -> EpochEnds {
+    pub(crate) fn list_epoch_ends(&mut self, context: &mut Context, from_index: u64, mut last_index: u64) -> EpochEnds {
         let mut ends = Vec::new();
         while last_index >= from_index.max(1) {
             let start = self.read_epoch_start(context, last_index);
@@ -71,9 +71,9 @@ impl Leader {
         EpochEnds(ends)
     }
 
-    fn read_epoch_start(&mut self, context: &Context, index: u64) -> TurnId {
+    fn read_epoch_start(&mut self, context: &mut Context, index: u64) -> TurnId {
         let range = KeyRange { start: Key::new(KeySpace::TurnEpoch), end: encode_key(index).with_suffix(&[0]) };
-        let page = self.rows.scan_page(&*context.store, &Scan { range, limit: 1, is_reverse: true }, usize::MAX);
+        let page = self.scan_page(context, &Scan { range, limit: 1, is_reverse: true }, usize::MAX);
         page.rows.first().map(decode_epoch_start).unwrap_or_default()
     }
 }

@@ -1,4 +1,4 @@
-//! The threads that wait for the disk: one commits the log, and one applies checkpoints.
+//! The threads that wait for the disk: one commits the log, one applies checkpoints, and a pool reads the state store.
 //!
 //! After a failed write or sync, what reached the disk is unknown. So a thread never retries: it stops the node, and
 //! the next start recovers.
@@ -12,7 +12,8 @@ use std::{
 };
 
 use anyhow::Context;
-use vatline_node::CheckpointJob;
+use tokio::runtime::{Builder, Runtime};
+use vatline_node::{CheckpointJob, ReadJob};
 use vatline_record::RecordWriter;
 use vatline_storage::{DataDirectory, LogBatch, LogHandle, LogWriter, StateStore};
 
@@ -24,6 +25,8 @@ use crate::{
 
 /// On a saturated core, this leaves the checkpoint thread a quarter of the time, which is more than it needs.
 const CHECKPOINT_NICENESS: i32 = 5;
+/// With reads of 1 ms, this allows 30,000 a second. The threads exist only while they are used.
+const MAX_READ_THREAD_COUNT: usize = 32;
 
 enum StoreTask {
     ApplyCheckpoint(Box<CheckpointJob>),
@@ -36,6 +39,8 @@ pub struct DiskThreads {
     store_sender: mpsc::Sender<StoreTask>,
     pub archive: Arc<NodeArchive>,
     threads: Vec<JoinHandle<()>>,
+    /// Only its pool of blocking threads is used.
+    read_pool: Runtime,
 }
 
 impl DiskThreads {
@@ -58,7 +63,15 @@ impl DiskThreads {
                 update_store(&path, &*store, &log_handle, record, &store_archive, tasks, inbox)
             })?,
         ];
-        Ok(Self { log_sender, store_sender, archive, threads })
+        let read_pool = Builder::new_current_thread()
+            .max_blocking_threads(MAX_READ_THREAD_COUNT)
+            .thread_name("store-read")
+            .build()?;
+        Ok(Self { log_sender, store_sender, archive, threads, read_pool })
+    }
+
+    pub fn read_store(&self, job: ReadJob, inbox: Inbox) {
+        self.read_pool.spawn_blocking(move || inbox.send_input(Input::StoreRead(job.execute())));
     }
 
     // A send fails only after the thread has failed, and then the node is about to stop.
@@ -86,7 +99,7 @@ impl DiskThreads {
     /// Returns when the threads have finished their queues and closed their files.
     pub fn join(self) {
         self.archive.stop_uploads();
-        drop((self.log_sender, self.store_sender));
+        drop((self.log_sender, self.store_sender, self.read_pool));
         for thread in self.threads {
             thread.join().expect("a disk thread panicked");
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use vatline_model::{ConnectionId, client::Response};
-use vatline_node::{JobId, JobResult, Needs};
+use vatline_node::{JobId, JobResult, Needs, ReadResult};
 use vatline_storage::LogSequence;
 
 /// What the threads of a shard send to its event loop.
@@ -20,6 +20,7 @@ pub enum Input {
     CheckpointApplied {
         duration: Duration,
     },
+    StoreRead(ReadResult),
     JobFetch(std::thread::ThreadId, JobId, Needs),
     JobFinished(std::thread::ThreadId, Box<JobResult>),
     Respond(ConnectionId, Box<Response>),

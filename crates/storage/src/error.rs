@@ -17,6 +17,9 @@ pub enum StorageError {
     /// Data that had been synced is missing or fails its checksum. The node must rejoin with an empty disk.
     #[error("damaged data in path={path:?}: {reason}")]
     Damaged { path: PathBuf, reason: String },
+    /// Only the reader of [`crate::StateStore::get_cached_reader`] returns it.
+    #[error("the rows are not in the block cache")]
+    NotCached,
     /// The requested records are no longer in the log. Read again from `first_retained`.
     #[error("log record sequence={sequence} was truncated: first_retained={first_retained}")]
     Truncated { sequence: LogSequence, first_retained: LogSequence },

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use vatline_model::{Key, KeyRange, MAX_KEY_BYTES, MAX_ROW_BYTES, NodeId, Row, RowUpdate, Scan, TimelineId};
 use vatline_storage::{
-    Checkpoint, DataDirectory, DataDirectoryOptions, LogSequence, MemoryStore, StateReader, StateStore,
+    Checkpoint, DataDirectory, DataDirectoryOptions, LogSequence, MemoryStore, RowReader, StateReader, StateStore,
 };
 
 /// Includes ids whose encodings end in 0xff, where prefix ranges carry.

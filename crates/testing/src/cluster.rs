@@ -33,6 +33,7 @@ enum Input {
     Request(Request),
     LogSync,
     CheckpointDone,
+    StoreRead(vatline_node::ReadResult),
     JobResult(Box<JobResult>),
 }
 
@@ -200,6 +201,7 @@ impl Process {
                 // A batch is synced one step after it was written, so that a crash can lose it.
                 Input::LogSync => node.handle_log_sync(now, log.sync_writes()?),
                 Input::CheckpointDone => node.handle_checkpoint_done(now),
+                Input::StoreRead(result) => node.handle_read_result(now, result),
                 Input::JobResult(result) => node.handle_job_result(now, *result),
             }
         }
@@ -213,6 +215,7 @@ impl Process {
                 Effect::Respond { response, .. } => responses.push(response),
                 Effect::AppendLog(batch) => batches.push(batch),
                 Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
+                Effect::ReadStore(job) => inputs.push(Input::StoreRead(job.execute())),
                 Effect::StartJob(job) => job_commands.push(JobCommand::Start(job)),
                 Effect::ResumeJob { job, fetched } => job_commands.push(JobCommand::Resume(job, Box::new(fetched))),
                 Effect::InstallDeploy { deploy, bundle } => jobs.deploy = Some((deploy, bundle)),

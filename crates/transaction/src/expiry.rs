@@ -10,6 +10,7 @@ use crate::{
     Host,
     leader::{Leader, Leaders},
     services::Services,
+    store_reads::{LeaderStep, ReadWaiter, RowLoads},
     timers::Timer,
 };
 
@@ -53,11 +54,21 @@ pub(crate) struct Expiry {
     timeline: TimelineId,
     /// The start of the next page of each timeline that is partly visited.
     cursors: BTreeMap<TimelineId, Key>,
+    /// Those of the current page.
+    loads: RowLoads,
+    /// The timelines that the current step has visited before it missed a page.
+    visit_count: usize,
 }
 
 impl Expiry {
     pub fn new(now: Now) -> Self {
-        Self { time_limit: TimeLimit::new(now), timeline: TimelineId(0), cursors: BTreeMap::new() }
+        Self {
+            time_limit: TimeLimit::new(now),
+            timeline: TimelineId(0),
+            cursors: BTreeMap::new(),
+            loads: RowLoads::default(),
+            visit_count: 0,
+        }
     }
 
     /// Results from before the returned time are expired.
@@ -87,7 +98,20 @@ impl Expiry {
         let cutoff_ms = self.compute_cutoff_ms(retention, host);
         self.cursors.retain(|timeline, _| leaders.contains_key(timeline));
         let mut interval = (retention / 4).clamp(BUSY_INTERVAL, MAX_IDLE_INTERVAL);
-        for _ in 0..STEP_TIMELINE_COUNT.min(leaders.len()) {
+        for visit_count in std::mem::take(&mut self.visit_count)..STEP_TIMELINE_COUNT.min(leaders.len()) {
+            if let Some(leader) = leaders.get(&self.timeline).filter(|_| host.timelines.is_store_cold()) {
+                leader.probe_results(
+                    host,
+                    self.cursors.get(&self.timeline).cloned().unwrap_or_default(),
+                    &mut self.loads,
+                );
+                if self.loads.has_missed() {
+                    self.visit_count = visit_count;
+                    let waiter = ReadWaiter::Step(LeaderStep::Timer(Timer::ExpireResults));
+                    return services.read_waiters.start_loads(host.timelines, &mut self.loads, waiter);
+                }
+            }
+            self.loads = RowLoads::default();
             let start = self.cursors.remove(&self.timeline).unwrap_or_default();
             let leader = leaders.get_mut(&self.timeline);
             let (has_expired, next_start) =

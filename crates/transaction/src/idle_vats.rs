@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
 
-use crate::{ClientRequest, Host, Requester, Transactions};
+use crate::{
+    ClientRequest, Host, Requester, Transactions,
+    store_reads::{ReadWaiter, RowLoads},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A request that has waited this long gets the answer for a vat that has lost its leader.
@@ -32,15 +35,33 @@ impl HeldRequests {
 }
 
 impl Transactions {
+    /// Returns the vats that [`Self::select_idle_vats`] has left out because it lacked their rows, which it now has. Each has the time of that call.
+    pub fn get_loaded_vats(&self) -> &[(TimelineId, Duration)] {
+        &self.inputs.loaded_vats
+    }
+
     /// Returns those of the led `vats` in which this layer has no work, each with the time since the Unix epoch at which
     /// it will have some.
     pub fn select_idle_vats(&mut self, host: &mut Host, mut vats: TimelineSet) -> Vec<(TimelineId, Option<Duration>)> {
+        let loaded_vats = std::mem::take(&mut self.inputs.loaded_vats);
         self.executor.iter_waiting_roots().for_each(|root| _ = vats.remove(root));
         let find_due_time = |vat| {
             let has_role = self.sequencers.has_timeline(vat)
                 || self.mirrors.has_work(vat)
                 || self.live_queries.has_work(&self.services, vat);
             let leader = self.leaders.get_mut(&vat).filter(|_| !has_role)?;
+            if host.timelines.is_store_cold() && loaded_vats.iter().all(|&(loaded, _)| loaded != vat) {
+                let mut loads = RowLoads::default();
+                leader.probe_idleness(host, &mut loads);
+                if loads.has_missed() {
+                    self.services.read_waiters.start_loads(
+                        host.timelines,
+                        &mut loads,
+                        ReadWaiter::UnusedVat(vat, host.now.monotonic),
+                    );
+                    return None;
+                }
+            }
             leader.is_idle(host).then_some(())?;
             let expiry_time = self.expiry.as_mut()?.expire_before_idleness(leader, &mut self.services, host);
             Some((vat, leader.next_timer_ms.map(Duration::from_millis).into_iter().chain(expiry_time).min()))

@@ -41,6 +41,7 @@ mod router;
 mod scan;
 mod services;
 mod snapshot;
+mod store_reads;
 mod stream;
 mod timeouts;
 mod timers;
@@ -75,6 +76,7 @@ use crate::{
     migration::Migrations,
     prefetch::Inputs,
     services::Services,
+    store_reads::LeaderStep,
     stream::{Sequencers, StreamMirrors, StreamWitness},
     timers::Timer,
     wire::{Body, Request, Routed},
@@ -282,7 +284,11 @@ impl Transactions {
         self.handle_inputs(host);
         self.services.router.fire_timers(host);
         while let Some(timers) = self.services.timers.pop_due(host.now.monotonic) {
-            timers.into_iter().for_each(|timer| self.handle_timer(host, timer));
+            let is_cold = host.timelines.is_store_cold();
+            timers.into_iter().for_each(|timer| match is_cold {
+                true => self.run_step_after_loads(host, LeaderStep::Timer(timer)),
+                false => self.handle_timer(host, timer),
+            });
         }
         self.run_bulk_step(host);
         let waiting_time = self.interrupted_at.map_or(Duration::ZERO, |time| host.now.monotonic - time);
@@ -323,7 +329,10 @@ impl Transactions {
         let has_work = self.executor.has_ready_work() || self.sequencers.has_ready_work() || !self.inputs.is_empty();
         let has_bulk_work = self.executor.has_bulk_work() || !self.services.stepping_leaders.is_empty();
         let bulk_deadline = if has_bulk_work { self.next_bulk_step_at } else { Duration::MAX };
-        let timer_deadline = self.services.timers.get_deadline().filter(|_| !has_work).unwrap_or_default();
+        let timer_deadline = match has_work || self.expiry.is_none() {
+            true => Duration::ZERO,
+            false => self.services.timers.get_deadline().unwrap_or(Duration::MAX),
+        };
         timer_deadline
             .min(bulk_deadline)
             .min(self.executor.get_review_deadline())
@@ -392,6 +401,9 @@ impl Transactions {
 
     fn dispatch(&mut self, host: &mut Host, body: Body) {
         match body {
+            Body::Request(routed) if host.timelines.is_store_cold() => {
+                self.run_step_after_loads(host, LeaderStep::Request(routed))
+            }
             Body::Request(routed) => self.serve_request(host, routed),
             Body::Bounce(routed) => self.services.router.park_request(host, routed),
             Body::Live(message) => self.live_queries.handle_message(&mut self.services, host.now.monotonic, *message),

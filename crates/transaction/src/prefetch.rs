@@ -16,6 +16,7 @@ use crate::{
     claim::Claim,
     context::Context,
     leader::Leader,
+    store_reads::LeaderStep,
     wire::{Body, Routed},
 };
 
@@ -26,20 +27,23 @@ pub(crate) type RowList = SmallVec<[RowAddress; 4 * PREFETCH_GROUP_SIZE]>;
 pub(crate) struct Inputs {
     pub messages: Vec<Body>,
     pub requests: Vec<(Requester, ClientRequest)>,
+    pub loaded_steps: Vec<LeaderStep>,
+    pub loaded_vats: Vec<(TimelineId, std::time::Duration)>,
 }
 
 impl Inputs {
     pub fn is_empty(&self) -> bool {
-        self.messages.is_empty() && self.requests.is_empty()
+        self.messages.is_empty() && self.requests.is_empty() && self.loaded_steps.is_empty()
     }
 }
 
 impl Transactions {
     pub(crate) fn handle_inputs(&mut self, host: &mut Host) {
-        let Inputs { mut messages, mut requests } = mem::take(&mut self.inputs);
+        mem::take(&mut self.inputs.loaded_steps).into_iter().for_each(|step| self.run_loaded_step(host, step));
+        let (mut messages, mut requests) = (mem::take(&mut self.inputs.messages), mem::take(&mut self.inputs.requests));
         self.drain_in_groups(host, &mut messages, Self::prefetch_messages, Self::dispatch);
         self.drain_in_groups(host, &mut requests, Self::prefetch_requests, Self::handle_or_hold_request);
-        self.inputs = Inputs { messages, requests };
+        (self.inputs.messages, self.inputs.requests) = (messages, requests);
     }
 
     pub(crate) fn handle_request(&mut self, host: &mut Host, requester: Requester, request: ClientRequest) {

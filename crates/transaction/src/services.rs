@@ -17,6 +17,7 @@ use crate::{
     live::{LiveExecution, ReadRegistry},
     read_order::KnownClocks,
     router::Router,
+    store_reads::ReadWaiters,
     timeouts::Timeouts,
     timers::{Timer, Timers},
 };
@@ -44,6 +45,7 @@ pub(crate) struct Services {
     pub stepping_leaders: VecDeque<TimelineId>,
     /// The code of the current dry run.
     pub candidate: Option<Candidate>,
+    pub read_waiters: ReadWaiters,
     pub read_registry: ReadRegistry,
     /// The executions of live queries that have ended, with their answers.
     pub live_results: Vec<(Box<LiveExecution>, ResponseBody)>,
@@ -72,6 +74,7 @@ impl Services {
             thread_load: ThreadLoad::default(),
             stepping_leaders: VecDeque::new(),
             candidate: None,
+            read_waiters: ReadWaiters::default(),
             read_registry: ReadRegistry::default(),
             live_results: Vec::new(),
         }

@@ -444,6 +444,10 @@ impl Process {
             self.replicator.handle_log_sync(now, self.writer.commit_batches(&batches).unwrap());
             self.is_touched = true;
         }
+        while let Some(job) = self.replicator.poll_read_job() {
+            self.replicator.handle_read_result(now, job.execute());
+            self.is_touched = true;
+        }
         if let Some(job) = self.replicator.poll_checkpoint_job() {
             job.execute(store, &self.writer.get_handle()).unwrap();
             self.replicator.handle_checkpoint_done(now);

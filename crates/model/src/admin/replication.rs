@@ -163,8 +163,17 @@ pub struct ReplicationReport {
     pub retransmissions_total: u64,
     pub cache_hits_total: u64,
     pub cache_misses_total: u64,
+    /// Reads of the state store that were passed to another thread.
+    #[serde(default)]
+    pub background_reads_total: u64,
+    /// Reads of a cold state store's files on the protocol thread.
+    #[serde(default)]
+    pub blocking_reads_total: u64,
     pub checkpoints_total: u64,
     pub snapshots_sent_total: u64,
+    /// Snapshots that this node has continued from the position of an earlier transfer.
+    #[serde(default)]
+    pub snapshots_resumed_total: u64,
     pub snapshots_installed_total: u64,
     pub membership_changes_total: u64,
     /// How often a peer proved that this node's disk was old.

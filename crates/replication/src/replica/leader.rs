@@ -46,6 +46,8 @@ pub(crate) struct Leader {
     pub write_count: u64,
     /// Whether the first entry of the term is applied, and `LeadershipGained` was raised.
     pub is_serving: bool,
+    /// See [`Self::start_first_reads`].
+    pub(super) is_loading: bool,
     /// The index of the last recorded turn, which need not be in the log yet. Zero until `is_serving`.
     pub last_turn_index: u64,
     /// The first turn of the timeline's latest epoch. `None` until it is read or written.
@@ -154,7 +156,7 @@ impl Replica {
             context.queues.immediate_batches.push(timeline);
         }
         if log.applied.index > leader.reported_index
-            && (leader.is_serving || leader.replay_entries(context, timeline, log))
+            && (leader.is_serving || (!leader.is_loading && leader.replay_entries(context, timeline, log)))
         {
             leader.reported_index = log.applied.index;
             leader.set_uncommitted_bytes(context, log.get_unapplied_bytes());
@@ -177,7 +179,7 @@ impl Replica {
 
     fn create_leader(&mut self, context: &mut Context) {
         let first_index = self.log().last_index();
-        self.leader = Some(Box::new(Leader {
+        let leader = self.leader.insert(Box::new(Leader {
             rows: RowCache::new(self.get_store_id(), self.log().checkpointed_index, context.hash_seed),
             batch: None,
             queued_payloads: VecDeque::new(),
@@ -189,6 +191,7 @@ impl Replica {
             next_index: first_index + 1,
             awaited_index: 0,
             write_count: 0,
+            is_loading: false,
             is_serving: false,
             last_turn_index: 0,
             latest_epoch_start: None,
@@ -204,6 +207,7 @@ impl Replica {
             blocked_tick_count: 0,
             uncommitted_bytes: 0,
         }));
+        leader.start_first_reads(context, self.timeline, self.raft.term);
         self.survey = None;
         context.counters.elections_total += 1;
         context.queues.eviction_order.insert(self.timeline);

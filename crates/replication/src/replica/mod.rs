@@ -17,6 +17,7 @@ mod raft_configuration;
 mod reconfiguration;
 mod replay;
 mod steady_state;
+mod store_reads;
 mod survey;
 mod survivor;
 

@@ -250,7 +250,9 @@ impl Replicator {
     }
 
     pub(super) fn tick_checkpoints(&mut self) {
-        self.context.record_activity();
+        if self.context.config.memory.get_pressure() > MemoryPressure::Low {
+            (self.context.spare_batches, self.context.encode_buffer) = Default::default();
+        }
         // Followers catch up in no particular order, so each tick re-examines a part of their queues.
         let Checkpoints { catch_up, in_transfer, .. } = &mut self.checkpoints;
         let mut runs = Vec::new();

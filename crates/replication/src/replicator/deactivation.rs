@@ -69,10 +69,23 @@ impl Replicator {
         let (context, free_count) = (&self.context, max_count.saturating_sub(self.count_active_replicas()));
         let free_share = (DELAY_RANGE as usize * free_count / max_count.saturating_sub(min_count).max(1)) as u32;
         context.now >= replica.used_until + deactivation_delay * free_share.clamp(1, DELAY_RANGE) / DELAY_RANGE
-            && replica.timeline != TimelineId::DIRECTORY
+            && self.can_deactivate(replica)
+    }
+
+    /// Returns true if what [`Self::poll_unused_timeline`] has found at `polled_at` still holds.
+    pub fn is_unused_since(&self, timeline: TimelineId, polled_at: Duration) -> bool {
+        self.replicas
+            .get(&timeline)
+            .is_some_and(|replica| replica.used_until <= polled_at && self.can_deactivate(replica))
+    }
+
+    fn can_deactivate(&self, replica: &Replica) -> bool {
+        let context = &self.context;
+        let is_full = self.count_active_replicas() >= context.config.max_active_replica_count;
+        replica.timeline != TimelineId::DIRECTORY
             && replica.is_quiescent_leader()
             // Unloading drops the entries, so such a follower will need a snapshot.
-            && (free_count == 0 || replica.members_lacking(context, replica.log().last_index()).next().is_none())
+            && (is_full || replica.members_lacking(context, replica.log().last_index()).next().is_none())
             && !self.pins.values().any(|pin| pin.needs_leader(replica.timeline))
     }
 

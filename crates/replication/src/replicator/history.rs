@@ -116,7 +116,7 @@ impl Replicator {
         let (term, turn_count) = (replica.raft.term, replica.log().applied.turn_count);
         let pending_turn_count = count_pending_turns(replica);
         let leader = replica.leader.as_deref_mut().filter(|leader| leader.is_serving)?;
-        let (last_turn, leader) = (leader.find_turn_id(&self.context, turn_count)?, self.context.config.node);
+        let (last_turn, leader) = (leader.find_turn_id(&mut self.context, turn_count)?, self.context.config.node);
         Some(LeaderEnd { timeline, leader, term, last_turn, pending_turn_count, prepared_range: None })
     }
 

@@ -32,7 +32,7 @@ pub use recovery::StartError;
 pub(crate) use recovery::decode_metadata;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-pub(crate) use snapshot::get_full_range;
+pub(crate) use snapshot::{ChunkRows, get_full_range};
 use vatline_model::{
     Key, NodeId, Now, Row, TimelineEvent, TimelineId,
     admin::{
@@ -54,8 +54,8 @@ use crate::{
 
 /// All replicas of one node.
 ///
-/// The driver passes in a round of inputs, calls [`Self::flush`], and drains the messages, the log batch and the
-/// checkpoint job. It drains the events after every input, including `flush`.
+/// The driver passes in a round of inputs, calls [`Self::flush`], and drains the messages, the log batch, the read jobs
+/// and the checkpoint job. It drains the events after every input, including `flush`.
 pub struct Replicator {
     context: Context,
     /// The loaded replicas.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, Row, RowAddress, Scan, ScanPage,
-    TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
+    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, ReadTicket, Row, RowAddress, Scan,
+    ScanPage, StoreRead, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -13,15 +13,16 @@ use super::Replicator;
 use crate::{
     context::Context,
     entry::{decode_writes, fold_write},
+    read_job::{FinishedRead, LoadWaiter, ReadJob, ReadResult},
     record::RowSlot,
     replica::{Leader, Replica},
-    row_cache::visit_overlaid_rows,
+    row_cache::{expect_readable, visit_overlaid_rows},
 };
 
 /// What one flush sweeps while the caches exceed their size, so that idle timelines give up rows too.
 const SWEPT_TIMELINES_PER_FLUSH: usize = 4;
 const SWEPT_SLOTS_PER_TIMELINE: usize = 128;
-/// While the caches shrink because of memory pressure or idleness, flushes are at most this far apart.
+/// While the caches shrink because of memory pressure, flushes are at most this far apart.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(1);
 /// A follower has no index of the entries that wait for a checkpoint. It searches at most this much of them for a row.
 const MAX_SEARCHED_ENTRY_BYTES: usize = 1 << 20;
@@ -61,7 +62,7 @@ impl Replicator {
                 }
             }
         }
-        _ = visit_overlaid_rows(
+        _ = expect_readable(visit_overlaid_rows(
             (&*self.context.store, row_slot.get_store_id(timeline)),
             range,
             false,
@@ -70,8 +71,28 @@ impl Replicator {
                 first_row = Some(row).filter(|row| !row.is_empty());
                 if first_row.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             },
-        );
+        ));
         Some(first_row.unwrap_or_default())
+    }
+
+    /// Returns a job for a thread that may wait for the disk.
+    pub fn poll_read_job(&mut self) -> Option<ReadJob> {
+        self.context.read_jobs.pop_front()
+    }
+
+    /// Takes the result of [`ReadJob::execute`]. Returns the ticket, if [`Timelines::start_store_read`] has started the job.
+    pub fn handle_read_result(&mut self, now: Now, result: ReadResult) -> Option<ReadTicket> {
+        self.begin_input(now);
+        match result.0 {
+            FinishedRead::Load(LoadWaiter::Ticket(ticket)) => return Some(ticket),
+            FinishedRead::Load(LoadWaiter::NewLeader { timeline, term }) => {
+                self.with_replica(timeline, |replica, context| replica.finish_first_reads(context, term));
+            }
+            FinishedRead::SnapshotChunk { session_id, rows } => {
+                self.handle_chunk_rows(session_id, expect_readable(*rows))
+            }
+        }
+        None
     }
 
     fn put_row(&mut self, timeline: TimelineId, key: Key, row: Row, is_known_absent: bool) {
@@ -107,13 +128,36 @@ impl Replicator {
 
 impl Timelines for Replicator {
     fn read_row(&mut self, timeline: TimelineId, key: &Key) -> Row {
-        self.with_leader(timeline, |leader, context| {
-            leader.rows.read_row(&*context.store, &mut context.cache_account, key)
-        })
+        self.with_leader(timeline, |leader, context| leader.read_row(context, key))
     }
 
     fn scan_page(&mut self, timeline: TimelineId, scan: &Scan, max_bytes: usize) -> ScanPage {
-        self.with_leader(timeline, |leader, context| leader.rows.scan_page(&*context.store, scan, max_bytes))
+        self.with_leader(timeline, |leader, context| leader.scan_page(context, scan, max_bytes))
+    }
+
+    fn is_store_cold(&self) -> bool {
+        self.context.store.get_cached_reader().is_some()
+    }
+
+    fn try_read_row(&mut self, timeline: TimelineId, key: &Key) -> Result<Row, Box<StoreRead>> {
+        let row = self.with_leader(timeline, |leader, context| leader.try_read_row(context, key));
+        row.ok_or_else(|| Box::new(StoreRead::Row(key.clone())))
+    }
+
+    fn try_scan_page(
+        &mut self,
+        timeline: TimelineId,
+        scan: &Scan,
+        max_bytes: usize,
+    ) -> Result<ScanPage, Box<StoreRead>> {
+        let page = self.with_leader(timeline, |leader, context| leader.try_scan_page(context, scan, max_bytes));
+        page.map_err(|scan| Box::new(StoreRead::Page { scan: *scan, max_bytes }))
+    }
+
+    fn start_store_read(&mut self, timeline: TimelineId, reads: Vec<StoreRead>, ticket: ReadTicket) {
+        self.with_leader(timeline, |leader, context| {
+            context.start_load(leader.rows.store_id, reads, LoadWaiter::Ticket(ticket))
+        });
     }
 
     fn find_committed_row(&self, timeline: TimelineId, range: &KeyRange) -> Option<Row> {

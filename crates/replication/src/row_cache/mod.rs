@@ -17,7 +17,7 @@ use std::{collections::BTreeSet, mem, ops::ControlFlow};
 use indexmap::map::{Entry, RawEntryApiV1};
 use smallvec::SmallVec;
 use vatline_model::{Key, KeyRange, KeySpace, Row, RowUpdate, Scan, ScanPage, TimelineId, prefetch::prefetch_bytes};
-use vatline_storage::{StateReader, StorageError};
+use vatline_storage::{RowReader, StorageError};
 
 use self::gaps::{Gaps, RowVisitor};
 pub(crate) use self::overlay::visit_overlaid_rows;
@@ -97,6 +97,11 @@ pub(crate) fn expect_readable<T>(result: Result<T, StorageError>) -> T {
     })
 }
 
+/// Returns `None` if the rows are not cached.
+fn expect_readable_if_cached<T>(result: Result<T, StorageError>) -> Option<T> {
+    (!matches!(result, Err(StorageError::NotCached))).then(|| expect_readable(result))
+}
+
 impl RowCache {
     pub fn new(store_id: TimelineId, checkpointed_index: u64, hash_seed: u64) -> Self {
         Self {
@@ -140,24 +145,32 @@ impl RowCache {
         }
     }
 
-    pub fn read_row(&mut self, store: &dyn StateReader, account: &mut CacheAccount, key: &Key) -> Row {
+    /// Returns `None` if the store has not cached the row.
+    #[inline]
+    pub fn read_row<'a>(
+        &mut self,
+        get_store: impl FnOnce() -> &'a dyn RowReader,
+        account: &mut CacheAccount,
+        key: &Key,
+    ) -> Option<Row> {
         if let Some(slot) = self.slots.get_shard_mut(key).get_mut(key) {
             account.hit_count += 1;
             slot.is_referenced = true;
             let old_bytes = match &slot.content {
-                RowUpdate::Put(row) => return row.clone(),
+                RowUpdate::Put(row) => return Some(row.clone()),
                 patch => patch.get_byte_count(),
             };
-            let row = expect_readable(slot.content.clone().into_row(|| store.get_row(self.store_id, key)));
+            let row =
+                expect_readable_if_cached(slot.content.clone().into_row(|| get_store().get_row(self.store_id, key)))?;
             slot.content = RowUpdate::Put(row.clone());
             account.pinned_bytes += row.get_byte_count();
             self.adjust_byte_count(account, old_bytes, row.get_byte_count());
-            return row;
+            return Some(row);
         }
+        let row = expect_readable_if_cached(get_store().get_row(self.store_id, key))?;
         account.miss_count += 1;
-        let row = expect_readable(store.get_row(self.store_id, key));
         if row.get_byte_count() > MAX_SMALL_ROW_BYTES && account.byte_count > account.max_bytes {
-            return row;
+            return Some(row);
         }
         self.record_insertion(account);
         let content = RowUpdate::Put(row.clone());
@@ -165,13 +178,13 @@ impl RowCache {
         self.slots
             .get_shard_mut(key)
             .insert(key.clone(), Slot { content, written_index: 0, write_position: 0, is_referenced: true });
-        row
+        Some(row)
     }
 
     /// Writes `row` here and to `batch`, which will be the entry at `index`. A repeated key replaces its earlier write.
     pub fn write_row(
         &mut self,
-        store: &dyn StateReader,
+        store: &dyn RowReader,
         account: &mut CacheAccount,
         (index, batch): (u64, &mut WriteBatch),
         key: Key,
@@ -204,14 +217,14 @@ impl RowCache {
     }
 
     /// Spreads the search for gaps over the deletions, so that it does not fall on the next scan.
-    fn record_deletion(&mut self, store: &dyn StateReader, key: Key) {
+    fn record_deletion(&mut self, store: &dyn RowReader, key: Key) {
         self.deletion_count = (self.deletion_count + 1) % DELETIONS_PER_GAP_SEARCH;
         if self.deletion_count == 0 {
             let space = KeyRange::from_prefix(&Key::from(&key[..1]));
             let below = KeyRange { start: space.start, end: key.get_successor() };
             for (range, is_reverse) in [(below, true), (KeyRange { start: key, end: space.end }, false)] {
                 let scan = Scan { range, limit: 1, is_reverse };
-                self.visit_rows(store, &scan, MAX_GAP_SEARCH_ROW_COUNT, &mut |_, _| ControlFlow::Break(()));
+                _ = self.visit_rows(store, &scan, MAX_GAP_SEARCH_ROW_COUNT, &mut |_, _| ControlFlow::Break(()));
             }
         }
     }
@@ -316,27 +329,52 @@ impl RowCache {
         }
     }
 
-    pub fn scan_page(&mut self, store: &dyn StateReader, scan: &Scan, max_bytes: usize) -> ScanPage {
+    /// Fails with the part of `scan` from the first row that `store` has not cached.
+    pub fn scan_page(&mut self, store: &dyn RowReader, scan: &Scan, max_bytes: usize) -> Result<ScanPage, Box<Scan>> {
         let mut page = ScanPage::default();
-        if !scan.range.is_empty() && scan.limit > 0 {
-            self.visit_rows(store, scan, usize::MAX, &mut |key, row| page.push_row(key, row, scan.limit, max_bytes));
+        if scan.range.is_empty() || scan.limit == 0 {
+            return Ok(page);
         }
-        page
+        match self.visit_rows(store, scan, usize::MAX, &mut |key, row| page.push_row(key, row, scan.limit, max_bytes)) {
+            None => Ok(page),
+            Some(range) => Err(Box::new(Scan { range, limit: scan.limit - page.rows.len() as u32, ..*scan })),
+        }
     }
 
-    /// Passes the live rows of the range of `scan` to `visit`. It stops after `max_row_count` rows, live or deleted.
-    fn visit_rows(&mut self, store: &dyn StateReader, scan: &Scan, mut max_row_count: usize, visit: RowVisitor) {
+    /// Passes the live rows of the range of `scan` to `visit`. It stops after `max_row_count` rows, live or deleted. It also
+    /// stops at rows that `store` has not cached, and then returns the rest of the range.
+    fn visit_rows(
+        &mut self,
+        store: &dyn RowReader,
+        scan: &Scan,
+        mut max_row_count: usize,
+        visit: RowVisitor,
+    ) -> Option<KeyRange> {
         self.index_spaces(&scan.range);
+        let mut remaining_range = None;
         let visit_source = |range: &KeyRange, visit: RowVisitor| {
+            if remaining_range.is_some() {
+                return ControlFlow::Break(());
+            }
             let mut keys = self.ordered_keys.range::<Key, _>(&range.start..&range.end);
             let keys = std::iter::from_fn(|| if scan.is_reverse { keys.next_back() } else { keys.next() });
             let updates = keys.map(|key| (key, &self.slots.get_shard(key)[key].content));
-            visit_overlaid_rows((store, self.store_id), range, scan.is_reverse, updates, |key, row| {
-                max_row_count = max_row_count.saturating_sub(1);
+            let mut last_key = None;
+            let result = visit_overlaid_rows((store, self.store_id), range, scan.is_reverse, updates, |key, row| {
+                (max_row_count, last_key) = (max_row_count.saturating_sub(1), Some(key.clone()));
                 if max_row_count == 0 { ControlFlow::Break(()) } else { visit(key, row) }
+            });
+            expect_readable_if_cached(result).unwrap_or_else(|| {
+                let remaining = remaining_range.insert(scan.range.clone());
+                match scan.is_reverse {
+                    true => remaining.end = last_key.unwrap_or_else(|| range.end.clone()),
+                    false => remaining.start = last_key.unwrap_or_else(|| range.start.clone()),
+                }
+                ControlFlow::Break(())
             })
         };
         self.gaps.visit_live_rows(scan.range.clone(), scan.is_reverse, visit_source, visit);
+        remaining_range
     }
 
     fn index_spaces(&mut self, range: &KeyRange) {

@@ -3,18 +3,16 @@
 use std::{convert::Infallible, ops::ControlFlow};
 
 use vatline_model::{Key, KeyRange, Row, RowUpdate, TimelineId};
-use vatline_storage::StateReader;
+use vatline_storage::{RowReader, StorageError};
 
-use super::expect_readable;
-
-/// Like [`StateReader::visit_rows`], after `updates`, which are within `range` and in the order of the visit.
+/// Like [`RowReader::visit_rows`], after `updates`, which are within `range` and in the order of the visit.
 pub(crate) fn visit_overlaid_rows<'a>(
-    (store, timeline): (&dyn StateReader, TimelineId),
+    (store, timeline): (&dyn RowReader, TimelineId),
     range: &KeyRange,
     is_reverse: bool,
     updates: impl Iterator<Item = (&'a Key, &'a RowUpdate)>,
     mut visit: impl FnMut(Key, Row) -> ControlFlow<()>,
-) -> ControlFlow<()> {
+) -> Result<ControlFlow<()>, StorageError> {
     let mut updates = updates.peekable();
     let mut visit_stored_row = |stored_key: Key, stored_row: Row| {
         let is_earlier = |(key, _): &(&Key, _)| if is_reverse { **key > stored_key } else { **key < stored_key };
@@ -27,12 +25,14 @@ pub(crate) fn visit_overlaid_rows<'a>(
         }
     };
     let mut flow = ControlFlow::Continue(());
-    expect_readable(store.visit_rows(timeline, range, is_reverse, &mut |key, row| {
+    store.visit_rows(timeline, range, is_reverse, &mut |key, row| {
         flow = visit_stored_row(key, row);
         flow
-    }));
-    flow?;
-    updates.try_for_each(|(key, update)| visit(key.clone(), apply_update(update, Row::default())))
+    })?;
+    if flow.is_break() {
+        return Ok(flow);
+    }
+    Ok(updates.try_for_each(|(key, update)| visit(key.clone(), apply_update(update, Row::default()))))
 }
 
 fn apply_update(update: &RowUpdate, old_row: Row) -> Row {

@@ -3,9 +3,7 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering},
 };
 
-use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use vatline_storage::LogSequence;
 
 use super::*;
 
@@ -16,7 +14,7 @@ struct CountingStore {
     read_count: AtomicUsize,
 }
 
-impl StateReader for CountingStore {
+impl RowReader for CountingStore {
     fn get_row(&self, _: TimelineId, key: &Key) -> Result<Row, StorageError> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
         Ok(self.rows.get(key).cloned().unwrap_or_default())
@@ -37,22 +35,6 @@ impl StateReader for CountingStore {
             },
         );
         Ok(())
-    }
-
-    fn get_replica_metadata(&self, _: TimelineId) -> Result<Option<Bytes>, StorageError> {
-        Ok(None)
-    }
-
-    fn list_replica_metadata(&self) -> Result<Vec<(TimelineId, Bytes)>, StorageError> {
-        Ok(Vec::new())
-    }
-
-    fn get_node_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        Ok(None)
-    }
-
-    fn get_log_start(&self) -> Result<LogSequence, StorageError> {
-        Ok(LogSequence::FIRST)
     }
 }
 
@@ -100,7 +82,7 @@ impl Fixture {
         }
         expected.truncate(limit as usize);
         self.store.read_count.store(0, Ordering::Relaxed);
-        assert_eq!(self.cache.scan_page(&self.store, &scan, usize::MAX).rows, expected, "scan={scan:?}");
+        assert_eq!(self.cache.scan_page(&self.store, &scan, usize::MAX).unwrap().rows, expected, "scan={scan:?}");
         self.store.read_count.load(Ordering::Relaxed)
     }
 }
@@ -164,5 +146,5 @@ fn a_new_leader_reads_a_patched_row_only_when_it_is_used() {
     assert!(entry.len() < 100 && fixture.account.byte_count < 1000);
     assert_eq!(fixture.store.read_count.load(Ordering::Relaxed), 0);
     fixture.check_scan(0, 2, 1, false);
-    assert_eq!(fixture.cache.read_row(&fixture.store, &mut fixture.account, &key), new_row);
+    assert_eq!(fixture.cache.read_row(|| &fixture.store, &mut fixture.account, &key), Some(new_row));
 }

@@ -13,9 +13,9 @@ use vatline_model::{
     admin::rollback::{Acceptance, HistoryId},
     *,
 };
-use vatline_replication::{CheckpointJob, Config, HistoryRun, ReplicaStatus, Replicator};
+use vatline_replication::{CheckpointJob, Config, HistoryRun, ReadJob, ReadResult, ReplicaStatus, Replicator};
 use vatline_storage::{
-    DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, SimulatedDisk, StateReader, open_log,
+    DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, RowReader, SimulatedDisk, StateReader, open_log,
 };
 
 use crate::workload::{Model, get_workload_range};
@@ -67,6 +67,8 @@ struct Process {
     job: Option<CheckpointJob>,
     /// A job is in the state store, and the replicator has not been told.
     has_unreported_job: bool,
+    read_jobs: Vec<ReadJob>,
+    read_results: Vec<ReadResult>,
     leaderships: BTreeMap<TimelineId, Leadership>,
 }
 
@@ -227,6 +229,8 @@ impl Cluster {
             batches: Vec::new(),
             job: None,
             has_unreported_job: false,
+            read_jobs: Vec::new(),
+            read_results: Vec::new(),
             leaderships: BTreeMap::new(),
         });
     }
@@ -393,6 +397,11 @@ impl Cluster {
             }
         });
         self.get_machine(node).recorded_runs.extend(recorded_runs);
+        // A checkpoint can finish before a read, and between the read and its result.
+        self.give_input(node, |Process { replicator, read_jobs, read_results, .. }| {
+            read_results.drain(..).for_each(|result| _ = replicator.handle_read_result(now, result));
+            read_results.extend(read_jobs.drain(..).map(ReadJob::execute));
+        });
     }
 
     fn run_workload(&mut self, node: NodeId) {
@@ -438,6 +447,7 @@ impl Cluster {
         let process = machine.process.as_mut().unwrap();
         machine.is_disk_copied &= !process.replicator.is_ready();
         process.batches.extend(process.replicator.poll_log_batch());
+        process.read_jobs.extend(std::iter::from_fn(|| process.replicator.poll_read_job()));
         if let Some(job) = process.replicator.poll_checkpoint_job() {
             assert!(process.job.replace(job).is_none(), "two checkpoint jobs are outstanding");
         }

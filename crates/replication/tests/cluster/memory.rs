@@ -12,7 +12,7 @@ use crate::*;
 const LIMIT_BYTES: usize = 256 << 20;
 
 #[test]
-fn caches_shrink_under_pressure_and_when_idle() {
+fn caches_shrink_only_under_pressure() {
     for (used_bytes, duration_ms) in [(LIMIT_BYTES / 2, 1_000), (LIMIT_BYTES, 1_000), (0, 15_000)] {
         let counter = Arc::new(AtomicUsize::new(0));
         let shared_counter = counter.clone();
@@ -33,7 +33,9 @@ fn caches_shrink_under_pressure_and_when_idle() {
         assert!(run_and_measure(&mut cluster, 5_000).iter().all(|&byte_count| byte_count > 10_000_000));
         counter.store(used_bytes, Ordering::Relaxed);
         let sizes = run_and_measure(&mut cluster, duration_ms);
-        assert!(sizes.iter().all(|&byte_count| byte_count <= 4 << 20), "used_bytes={used_bytes}, sizes={sizes:?}");
+        let is_expected =
+            |&byte_count: &u64| if used_bytes == 0 { byte_count > 10_000_000 } else { byte_count <= 4 << 20 };
+        assert!(sizes.iter().all(is_expected), "used_bytes={used_bytes}, sizes={sizes:?}");
         assert_eq!(cluster.get_replicator(NODE_1).is_backlogged(TIMELINE), used_bytes == LIMIT_BYTES);
     }
 }

@@ -87,6 +87,30 @@ fn rows_that_change_during_a_snapshot_arrive_right() {
 }
 
 #[test]
+fn next_leader_resumes_a_snapshot_whose_rows_change() {
+    let mut resumed_count = 0;
+    for seed in 0..60 {
+        let mut cluster = Cluster::new(seed, 4, |config| {
+            use_small_limits(config);
+            (config.checkpoint_interval, config.history_bytes) = (ms(10 << (seed % 6)), 1 << 20);
+            (config.snapshot_bytes_per_second, config.snapshot_chunk_bytes) = (10_000, 200);
+            config.snapshot_buffer_bytes = 3_000 + 1_000 * (seed as usize % 7);
+        });
+        cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
+        (cluster.step_probability, cluster.is_checkpoint_visible_early) = (0.3, true);
+        cluster.run_for(ms(700));
+        start_move(&mut cluster, 1, &[2, 3, 4]);
+        cluster.run_for(ms(60 + 3 * seed));
+        let leader = cluster.find_leader(TIMELINE).unwrap();
+        cluster.kill_node(leader);
+        cluster.run_until(ms(10_000), |cluster| count_installations(cluster, NODE_4) > 0);
+        cluster.verify_stored_rows(NODE_4, TIMELINE);
+        resumed_count += cluster.sum_counter(|report| report.snapshots_resumed_total);
+    }
+    assert!(resumed_count >= 50, "resumed_count={resumed_count}");
+}
+
+#[test]
 fn snapshots_that_wait_long_for_the_throttle_all_finish() {
     let mut cluster = start_cluster(4, 12, |config| {
         use_small_limits(config);

@@ -203,6 +203,7 @@ impl Shard {
             }
             Effect::AppendLog(batch) => batches.push(batch),
             Effect::ApplyCheckpoint(job) => checkpoint = Some(job),
+            Effect::ReadStore(job) => self.disk.read_store(job, self.inbox.clone()),
             Effect::ExportRows { connection, request_id, job } => {
                 self.export.start_job(&self.inbox, connection, request_id, move || {
                     server_requests::encode_document(&job.execute())
@@ -274,6 +275,7 @@ impl Shard {
                 node.set_record_report(self.record.get_report(&self.disk.archive));
                 node.handle_checkpoint_done(now);
             }
+            Input::StoreRead(result) => node.handle_read_result(now, result),
             Input::JobFetch(thread, job, needs) if self.background.record_fetch(thread) => {
                 node.handle_job_fetch(now, job, needs)
             }

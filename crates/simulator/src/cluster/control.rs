@@ -67,7 +67,7 @@ impl Cluster {
             settings: vatline_node::Settings { are_objects_tagged: false, ..self.options.settings.clone() },
         };
         let _span = tracing::info_span!("node", id = node.0, time = ?self.time).entered();
-        match machine.start(&mut self.rng, self.time, config, self.create_engine) {
+        match machine.start(&mut self.rng, self.time, config, self.create_engine, self.options.cold_reads) {
             Ok(()) => {
                 if shard_counts.running > 1 {
                     let profile =

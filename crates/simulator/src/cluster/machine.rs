@@ -13,6 +13,7 @@ use vatline_storage::{
 
 use super::{
     EngineFactory, Processor,
+    cold_store::{ColdReads, ColdStore},
     jobs::{JobProgress, Jobs},
     metered_engine::{ExecutionMeter, MeteredEngine},
 };
@@ -97,6 +98,7 @@ pub(super) enum Input {
     Request { is_operator: bool, request: Box<Request> },
     LogSync(LogSequence),
     CheckpointDone,
+    StoreRead(vatline_node::ReadResult),
     Job(JobProgress),
     Shutdown,
 }
@@ -138,6 +140,7 @@ impl Process {
                 }
                 Input::LogSync(sequence) => self.node.handle_log_sync(now, sequence),
                 Input::CheckpointDone => self.node.handle_checkpoint_done(now),
+                Input::StoreRead(result) => self.node.handle_read_result(now, result),
                 Input::Job(JobProgress::Fetching(job, needs)) => self.node.handle_job_fetch(now, job, needs),
                 Input::Job(JobProgress::Finished(result)) => self.node.handle_job_result(now, *result),
                 Input::Shutdown => self.node.begin_shutdown(now),
@@ -196,9 +199,13 @@ impl Machine {
         time: Duration,
         config: Config,
         create_engine: EngineFactory,
+        cold_reads: Option<ColdReads>,
     ) -> Result<(), StorageError> {
         self.is_powered = true;
-        let (log, storage) = self.data_directory.open(rng, self.has_founding_permit)?;
+        let (log, mut storage) = self.data_directory.open(rng, self.has_founding_permit)?;
+        if let Some(options) = cold_reads {
+            storage.store = Arc::new(ColdStore::new(self.data_directory.store.clone(), options));
+        }
         assert!(self.may_be_damaged || storage.condition != DiskCondition::Damaged, "an undamaged log failed to open");
         let meter = Rc::<ExecutionMeter>::default();
         let engine = Box::new(MeteredEngine { inner: create_engine(Lane::Inline), meter: meter.clone() });

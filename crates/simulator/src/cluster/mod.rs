@@ -1,6 +1,7 @@
 //! The simulated hosts and network. It plays the part of the server: it performs each node's effects and feeds the
 //! results back as inputs. It knows nothing of the workload, and injects a fault only when told to.
 
+mod cold_store;
 mod control;
 mod jobs;
 mod machine;
@@ -27,6 +28,7 @@ use vatline_node::{Effect, NodeReport, Settings, select_shard_index};
 use vatline_storage::DiskCondition;
 use vatline_value::ClusterKey;
 
+pub use cold_store::ColdReads;
 pub use control::Crash;
 pub use machine::{DataDirectory, Machine, WALL_CLOCK_ORIGIN};
 pub use network::{Network, Noise};
@@ -65,6 +67,8 @@ pub struct ClusterOptions {
     pub max_loop_time: Duration,
     /// Whether a background job blocks for its fetches, as in the server, or is executed again.
     pub are_jobs_blocking: bool,
+    /// With `None`, the whole state store is in the page cache.
+    pub cold_reads: Option<ColdReads>,
 }
 
 impl ClusterOptions {
@@ -77,6 +81,7 @@ impl ClusterOptions {
             max_sync_time: Duration::from_millis(1),
             max_loop_time: Duration::from_micros(200),
             are_jobs_blocking: true,
+            cold_reads: None,
         }
     }
 }
@@ -106,12 +111,13 @@ enum ProcessEvent {
     Run,
     SyncLog,
     ApplyCheckpoint,
+    ReadStore(Box<vatline_node::ReadJob>),
 }
 
 pub struct Cluster {
     pub network: Network,
     /// While it is `None`, frames are lost, repeated and reordered whole, which is the harder test of safety and runs faster.
-    /// Set it to study latency under packet loss and delay; see `journal/transport.md`.
+    /// Set it to study latency under packet loss and delay; see `journal/decisions/network/transport.md`.
     pub packets: Option<PacketNetwork>,
     pub key: ClusterKey,
     /// While it is `Some`, every frame that is sent is also added here.
@@ -322,6 +328,10 @@ impl Cluster {
                 self.queue_input(node, Input::LogSync(sequence));
                 self.write_log(node);
             }
+            ProcessEvent::ReadStore(job) => {
+                let delay = self.draw_read_time();
+                self.schedule(node, delay, ProcessEvent::Input(Input::StoreRead(job.execute())));
+            }
             ProcessEvent::ApplyCheckpoint => {
                 self.get_machine(node).apply_checkpoint();
                 let delay = self.draw_sync_time();
@@ -437,6 +447,7 @@ impl Cluster {
                     assert!(process.checkpoint.replace(checkpoint).is_none(), "two checkpoints are outstanding");
                     events.push(ProcessEvent::ApplyCheckpoint);
                 }
+                Effect::ReadStore(job) => events.push(ProcessEvent::ReadStore(Box::new(job))),
                 Effect::StartJob(job) => {
                     events.push(ProcessEvent::Input(Input::Job(
                         process.jobs.start(*job, self.options.are_jobs_blocking),
@@ -466,7 +477,10 @@ impl Cluster {
         assert!(process.busy_run_count < MAX_BUSY_RUN_COUNT, "node={node} spins at time={:?}", self.time);
         self.request_run(node, deadline.max(self.time + MIN_LOOP_TIME));
         for event in events {
-            let delay = draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50));
+            let delay = match event {
+                ProcessEvent::ReadStore(_) => self.draw_read_time(),
+                _ => draw_duration(&mut self.rng, MIN_LOOP_TIME, Duration::from_millis(50)),
+            };
             self.schedule(node, delay, event);
         }
         true
@@ -491,6 +505,12 @@ impl Cluster {
     fn handle_disk_error(&mut self, node: NodeId) {
         self.crash_node(node, Crash::Process);
         self.events.push(self.time + SUPERVISOR_DELAY, Event::Restart(node));
+    }
+
+    fn draw_read_time(&mut self) -> Duration {
+        self.options
+            .cold_reads
+            .map_or(Duration::ZERO, |reads| draw_duration(&mut self.rng, MIN_LOOP_TIME, reads.max_read_time))
     }
 
     fn draw_sync_time(&mut self) -> Duration {

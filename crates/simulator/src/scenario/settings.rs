@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use vatline_node::Settings;
 
-use crate::{cluster::ClusterOptions, draw_duration};
+use crate::{
+    cluster::{ClusterOptions, ColdReads},
+    draw_duration,
+};
 
 pub(super) fn draw_options(rng: &mut SmallRng) -> ClusterOptions {
     ClusterOptions {
@@ -16,7 +19,15 @@ pub(super) fn draw_options(rng: &mut SmallRng) -> ClusterOptions {
         max_loop_time: draw_duration(rng, Duration::from_micros(30), Duration::from_millis(2)),
         are_jobs_blocking: rng.random(),
         settings: draw_settings(rng),
+        cold_reads: draw_cold_reads(&mut SmallRng::from_rng(&mut rng.clone())),
     }
+}
+
+fn draw_cold_reads(rng: &mut SmallRng) -> Option<ColdReads> {
+    rng.random::<bool>().then(|| ColdReads {
+        max_read_time: draw_duration(rng, Duration::from_micros(100), Duration::from_millis(10)),
+        cached_read_count: *[0, 4, 32, 256].choose(rng).expect("the list is not empty"),
+    })
 }
 
 /// Timeouts stay above several round trips, because progress depends on that. Safety does not.

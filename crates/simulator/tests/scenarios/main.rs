@@ -9,6 +9,7 @@ mod archive;
 mod backup;
 mod cells;
 mod channels;
+mod cold_reads;
 mod commit;
 mod contention;
 mod dead_letters;

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use vatline_model::{Key, KeyRange, Row, TimelineId};
 
-use super::{Checkpoint, StateReader, StateStore};
+use super::{Checkpoint, RowReader, StateReader, StateStore};
 use crate::{LogSequence, StorageError};
 
 /// Every applied checkpoint counts as durable. To model a crash during a checkpoint, apply it or drop it.
@@ -42,7 +42,7 @@ impl MemoryStore {
     }
 }
 
-impl StateReader for MemoryStore {
+impl RowReader for MemoryStore {
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
         Ok(self.lock_contents().rows.get(&timeline).and_then(|rows| rows.get(key)).cloned().unwrap_or_default())
     }
@@ -61,7 +61,9 @@ impl StateReader for MemoryStore {
         }
         Ok(())
     }
+}
 
+impl StateReader for MemoryStore {
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
         Ok(self.lock_contents().replica_metadata.get(&timeline).cloned())
     }

@@ -15,8 +15,8 @@ pub use memory::MemoryStore;
 
 use crate::{LogSequence, StorageError};
 
-/// Reads of checkpointed state. Each call sees a checkpoint entirely or not at all.
-pub trait StateReader: Send + Sync {
+/// Reads of checkpointed rows. Each call sees a checkpoint entirely or not at all.
+pub trait RowReader: Send + Sync {
     /// Returns the row, which is empty if it is absent.
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError>;
 
@@ -43,7 +43,10 @@ pub trait StateReader: Send + Sync {
     fn scan_rows(&self, timeline: TimelineId, scan: &Scan) -> Result<Vec<(Key, Row)>, StorageError> {
         Ok(self.scan_page(timeline, scan, usize::MAX)?.rows)
     }
+}
 
+/// Reads of all checkpointed state.
+pub trait StateReader: RowReader {
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError>;
 
     /// Returns the metadata of every replica, in ascending order of timeline.
@@ -60,6 +63,12 @@ pub trait StateStore: StateReader {
     /// Returns a reader of the current state that later checkpoints do not affect. It keeps disk space in use,
     /// and must be dropped before the store is opened again.
     fn open_view(&self) -> Box<dyn StateReader>;
+
+    /// While the store is **cold**, which means that its reads have recently waited for the disk, returns a reader that fails
+    /// with [`StorageError::NotCached`] instead. An ordinary read on any thread loads the rows for it.
+    fn get_cached_reader(&self) -> Option<&dyn RowReader> {
+        None
+    }
 
     /// Returns about how much any scan reads, even of an empty range, because it loads the rows next to that range.
     fn estimate_seek_bytes(&self) -> usize;

@@ -20,6 +20,9 @@ use crate::{
 
 impl Executor {
     pub(super) fn advance(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
+        if context.host.timelines.is_store_cold() && transaction.probe_claim(context) {
+            return self.wait_for_rows(context, transaction);
+        }
         let root = transaction.get_root();
         let claim = transaction.get_claim();
         if let Some(claim) = &claim {
@@ -78,7 +81,7 @@ impl Executor {
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
-        let Transaction { invocation, reads: Reads { cache, pinned_rows, guessing, snapshot_read, .. }, .. } =
+        let Transaction { invocation, reads: Reads { cache, pinned_rows, guessing, snapshot_read, loads, .. }, .. } =
             &mut *transaction;
         let freshness =
             if pinned_rows.is_empty() && snapshot_read.is_none() { Freshness::Current } else { Freshness::Unknown };
@@ -92,6 +95,7 @@ impl Executor {
                 placement: context.host.placement,
                 pinned_rows,
                 fetched: cache,
+                loads,
                 read_bytes: 0,
                 hot_hints: &self.hot_hints,
                 sequencer: &mut sequencer,
@@ -105,6 +109,9 @@ impl Executor {
         transaction
             .phase_timer
             .record_execution(context.host.now.monotonic, context.host.engine.get_busy_time() - busy_time);
+        if transaction.probe_execution(context, &execution, &workspace) {
+            return self.wait_for_rows(context, transaction);
+        }
         if !workspace.guessed_objects.is_empty() {
             let can_fetch = transaction.reads.incomplete_count == 0 && transaction.reads.is_prefetching;
             let missing = self.check_guesses(context, &execution, &workspace);

@@ -15,6 +15,7 @@ mod guesses;
 mod job_queue;
 mod large_attempts;
 mod live_queries;
+mod loading;
 mod long_queries;
 mod permits;
 mod phase_times;

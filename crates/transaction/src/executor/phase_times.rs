@@ -26,7 +26,7 @@ impl Transaction {
             Phase::Ready | Phase::AwaitingPermit(_) => CallPhase::Queue,
             Phase::InBackground => CallPhase::Execution,
             Phase::Fetching(round) if round.is_reserving() => CallPhase::Locks,
-            Phase::Fetching(_) => CallPhase::Fetch,
+            Phase::Fetching(_) | Phase::Loading => CallPhase::Fetch,
             Phase::Repeating => CallPhase::Locks,
             Phase::Committing { footprints, .. } if footprints.len() == 1 => CallPhase::Sync,
             Phase::Committing { .. } => {

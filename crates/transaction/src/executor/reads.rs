@@ -8,7 +8,7 @@ use super::{
     guesses::Guessing,
     snapshot_reads::{SnapshotRead, SnapshotStep},
 };
-use crate::cells::Fetched;
+use crate::{cells::Fetched, store_reads::RowLoads};
 
 #[derive(Debug)]
 pub(super) struct Reads {
@@ -26,6 +26,9 @@ pub(super) struct Reads {
     /// The number of incomplete executions since the last conflict.
     pub incomplete_count: u32,
     pub is_prefetching: bool,
+    pub loads: RowLoads,
+    /// How often it has waited for this node's disk.
+    pub load_count: u32,
     /// A wait for spare vats has timed out, so the execution that confirms the failure does not wait again.
     pub has_vat_timeout: bool,
 }
@@ -41,6 +44,8 @@ impl Reads {
             round: 0,
             incomplete_count: 0,
             is_prefetching: true,
+            loads: RowLoads::default(),
+            load_count: 0,
             has_vat_timeout: false,
         }
     }

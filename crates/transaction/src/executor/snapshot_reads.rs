@@ -122,7 +122,7 @@ impl RowSource for GuessingSource<'_> {
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
         self.fetched.get_row(address).or_else(|| {
             self.leaders?.get(&address.timeline).filter(|_| !self.is_over_budget())?;
-            let row = self.timelines.read_row(address.timeline, &address.key);
+            let row = self.timelines.try_read_row(address.timeline, &address.key).ok()?;
             self.read_bytes += row.get_byte_count();
             self.guesses.rows.insert(address.clone(), row.clone());
             Some(row)
@@ -132,7 +132,7 @@ impl RowSource for GuessingSource<'_> {
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         self.fetched.get_scan(timeline, scan).or_else(|| {
             self.leaders?.get(&timeline)?;
-            let rows = self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES).rows;
+            let rows = self.timelines.try_scan_page(timeline, scan, MAX_SCAN_BYTES).ok()?.rows;
             self.guesses.scans.insert((timeline, scan.clone()), rows.clone());
             Some(rows)
         })

@@ -8,6 +8,7 @@ use super::guesses::Guesses;
 use crate::{
     cells::{Fetched, RowSource, limits::MAX_INLINE_READ_BYTES},
     leader::{Leaders, MAX_SCAN_BYTES},
+    store_reads::RowLoads,
     stream::HotHints,
 };
 
@@ -19,6 +20,7 @@ pub(super) struct LocalSource<'a> {
     /// They take precedence.
     pub pinned_rows: &'a BTreeMap<RowAddress, Row>,
     pub fetched: &'a mut Fetched,
+    pub loads: &'a mut RowLoads,
     pub read_bytes: usize,
     pub hot_hints: &'a HotHints,
     /// That of a hot row of another node that the execution has asked for.
@@ -34,7 +36,8 @@ impl RowSource for LocalSource<'_> {
             return Some(row.clone());
         }
         if self.leaders.contains_key(&address.timeline) {
-            let row = (!self.is_over_budget()).then(|| self.timelines.read_row(address.timeline, &address.key));
+            let row = (!self.is_over_budget())
+                .then(|| self.loads.read_row(self.timelines, address.timeline, &address.key))?;
             return row.inspect(|row| self.read_bytes += row.get_byte_count());
         }
         *self.sequencer = self.sequencer.or_else(|| self.hot_hints.get_sequencer(self.now, address));
@@ -43,7 +46,7 @@ impl RowSource for LocalSource<'_> {
 
     fn get_scan(&mut self, timeline: TimelineId, scan: &Scan) -> Option<Vec<(Key, Row)>> {
         if self.leaders.contains_key(&timeline) {
-            return Some(self.timelines.scan_page(timeline, scan, MAX_SCAN_BYTES).rows);
+            return Some(self.loads.scan_page(self.timelines, timeline, scan, MAX_SCAN_BYTES)?.rows);
         }
         self.fetched.get_scan(timeline, scan)
     }

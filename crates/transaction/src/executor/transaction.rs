@@ -42,6 +42,8 @@ pub(super) enum Phase {
     /// Until its next timer.
     Sleeping,
     Fetching(Round),
+    /// A call waits for rows from this node's disk.
+    Loading,
     AwaitingPermit(Box<PermitRequest>),
     CheckingDeploy,
     InBackground,

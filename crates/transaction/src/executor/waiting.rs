@@ -14,7 +14,7 @@ impl Phase {
     fn uses_leaders(&self, context: &Context) -> bool {
         match self {
             Self::Fetching(round) => !round.is_stalled(context.services, context.host),
-            phase => matches!(phase, Self::Ready | Self::Committing { .. } | Self::Streaming(_)),
+            phase => matches!(phase, Self::Ready | Self::Loading | Self::Committing { .. } | Self::Streaming(_)),
         }
     }
 }
@@ -39,7 +39,11 @@ impl Executor {
         transaction.set_phase(context.host.now.monotonic, if is_blocked_by_job { Phase::InBackground } else { phase });
         match transaction.phase {
             Phase::Ready => self.resumed.push_back(transaction.id),
-            Phase::Committing { .. } | Phase::InBackground | Phase::Repeating | Phase::AwaitingPermit(_) => {}
+            Phase::Committing { .. }
+            | Phase::InBackground
+            | Phase::Loading
+            | Phase::Repeating
+            | Phase::AwaitingPermit(_) => {}
             _ if transaction.has_timer => {}
             _ => {
                 transaction.has_timer = true;
@@ -97,7 +101,7 @@ impl Executor {
         transaction.has_timer = false;
         if matches!(
             transaction.phase,
-            Phase::Ready | Phase::Committing { .. } | Phase::InBackground | Phase::AwaitingPermit(_)
+            Phase::Ready | Phase::Loading | Phase::Committing { .. } | Phase::InBackground | Phase::AwaitingPermit(_)
         ) {
             self.waiting.insert(id, transaction);
             return;

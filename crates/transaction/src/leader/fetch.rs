@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A reply takes no further row or scan beyond this size.
-const TARGET_REPLY_BYTES: usize = 2 << 20;
+pub(super) const TARGET_REPLY_BYTES: usize = 2 << 20;
 
 /// For each changed key, its changes to undo in order.
 pub(super) type Undo<'a> = BTreeMap<&'a Key, Vec<&'a Change>>;

@@ -27,6 +27,7 @@ mod ranges;
 mod read_validation;
 mod recovery;
 mod reversals;
+mod row_probes;
 mod salvaged_attempts;
 mod salvaged_branches;
 mod snapshot_reads;

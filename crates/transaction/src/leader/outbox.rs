@@ -21,6 +21,7 @@ use crate::{
     codec::{decode_row, encode_row},
     router::Health,
     services::Services,
+    store_reads::RowLoads,
     timers::LeaderTimer,
     wire::{Position, Request},
 };
@@ -372,6 +373,11 @@ impl Leader {
         }
     }
 
+    pub(super) fn probe_timers(&self, host: &mut Host, loads: &mut RowLoads) {
+        let scan = get_due_timer_scan(host);
+        loads.scan_page(host.timelines, self.timeline, &scan, MAX_DELIVERY_BYTES);
+    }
+
     pub(super) fn fire_timers(&mut self, services: &mut Services, host: &mut Host, scheduled_ms: u64) {
         if self.next_timer_ms != Some(scheduled_ms) {
             return;
@@ -391,8 +397,7 @@ impl Leader {
         if !services.channel_memory.can_fire_timers(&services.settings, host.now.monotonic) {
             return self.schedule(services, host, Duration::ZERO, LeaderTimer::FireTimers(scheduled_ms));
         }
-        let end = get_timer_prefix(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1);
-        let scan = Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS);
+        let scan = get_due_timer_scan(host);
         // The messages become one log entry, which must fit in a frame.
         let ScanPage { mut rows, byte_count, .. } = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES);
         let due_count = rows.len();
@@ -413,6 +418,11 @@ impl Leader {
         }
         self.schedule_first_timer(services, host);
     }
+}
+
+fn get_due_timer_scan(host: &Host) -> Scan {
+    let end = get_timer_prefix(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1);
+    Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS)
 }
 
 fn get_reship_timeout(services: &Services, channel: &Channel) -> Duration {

@@ -14,6 +14,7 @@ use crate::{
     codec::decode_row,
     outcomes::{StoredResult, get_last_session_key},
     services::Services,
+    store_reads::RowLoads,
     timers::LeaderTimer,
 };
 
@@ -27,7 +28,26 @@ fn get_remaining_range(purge_key: &Key, (continued_key, start): &(Key, Key)) -> 
     if purge_key == continued_key { KeyRange { start: start.clone(), ..range } } else { range }
 }
 
+fn get_result_scan(start: Key) -> Scan {
+    let space = KeyRange::from_space(KeySpace::Result);
+    Scan::forward(KeyRange { start: start.max(space.start), end: space.end }, STEP_ROWS)
+}
+
 impl Leader {
+    /// Covers the first collection of the next step.
+    pub(super) fn probe_purge(&self, host: &mut Host, loads: &mut RowLoads) {
+        let mut scan_page =
+            |range, limit| loads.scan_page(host.timelines, self.timeline, &Scan::forward(range, limit), STEP_BYTES);
+        let purge = scan_page(KeyRange::from_space(KeySpace::Purge), 1).and_then(|mut page| page.rows.pop());
+        if let Some(((purge_key, _), cursor)) = purge.zip(self.purge_cursor.as_ref()) {
+            scan_page(get_remaining_range(&purge_key, cursor), STEP_ROWS);
+        }
+    }
+
+    pub fn probe_results(&self, host: &mut Host, start: Key, loads: &mut RowLoads) {
+        loads.scan_page(host.timelines, self.timeline, &get_result_scan(start), STEP_BYTES);
+    }
+
     pub(super) fn schedule_purge(&mut self, services: &mut Services, host: &Host) {
         if self.purge_cursor.is_none() {
             self.purge_cursor = Some(Default::default());
@@ -79,9 +99,7 @@ impl Leader {
         start: Key,
         cutoff_ms: u64,
     ) -> (bool, Option<Key>) {
-        let space = KeyRange::from_space(KeySpace::Result);
-        let scan = Scan::forward(KeyRange { start: start.max(space.start), end: space.end }, STEP_ROWS);
-        let page = host.timelines.scan_page(self.timeline, &scan, STEP_BYTES);
+        let page = host.timelines.scan_page(self.timeline, &get_result_scan(start), STEP_BYTES);
         let last_key = page.get_continuation().cloned();
         let (mut has_expired, mut next_start) = (false, last_key.as_ref().map(Key::get_successor));
         for (key, row) in page.rows {

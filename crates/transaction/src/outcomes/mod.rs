@@ -15,6 +15,7 @@ use vatline_model::{
 use crate::{
     cells::Digest,
     codec::{decode_row, encode_row},
+    store_reads::RowLoads,
 };
 
 const NUMBERED_TAG: u8 = 0;
@@ -177,6 +178,19 @@ impl Outcomes<'_> {
         let key = id.get_outcome_key();
         let row = self.timelines.read_row(self.timeline, &key);
         decode_outcome(id, &row, |number| self.find_archive_row(&key, number))
+    }
+
+    /// Covers [`Self::find_outcome`] and, for a repeat, [`Self::find_result`].
+    pub fn probe_outcome(&mut self, id: &OutcomeId, loads: &mut RowLoads) {
+        let key = id.get_outcome_key();
+        let Some(row) = loads.read_row(self.timelines, self.timeline, &key) else { return };
+        let find_archive_row = |number| {
+            let scan = Scan::forward(get_archive_range(&key, number), 1);
+            decode_row(&loads.scan_page(self.timelines, self.timeline, &scan, usize::MAX)?.rows.pop()?.1)
+        };
+        if decode_outcome(id, &row, find_archive_row).is_some() {
+            loads.read_row(self.timelines, self.timeline, &id.get_result_key());
+        }
     }
 
     pub fn has_session(&mut self, session: SessionId) -> bool {

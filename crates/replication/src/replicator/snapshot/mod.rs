@@ -1,7 +1,7 @@
 //! Snapshot transfer. A snapshot is a stream of row writes, with one chunk in flight per session.
 //!
 //! The stream holds the rows of the sender's state store, and the later writes to the rows that it has already carried.
-//! So the sender keeps neither old tables nor old entries for it, however long it takes. See `journal/snapshots.md`.
+//! So the sender keeps neither old tables nor old entries for it, however long it takes. See `journal/decisions/replication/snapshots.md`.
 
 mod recipient;
 mod sender;
@@ -9,6 +9,7 @@ mod source;
 
 use vatline_model::{Key, KeyRange, MAX_KEY_BYTES};
 
+pub(crate) use self::source::ChunkRows;
 use super::Replicator;
 
 /// Returns the range of all keys.

@@ -5,6 +5,8 @@
 //! it still has its term, its vote and a log position, so a founder can vote, and it asks for another snapshot. Discarding its
 //! log is safe, because it does so only if the log lacks the first of these entries, which is committed; such a replica
 //! cannot be elected anyway. Until the end, the previous replica stays in the other slot for a salvage.
+//!
+//! A new session continues an unfinished one, from any sender that still has the entries after its position.
 
 use std::{collections::BTreeMap, mem};
 
@@ -14,7 +16,7 @@ use vatline_model::{NodeId, TimelineId};
 use crate::{
     CheckpointJob, ReplicaId, Replicator,
     entry_log::{AppliedState, EntryRun},
-    message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotPosition, SnapshotReply},
     record::{HardState, ReplicaImage, RowSlot},
 };
 
@@ -37,6 +39,7 @@ struct Session {
     session_id: u64,
     /// The number of the latest chunk.
     number: u64,
+    position: SnapshotPosition,
     state: ChunkState,
     final_state: Option<AppliedState>,
     /// The writes that no job has taken. A crash loses them together with the session.
@@ -45,6 +48,12 @@ struct Session {
     /// Whether a job has emptied `row_slot`.
     has_wiped_rows: bool,
     silent_tick_count: u32,
+}
+
+impl Session {
+    fn create_acceptance(&self) -> SnapshotReply {
+        SnapshotReply::Accepted { number: self.number, position: Box::new(self.position.clone()) }
+    }
 }
 
 #[derive(Default)]
@@ -87,18 +96,26 @@ impl IncomingSessions {
 
 impl Replicator {
     pub(in crate::replicator) fn handle_snapshot_chunk(&mut self, sender: NodeId, route: Route, chunk: SnapshotChunk) {
-        let SnapshotChunk { session_id, number, header, writes, final_state } = chunk;
+        let SnapshotChunk { session_id, number, header, start, end, writes, final_state } = chunk;
         let (timeline, sessions) = (route.timeline, &self.snapshots.incoming.0);
         let verdict = match (sessions.get(&timeline).filter(|session| session.session_id == session_id), header) {
             (Some(session), _) if session.state != ChunkState::Acknowledged => return,
-            (Some(session), _) if number == session.number + 1 => Ok(()),
-            (Some(session), _) => Err(SnapshotReply::Accepted { number: session.number }),
+            (Some(session), _) if number != session.number + 1 => Err(session.create_acceptance()),
+            (Some(session), _) if start == session.position => Ok(()),
+            // A late copy of the first chunk has started the session again.
+            (Some(_), _) => Err(SnapshotReply::Refused),
             // The sender retransmits.
             (None, Some(_)) if sessions.len() >= MAX_SESSION_COUNT => return,
             (None, Some(header)) if self.has_other_sender(timeline, sender, header.leader_term) => return,
             (None, Some(header)) => {
                 let sender = ReplicaId { node: sender, serial: route.sender_serial };
-                self.begin_installation(timeline, sender, session_id, header)
+                self.begin_installation(
+                    timeline,
+                    sender,
+                    session_id,
+                    header,
+                    final_state.is_none().then_some(start.index),
+                )
             }
             (None, None) => Err(SnapshotReply::Refused),
         };
@@ -110,10 +127,11 @@ impl Replicator {
         let session = incoming.0.get_mut(&timeline).expect("an accepted chunk has a session");
         session.buffered_writes.extend((!writes.is_empty()).then_some(writes));
         (session.number, session.final_state, session.silent_tick_count) = (number, final_state, 0);
+        session.position = end;
         if is_full || session.final_state.is_some() {
             session.state = ChunkState::Queued;
         } else {
-            let reply = SnapshotReply::Accepted { number };
+            let reply = session.create_acceptance();
             self.context.outbox.send_message(sender, NodeMessage::SnapshotReply { session_id, reply });
         }
     }
@@ -128,14 +146,17 @@ impl Replicator {
         })
     }
 
+    /// `stored_index` is that of the sender's state store, unless its first chunk is the whole snapshot. An error is the reply
+    /// to that chunk, whose writes are then not needed.
     fn begin_installation(
         &mut self,
         timeline: TimelineId,
         sender: ReplicaId,
         session_id: u64,
         header: SnapshotHeader,
+        stored_index: Option<u64>,
     ) -> Result<(), SnapshotReply> {
-        let SnapshotHeader { leader_term, recipient: member, state } = header;
+        let SnapshotHeader { leader_term, recipient: member, state, first_index } = header;
         if !self.can_host(timeline, &member) {
             return Err(SnapshotReply::Refused);
         }
@@ -160,12 +181,23 @@ impl Replicator {
         if state.membership.version < member.id.serial && self.has_entries_after(timeline, position.index) {
             return Err(SnapshotReply::Outdated(position));
         }
+        let is_same_replica = self.replicas.get(&timeline).is_some_and(|replica| replica.member.id == member.id);
+        let can_resume =
+            |session: &Session| is_same_replica && stored_index.is_some() && first_index <= session.position.index + 1;
+        if let Some(Session { position, .. }) =
+            self.snapshots.incoming.0.get(&timeline).filter(|session| can_resume(session))
+            && stored_index < Some(position.newest_entry.index)
+        {
+            return Err(SnapshotReply::Outdated(position.newest_entry));
+        }
+        let earlier_session = self.snapshots.incoming.0.remove(&timeline).filter(can_resume);
         let image = ReplicaImage { member, hard_state, row_slot: RowSlot::None, run: EntryRun::new(state) };
         self.install_follower(timeline, image, sender.to_raft_id());
-        let session = Session {
+        let mut session = Session {
             sender: sender.node,
             session_id,
             number: 0,
+            position: SnapshotPosition::default(),
             state: ChunkState::Acknowledged,
             final_state: None,
             buffered_writes: Vec::new(),
@@ -176,8 +208,15 @@ impl Replicator {
             has_wiped_rows: false,
             silent_tick_count: 0,
         };
+        let mut verdict = Ok(());
+        if let Some(Session { position, buffered_writes, has_wiped_rows, .. }) =
+            earlier_session.filter(|earlier| earlier.row_slot == session.row_slot)
+        {
+            session = Session { position, buffered_writes, has_wiped_rows, ..session };
+            verdict = Err(session.create_acceptance());
+        }
         self.snapshots.incoming.0.insert(timeline, session);
-        Ok(())
+        verdict
     }
 
     /// The replica can have voted since the snapshot began, but has taken no entry.
@@ -203,11 +242,17 @@ impl Replicator {
         for (&timeline, session) in &mut self.snapshots.incoming.0 {
             if session.state == ChunkState::Writing {
                 session.state = ChunkState::Acknowledged;
-                stored.push((timeline, session.sender, session.session_id, session.number, session.final_state.take()));
+                stored.push((
+                    timeline,
+                    session.sender,
+                    session.session_id,
+                    session.create_acceptance(),
+                    session.final_state.take(),
+                ));
             }
         }
-        for (timeline, sender, session_id, number, final_state) in stored {
-            let reply = final_state.map_or(SnapshotReply::Accepted { number }, |state| {
+        for (timeline, sender, session_id, acceptance, final_state) in stored {
+            let reply = final_state.map_or(acceptance, |state| {
                 self.finish_installation(timeline, state);
                 SnapshotReply::Complete
             });

@@ -8,17 +8,24 @@ use std::{collections::BTreeMap, time::Duration};
 use raft::ProgressState;
 use rand::Rng;
 use rustc_hash::FxHashMap;
-use vatline_model::TimelineId;
+use vatline_model::{Key, TimelineId};
 
-use super::source::SnapshotSource;
+use super::source::{ChunkRows, SnapshotSource};
 use crate::{
     ReplicaId, Replicator,
     context::Context,
-    message::{Delivery, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotReply},
+    message::{
+        Delivery, LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotPosition, SnapshotReply,
+    },
+    read_job::ReadTask,
     replica::Replica,
 };
 
 const MAX_SESSION_COUNT: usize = 64;
+/// The chunks that are being read, or have not been sent. It leaves threads for the reads of transactions.
+const MAX_READ_COUNT: usize = 16;
+/// With fewer, a session reads its next chunk before the last is acknowledged.
+const MAX_READ_AHEAD_COUNT: usize = 4;
 /// After this many ticks without a chunk, the last is repeated. If that was accepted, an empty one keeps the recipient's
 /// session alive.
 const RETRANSMISSION_TICK_COUNT: u32 = 4;
@@ -37,6 +44,8 @@ struct Session {
     chunk: SnapshotChunk,
     is_chunk_due: bool,
     rows_sent_at: Option<Duration>,
+    /// What the throttle has charged for the running read.
+    charged_time: Duration,
     silent_tick_count: u32,
 }
 
@@ -57,16 +66,25 @@ impl Session {
         self.find_replica(replicas).filter(|replica| self.source.is_continued_by(replica.log()))
     }
 
+    fn has_due_rows(&self) -> bool {
+        self.is_chunk_due && self.source.has_rows()
+    }
+
     /// Adds the due writes to `writes`, and sends them as the next chunk.
     fn send_next_chunk(&mut self, replica: &mut Replica, context: &mut Context, mut writes: Vec<u8>) {
         self.source.read_writes(replica.log(), context.config.snapshot_chunk_bytes, &mut writes);
+        self.chunk.end = self.source.position.clone();
         (self.chunk.writes, self.chunk.final_state) = (writes.into(), self.source.get_final_state().cloned());
+        self.retain_entries(replica);
+        self.send_chunk(context);
+    }
+
+    fn retain_entries(&self, replica: &mut Replica) {
         if !self.is_leaderless {
             // This releases the entries up to the index, and is where replication resumes.
             replica.get_progress_mut(self.recipient).expect("a member has a progress").pending_snapshot =
-                self.source.index;
+                self.source.position.index;
         }
-        self.send_chunk(context);
     }
 
     fn send_chunk(&mut self, context: &mut Context) {
@@ -80,18 +98,25 @@ impl Session {
 pub(in crate::replicator) struct OutgoingSessions {
     /// By session id.
     sessions: BTreeMap<u64, Session>,
-    /// The throttle allows no rows before this time.
-    next_send_time: Duration,
+    /// The throttle allows no read before this time. Rows that have been read do not wait for it, since writes wait for them.
+    next_read_time: Duration,
+    is_throttled: bool,
+    /// The estimate for the next chunk.
+    last_chunk_bytes: usize,
 }
 
 impl OutgoingSessions {
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.sessions.values().any(|session| session.is_chunk_due).then_some(self.next_send_time)
+        self.is_throttled.then_some(self.next_read_time)
     }
 
     pub fn has_session(&self, timeline: TimelineId) -> bool {
         self.sessions.values().any(|session| session.route.timeline == timeline)
     }
+}
+
+fn compute_send_time(context: &Context, byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / context.config.snapshot_bytes_per_second as f64)
 }
 
 impl Replicator {
@@ -102,6 +127,7 @@ impl Replicator {
         }
         self.send_due_writes();
         self.send_due_rows();
+        self.start_chunk_reads();
     }
 
     fn start_outgoing_session(&mut self, timeline: TimelineId, recipient: ReplicaId) {
@@ -111,7 +137,7 @@ impl Replicator {
         let Some(member) = member.filter(|member| member.id == recipient && context.is_available(member)) else {
             return;
         };
-        let (term, source) = (replica.raft.term, SnapshotSource::new(replica.log()));
+        let (term, index) = (replica.raft.term, replica.log().checkpointed_index);
         let (sessions, is_leaderless) = (&mut self.snapshots.outgoing.sessions, replica.leader.is_none());
         let has_recipient = |session: &Session| (session.route.timeline, session.recipient) == (timeline, recipient);
         if !is_leaderless {
@@ -119,22 +145,25 @@ impl Replicator {
             if progress.state == ProgressState::Snapshot {
                 return;
             }
-            progress.become_snapshot(source.index);
+            progress.become_snapshot(index);
         } else if !replica.can_send_leaderless_snapshot(context) || sessions.values().any(has_recipient) {
             return;
         }
-        let state = replica.log().open_run().base.clone();
-        let header = Some(SnapshotHeader { leader_term: term, recipient: member, state });
+        let (state, first_index) = (replica.log().open_run().base.clone(), replica.log().first_index());
+        let newest_entry = LogPosition { term: state.term, index: state.index };
+        let start = SnapshotPosition { next_key: Some(Key::default()), index, newest_entry };
+        let header = Some(SnapshotHeader { leader_term: term, recipient: member, state, first_index });
         let session_id = context.rng.random();
         let session = Session {
             route: replica.get_route(recipient, Delivery::Immediate),
             recipient,
             term,
             is_leaderless,
-            source,
-            chunk: SnapshotChunk { session_id, header, ..SnapshotChunk::default() },
+            source: SnapshotSource::new(start.clone()),
+            chunk: SnapshotChunk { session_id, header, start, ..SnapshotChunk::default() },
             is_chunk_due: true,
             rows_sent_at: None,
+            charged_time: Duration::ZERO,
             silent_tick_count: 0,
         };
         // A late acknowledgement can have ended the state of an earlier snapshot, which the new state would revive.
@@ -142,7 +171,7 @@ impl Replicator {
         sessions.insert(session_id, session);
     }
 
-    /// Afterwards, each session that is still due has a source and waits only for the throttle.
+    /// Afterwards, each session that is still due has a source and waits only for its rows and the throttle.
     fn send_due_writes(&mut self) {
         let mut obsolete = Vec::new();
         for (&session_id, session) in self.snapshots.outgoing.sessions.iter_mut().filter(|item| item.1.is_chunk_due) {
@@ -159,29 +188,73 @@ impl Replicator {
     }
 
     fn send_due_rows(&mut self) {
-        let (context, outgoing) = (&mut self.context, &mut self.snapshots.outgoing);
-        while outgoing.next_send_time <= context.now {
-            let due = outgoing.sessions.values_mut().filter(|session| session.is_chunk_due);
-            let Some(session) = due.min_by_key(|session| session.rows_sent_at) else { break };
+        for session in self.snapshots.outgoing.sessions.values_mut().filter(|session| session.has_due_rows()) {
             let replica = session.find_source(&mut self.replicas).expect("obsolete sessions have ended");
-            let (store, max_bytes) =
-                ((&*context.store as _, replica.get_store_id()), context.config.snapshot_chunk_bytes);
-            let mut writes = Vec::new();
-            let byte_count = session.source.read_rows(store, replica.log(), max_bytes, &mut writes);
-            session.rows_sent_at = Some(context.now);
-            session.send_next_chunk(replica, context, writes);
-            let duration = Duration::from_secs_f64(byte_count as f64 / context.config.snapshot_bytes_per_second as f64);
-            outgoing.next_send_time =
-                outgoing.next_send_time.max(context.now.saturating_sub(MAX_BURST_TIME)) + duration;
+            let writes = session.source.take_rows();
+            session.rows_sent_at = Some(self.context.now);
+            session.send_next_chunk(replica, &mut self.context, writes);
+        }
+    }
+
+    fn start_chunk_reads(&mut self) {
+        let OutgoingSessions { sessions, next_read_time, is_throttled, last_chunk_bytes } =
+            &mut self.snapshots.outgoing;
+        *is_throttled = false;
+        let mut read_count = sessions.values().filter(|session| session.source.has_started_read()).count();
+        // The answer to the first chunk can move the position.
+        let can_read = |session: &&mut Session| {
+            session.source.can_start_read() && (session.is_chunk_due || session.chunk.number > 0)
+        };
+        let mut candidates = Vec::from_iter(sessions.values_mut().filter(can_read));
+        candidates.sort_by_key(|session| (!session.is_chunk_due, session.rows_sent_at));
+        for session in candidates {
+            if read_count >= if session.is_chunk_due { MAX_READ_COUNT } else { MAX_READ_AHEAD_COUNT } {
+                return;
+            }
+            let replica = session.find_source(&mut self.replicas);
+            if let Some(replica) = replica.filter(|replica| !session.source.has_due_writes(replica.log())) {
+                *is_throttled = *next_read_time > self.context.now;
+                if *is_throttled {
+                    return;
+                }
+                session.charged_time = compute_send_time(&self.context, *last_chunk_bytes);
+                *next_read_time =
+                    (*next_read_time).max(self.context.now.saturating_sub(MAX_BURST_TIME)) + session.charged_time;
+                let (session_id, max_bytes) = (session.chunk.session_id, self.context.config.snapshot_chunk_bytes);
+                let task = ReadTask::SnapshotChunk { session_id, range: session.source.start_read(), max_bytes };
+                self.context.start_read(replica.get_store_id(), task);
+                read_count += 1;
+            }
+        }
+    }
+
+    pub(in crate::replicator) fn handle_chunk_rows(&mut self, session_id: u64, rows: ChunkRows) {
+        let Some(session) = self.snapshots.outgoing.sessions.get_mut(&session_id) else { return };
+        let (outgoing_time, send_time) =
+            (&mut self.snapshots.outgoing.next_read_time, compute_send_time(&self.context, rows.byte_count));
+        *outgoing_time = (*outgoing_time + send_time).saturating_sub(session.charged_time);
+        self.snapshots.outgoing.last_chunk_bytes = rows.byte_count;
+        match session.find_source(&mut self.replicas) {
+            Some(replica) => session.source.finish_read(rows, replica.log()),
+            None => self.end_outgoing_session(session_id, false),
         }
     }
 
     pub(in crate::replicator) fn handle_snapshot_reply(&mut self, session_id: u64, reply: SnapshotReply) {
         let Some(session) = self.snapshots.outgoing.sessions.get_mut(&session_id) else { return };
         match reply {
-            SnapshotReply::Accepted { number } => {
+            SnapshotReply::Accepted { number, position } => {
                 if number == session.chunk.number && !session.is_chunk_due {
-                    session.chunk = SnapshotChunk { session_id, number: number + 1, ..SnapshotChunk::default() };
+                    if number == 0 && *position != session.source.position {
+                        session.source = SnapshotSource::new(*position);
+                        session
+                            .find_replica(&mut self.replicas)
+                            .into_iter()
+                            .for_each(|replica| session.retain_entries(replica));
+                        self.context.counters.snapshots_resumed_total += 1;
+                    }
+                    let start = session.source.position.clone();
+                    session.chunk = SnapshotChunk { session_id, number: number + 1, start, ..SnapshotChunk::default() };
                     session.is_chunk_due = true;
                 }
             }

@@ -28,6 +28,7 @@ pub(super) fn convert_error(operation: &'static str, directory: &Path) -> impl F
     // `InvalidInput` comes from seeking to the trailer of a truncated table.
     use io::ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
     move |error| match error {
+        error if super::tables::is_cache_miss(&error) => StorageError::NotCached,
         lsm_tree::Error::Io(source)
             if !matches!(source.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof) =>
         {

@@ -6,7 +6,7 @@ use lsm_tree::{AnyTree, Slice};
 use vatline_model::Row;
 
 use super::{damage::convert_error, keys, view::View, write_back::WriteBack};
-use crate::{Checkpoint, StateReader, StorageError};
+use crate::{Checkpoint, RowReader, StorageError};
 
 /// Writes and syncs the tables, and then adds them all to `tree` with one atomic and durable change of its manifest.
 /// `stored` is the state that `checkpoint` changes.

@@ -1,5 +1,5 @@
 //! The state store on disk: an `lsm-tree` that is written only by sorted ingestion. It has no journal and no memtable,
-//! because the node's log and row cache already do those jobs. See `journal/state-store.md`.
+//! because the node's log and row cache already do those jobs. See `journal/decisions/disks/state-store.md`.
 //!
 //! # Invariants
 //! - A checkpoint is one ingestion, so it is atomic, and it is durable before any reader sees it.
@@ -8,6 +8,7 @@
 
 mod damage;
 mod deletion;
+mod disk_waits;
 mod ingestion;
 mod keys;
 mod tables;
@@ -36,8 +37,11 @@ use lsm_tree::{
 use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 pub(crate) use self::tables::list_unknown_files;
-use self::{damage::convert_error, deletion::HeldTables, view::View, write_back::ThrottleFactory};
-use crate::{Checkpoint, LogSequence, StateReader, StateStore, StorageError, files};
+use self::{
+    damage::convert_error, deletion::HeldTables, disk_waits::DiskWaits, tables::CacheOnlyTables, view::View,
+    write_back::ThrottleFactory,
+};
+use crate::{Checkpoint, LogSequence, RowReader, StateReader, StateStore, StorageError, files};
 
 const DATA_BLOCK_BYTES: u32 = 2048;
 /// The number of uncompacted checkpoints that starts a compaction. The library's own threshold counts tables, of which
@@ -54,6 +58,8 @@ const NOT_POISONED: &str = "no thread panicked while it held a lock of the store
 
 pub(crate) struct LsmStore {
     shared: Arc<SharedTree>,
+    cached_reader: CachedReader,
+    disk_waits: DiskWaits,
     /// Serializes checkpoints. True after one has failed, since a later one would build on an unknown state.
     has_failed: Mutex<bool>,
     compaction_thread: Option<(SyncSender<()>, JoinHandle<()>)>,
@@ -61,12 +67,16 @@ pub(crate) struct LsmStore {
     _directory_lock: File,
 }
 
+struct CachedReader(Arc<SharedTree>);
+
 struct SharedTree {
     directory: Arc<Path>,
     tree: AnyTree,
     view: RwLock<View>,
+    /// The same tables. It has its own lock, because a publication that waits for a slow read of `view` blocks all later ones.
+    cache_only_view: RwLock<View>,
     /// Makes capturing a view and publishing it one step, so that an older view never replaces a newer one.
-    publication_lock: Mutex<()>,
+    publication_lock: Mutex<CacheOnlyTables>,
     /// Serializes compactions.
     compaction_lock: Mutex<()>,
     is_compaction_urgent: Arc<AtomicBool>,
@@ -89,11 +99,15 @@ impl LsmStore {
         let tree = open_tree(directory, cache_bytes, is_compaction_urgent.clone())
             .map_err(convert_error("open", directory))?;
         let directory: Arc<Path> = directory.into();
+        let mut handles =
+            CacheOnlyTables::new(File::open(&directory).map_err(StorageError::wrap_io("open", &directory))?);
+        let [view, cache_only_view] = View::capture_pair(&tree, &directory, &mut handles)?.map(RwLock::new);
         let shared = Arc::new(SharedTree {
-            view: RwLock::new(View::capture(&tree, directory.clone())),
+            view,
+            cache_only_view,
             directory,
             tree,
-            publication_lock: Mutex::default(),
+            publication_lock: Mutex::new(handles),
             compaction_lock: Mutex::default(),
             is_compaction_urgent,
             compaction_error: Mutex::default(),
@@ -109,12 +123,14 @@ impl LsmStore {
         let thread = thread::Builder::new().name("compaction".into()).spawn(run_compactions);
         let thread = thread.map_err(StorageError::wrap_io("start the compaction thread of", &shared.directory))?;
         let compaction_thread = Some((sender, thread));
-        Ok(Self { shared, has_failed: Mutex::new(false), compaction_thread, _directory_lock: directory_lock })
-    }
-
-    /// Reads go through this guard and not through a clone, so that a reader is never the one to delete old tables.
-    fn lock_view(&self) -> RwLockReadGuard<'_, View> {
-        self.shared.view.read().expect(NOT_POISONED)
+        Ok(Self {
+            cached_reader: CachedReader(shared.clone()),
+            disk_waits: DiskWaits::new(),
+            shared,
+            has_failed: Mutex::new(false),
+            compaction_thread,
+            _directory_lock: directory_lock,
+        })
     }
 }
 
@@ -134,13 +150,20 @@ fn open_tree(directory: &Path, cache_bytes: u64, is_urgent: Arc<AtomicBool>) -> 
 }
 
 impl SharedTree {
-    fn publish_view(&self) {
-        let publication_guard = self.publication_lock.lock().expect(NOT_POISONED);
-        let view = View::capture(&self.tree, self.directory.clone());
-        let previous_view = mem::replace(&mut *self.view.write().expect(NOT_POISONED), view);
-        drop(publication_guard);
+    /// Reads go through this guard and not through a clone, so that a reader is never the one to delete old tables.
+    fn lock_view(&self) -> RwLockReadGuard<'_, View> {
+        self.view.read().expect(NOT_POISONED)
+    }
+
+    fn publish_view(&self) -> Result<(), StorageError> {
+        let mut handles = self.publication_lock.lock().expect(NOT_POISONED);
+        let [view, cache_only_view] = View::capture_pair(&self.tree, &self.directory, &mut handles)?;
+        let previous_views = [(&self.cache_only_view, cache_only_view), (&self.view, view)]
+            .map(|(lock, view)| mem::replace(&mut *lock.write().expect(NOT_POISONED), view));
+        drop(handles);
         // This can delete files, so it happens outside the locks.
-        drop(previous_view);
+        drop(previous_views);
+        Ok(())
     }
 
     fn has_many_tombstones(&self) -> bool {
@@ -160,7 +183,7 @@ impl SharedTree {
             if tables::get_version_id(&self.tree) == version_id {
                 return Ok(());
             }
-            self.publish_view();
+            self.publish_view()?;
             (held_tables.free_deleted_tables(&self.is_compaction_urgent))
                 .map_err(StorageError::wrap_io("free a replaced table of", &self.directory))?;
         }
@@ -169,11 +192,15 @@ impl SharedTree {
 
 impl StateStore for LsmStore {
     fn open_view(&self) -> Box<dyn StateReader> {
-        Box::new(self.lock_view().clone())
+        Box::new(self.shared.lock_view().clone())
+    }
+
+    fn get_cached_reader(&self) -> Option<&dyn RowReader> {
+        self.disk_waits.is_cold().then_some(&self.cached_reader)
     }
 
     fn estimate_seek_bytes(&self) -> usize {
-        self.lock_view().get_seek_bytes()
+        self.shared.lock_view().get_seek_bytes()
     }
 
     fn apply_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), StorageError> {
@@ -188,9 +215,9 @@ impl StateStore for LsmStore {
             shared.is_compaction_urgent.store(true, Ordering::Relaxed);
             shared.compact_tables()?;
         }
-        let stored = self.lock_view().clone();
+        let stored = self.shared.lock_view().clone();
         ingestion::ingest_checkpoint(&shared.tree, &shared.directory, &stored, checkpoint)?;
-        shared.publish_view();
+        shared.publish_view()?;
         shared.is_compaction_urgent.store(shared.tree.l0_run_count() >= URGENT_RUN_COUNT, Ordering::Relaxed);
         if (shared.tree.l0_run_count() >= COMPACTION_RUN_COUNT || shared.has_many_tombstones())
             && let Some((sender, _)) = &self.compaction_thread
@@ -203,9 +230,9 @@ impl StateStore for LsmStore {
     }
 }
 
-impl StateReader for LsmStore {
+impl RowReader for CachedReader {
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
-        self.lock_view().get_row(timeline, key)
+        self.0.cache_only_view.read().expect(NOT_POISONED).get_row(timeline, key)
     }
 
     fn visit_rows(
@@ -215,23 +242,41 @@ impl StateReader for LsmStore {
         is_reverse: bool,
         visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        self.lock_view().visit_rows(timeline, range, is_reverse, visit)
+        self.0.cache_only_view.read().expect(NOT_POISONED).visit_rows(timeline, range, is_reverse, visit)
+    }
+}
+
+impl RowReader for LsmStore {
+    fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
+        self.disk_waits.measure_read(|| self.shared.lock_view().get_row(timeline, key))
     }
 
+    fn visit_rows(
+        &self,
+        timeline: TimelineId,
+        range: &KeyRange,
+        is_reverse: bool,
+        visit: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        self.disk_waits.measure_read(|| self.shared.lock_view().visit_rows(timeline, range, is_reverse, visit))
+    }
+}
+
+impl StateReader for LsmStore {
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
-        self.lock_view().get_replica_metadata(timeline)
+        self.shared.lock_view().get_replica_metadata(timeline)
     }
 
     fn list_replica_metadata(&self) -> Result<Vec<(TimelineId, Bytes)>, StorageError> {
-        self.lock_view().list_replica_metadata()
+        self.shared.lock_view().list_replica_metadata()
     }
 
     fn get_node_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        self.lock_view().get_node_metadata()
+        self.shared.lock_view().get_node_metadata()
     }
 
     fn get_log_start(&self) -> Result<LogSequence, StorageError> {
-        self.lock_view().get_log_start()
+        self.shared.lock_view().get_log_start()
     }
 }
 
@@ -247,3 +292,6 @@ impl Drop for LsmStore {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,74 +2,121 @@
 //! Check it against the crate's source when upgrading.
 
 use std::{
-    fs, io,
+    collections::HashMap,
+    fs::{self, File},
+    io,
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, InternalValue, KvPair, SeqNo, Slice, merge::Merger, mvcc_stream::MvccStream,
-    table::filter::standard_bloom,
+    AbstractTree, AnyTree, DescriptorTable, InternalValue, KvPair, SeqNo, Slice, Table, TableId, merge::Merger,
+    mvcc_stream::MvccStream, table::filter::standard_bloom,
 };
 use vatline_model::Key;
 
 use crate::{StorageError, files};
 
-type Entries = Box<dyn DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>;
-type GetFunction = dyn Fn(&[u8]) -> lsm_tree::Result<Option<InternalValue>> + Send + Sync;
-type ScanFunction = dyn Fn(Range<Slice>) -> Entries + Send + Sync;
-
 /// The tables of the tree at one moment. Their files exist for as long as it does.
 ///
 /// The tree's own read methods take a lock that is held during the syncs of every ingestion and compaction, which would
-/// stall the protocol thread. These take none. They are closures because the type of a tree version has no public name.
+/// stall the protocol thread. These take none.
 pub(super) struct TableSet {
-    get_entry: Box<GetFunction>,
-    scan_entries: Box<ScanFunction>,
+    /// Newest first. The tables of a run are disjoint and in order of key.
+    runs: Vec<Vec<Table>>,
     /// The sum of the mean block sizes of all runs. A scan reads a block of each, and a block holds whole rows.
     pub(super) seek_bytes: usize,
+}
+
+/// A second handle of each table, which shares the block cache and cannot read the file.
+///
+/// The library has no read that stops at its cache. These handles find the descriptor of a directory in place of their file's,
+/// so a miss fails at once.
+pub(super) struct CacheOnlyTables {
+    directory: Arc<File>,
+    descriptors: Arc<DescriptorTable>,
+    tables: HashMap<TableId, Table>,
+    /// The previous view, which has these tables, is in use until the next is published.
+    removed_ids: Vec<TableId>,
+}
+
+impl CacheOnlyTables {
+    pub(super) fn new(directory: File) -> Self {
+        let descriptors = Arc::new(DescriptorTable::new(u32::MAX as usize));
+        Self { directory: Arc::new(directory), descriptors, tables: HashMap::new(), removed_ids: Vec::new() }
+    }
+
+    /// Returns the handles for `set`, which is the current one of `tree`. They do not keep its files.
+    pub(super) fn convert_set(&mut self, tree: &AnyTree, set: &TableSet) -> lsm_tree::Result<TableSet> {
+        self.removed_ids.drain(..).for_each(|id| self.descriptors.remove_for_table(&(tree.id(), id).into()));
+        let mut previous = std::mem::take(&mut self.tables);
+        let mut convert_table = |table: &Table| {
+            let handle = previous.remove(&table.id()).map_or_else(|| self.open_table(tree, table), Ok)?;
+            self.tables.insert(table.id(), handle.clone());
+            Ok(handle)
+        };
+        let runs = set.runs.iter().map(|run| run.iter().map(&mut convert_table).collect());
+        let runs = runs.collect::<lsm_tree::Result<_>>()?;
+        self.removed_ids.extend(previous.into_keys());
+        Ok(TableSet { runs, seek_bytes: set.seek_bytes })
+    }
+
+    fn open_table(&self, tree: &AnyTree, table: &Table) -> lsm_tree::Result<Table> {
+        self.descriptors.insert_for_table((tree.id(), table.id()).into(), self.directory.clone());
+        let (path, cache, descriptors) = (table.path.to_path_buf(), table.cache.clone(), self.descriptors.clone());
+        Table::recover(path, table.checksum(), table.global_seqno(), tree.id(), cache, Some(descriptors), false, false)
+    }
+}
+
+/// Returns true for the error of [`CacheOnlyTables`] at a block that is not cached.
+pub(super) fn is_cache_miss(error: &lsm_tree::Error) -> bool {
+    matches!(error, lsm_tree::Error::Io(source) if source.kind() == io::ErrorKind::IsADirectory)
+}
+
+/// Returns the tables of `run` from the first that has a key at or above `start`.
+fn skip_tables_below<'a>(run: &'a [Table], start: &[u8]) -> &'a [Table] {
+    &run[run.partition_point(|table| **table.metadata.key_range.max() < *start)..]
 }
 
 impl TableSet {
     /// The memtable is not consulted, because all writes are ingestions.
     pub(super) fn capture(tree: &AnyTree) -> Self {
         let version = tree.current_version();
-        let runs: Vec<_> = version.iter_levels().flat_map(|level| level.iter()).cloned().collect();
+        let runs: Vec<_> = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec()).collect();
         let block_sizes = runs.iter().map(|run| {
             let block_count: u64 = run.iter().map(|table| table.metadata.data_block_count).sum();
             run.iter().map(|table| table.metadata.file_size).sum::<u64>() / block_count.max(1)
         });
-        let seek_bytes = block_sizes.sum::<u64>() as usize;
-        let get_entry = move |key: &[u8]| {
-            let key_hash = standard_bloom::Builder::get_hash(key);
-            let runs_newest_first = version.iter_levels().flat_map(|level| level.iter());
-            let mut tables = runs_newest_first.filter_map(|run| run.get_for_key(key));
-            tables.find_map(|table| table.get(key, SeqNo::MAX, key_hash).transpose()).transpose()
-        };
-        let scan_entries = move |range: Range<Slice>| -> Entries {
-            let readers = runs.iter().filter_map(|run| {
-                let (first_index, last_index) = run.range_overlap_indexes(&range)?;
-                let (run, range) = (run.clone(), range.clone());
-                Some((first_index..=last_index).flat_map(move |index| run[index].range(range.clone())))
-            });
-            Box::new(MvccStream::new(Merger::new(readers.collect())))
-        };
-        Self { get_entry: Box::new(get_entry), scan_entries: Box::new(scan_entries), seek_bytes }
+        Self { seek_bytes: block_sizes.sum::<u64>() as usize, runs }
     }
 
     pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Slice>> {
-        Ok((self.get_entry)(key)?.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
+        let key_hash = standard_bloom::Builder::get_hash(key);
+        let tables = self.runs.iter().filter_map(|run| skip_tables_below(run, key).first());
+        let mut tables = tables.filter(|table| **table.metadata.key_range.min() <= *key);
+        let entry = tables.find_map(|table| table.get(key, SeqNo::MAX, key_hash).transpose()).transpose()?;
+        Ok(entry.filter(|entry| !entry.is_tombstone()).map(|entry| entry.value))
     }
 
     /// Iterates over the live entries. `range` must not be empty.
-    pub(super) fn scan_range(&self, range: Range<Key>) -> impl Iterator<Item = lsm_tree::Result<KvPair>> + use<> {
+    pub(super) fn scan_range(&self, range: Range<Key>) -> impl Iterator<Item = lsm_tree::Result<KvPair>> {
         let entries = self.scan_entries(range).filter(|entry| !entry.as_ref().is_ok_and(InternalValue::is_tombstone));
         entries.map(|entry| entry.map(|entry| (entry.key.user_key, entry.value)))
     }
 
     /// Iterates over the latest entry of each key, including tombstones. `range` must not be empty.
-    pub(super) fn scan_entries(&self, range: Range<Key>) -> Entries {
-        (self.scan_entries)(Slice::new(&range.start)..Slice::new(&range.end))
+    pub(super) fn scan_entries(
+        &self,
+        range: Range<Key>,
+    ) -> impl DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>> {
+        let range = Slice::new(&range.start)..Slice::new(&range.end);
+        let readers = self.runs.iter().filter_map(|run| {
+            let (tables, range) = (skip_tables_below(run, &range.start), range.clone());
+            let tables = &tables[..tables.partition_point(|table| *table.metadata.key_range.min() < range.end)];
+            (!tables.is_empty()).then(|| tables.iter().flat_map(move |table| table.range(range.clone())))
+        });
+        MvccStream::new(Merger::new(readers.collect()))
     }
 }
 

@@ -9,9 +9,9 @@ use vatline_model::{Key, KeyRange, Row, TimelineId};
 use super::{
     damage::{convert_error, record_damage},
     keys,
-    tables::TableSet,
+    tables::{CacheOnlyTables, TableSet},
 };
-use crate::{LogSequence, StateReader, StorageError};
+use crate::{LogSequence, RowReader, StateReader, StorageError};
 
 #[derive(Clone)]
 pub(super) struct View {
@@ -20,8 +20,15 @@ pub(super) struct View {
 }
 
 impl View {
-    pub(super) fn capture(tree: &AnyTree, directory: Arc<Path>) -> Self {
-        Self { directory, tables: Arc::new(TableSet::capture(tree)) }
+    /// Returns an ordinary view of the current tables, and one that reads only the block cache.
+    pub(super) fn capture_pair(
+        tree: &AnyTree,
+        directory: &Arc<Path>,
+        handles: &mut CacheOnlyTables,
+    ) -> Result<[Self; 2], StorageError> {
+        let tables = TableSet::capture(tree);
+        let cache_only = handles.convert_set(tree, &tables).map_err(convert_error("open a table of", directory))?;
+        Ok([tables, cache_only].map(|tables| Self { directory: directory.clone(), tables: Arc::new(tables) }))
     }
 
     /// Iterates over the encoded keys of the rows of `timeline`, in ascending order.
@@ -42,7 +49,7 @@ impl View {
     }
 }
 
-impl StateReader for View {
+impl RowReader for View {
     fn get_row(&self, timeline: TimelineId, key: &Key) -> Result<Row, StorageError> {
         let value = self.get_value(&keys::encode_row_key(timeline, key))?;
         value.map_or(Ok(Row::default()), |value| self.decode_row(&value))
@@ -69,7 +76,9 @@ impl StateReader for View {
         }
         Ok(())
     }
+}
 
+impl StateReader for View {
     fn get_replica_metadata(&self, timeline: TimelineId) -> Result<Option<Bytes>, StorageError> {
         Ok(self.get_value(&keys::encode_replica_key(timeline))?.as_deref().map(Bytes::copy_from_slice))
     }
