@@ -13,6 +13,7 @@ mod audit;
 pub mod calls;
 mod client_runner;
 mod cluster;
+pub mod cold_reads;
 pub mod contention;
 mod driver;
 pub mod furlong;

@@ -4,7 +4,9 @@ use std::{fmt::Display, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use vatline_bench::{LoadOptions, Report, calls, contention, furlong, hot_object, idle_vats, long_timeline, width};
+use vatline_bench::{
+    LoadOptions, Report, calls, cold_reads, contention, furlong, hot_object, idle_vats, long_timeline, width,
+};
 use vatline_client::ClientConfig;
 use vatline_model::NodeId;
 use vatline_server::ClusterDirectory;
@@ -25,6 +27,8 @@ pub enum Command {
     Calls(Arguments<calls::Options>),
     /// Create a vat for each of many users, and call a changing fraction of them. Needs a cluster without another application.
     IdleVats(Arguments<idle_vats::Options>),
+    /// Read more documents than memory holds, beside unrelated calls. Needs a cluster without another application.
+    ColdReads(Arguments<cold_reads::Options>),
     /// Run a contended application whose shape a seed draws, at a steady rate and in a burst. Needs a cluster without
     /// another application.
     Contention(Arguments<contention::ClientOptions>),
@@ -69,6 +73,10 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::IdleVats(Arguments { cluster, options }) => {
             let report = idle_vats::run(&cluster.load_client_config()?, &options)?;
             finish_load(&cluster, &options.load, "idle-vats.svg", &report)
+        }
+        Command::ColdReads(Arguments { cluster, options }) => {
+            let report = cold_reads::run(&cluster.load_client_config()?, &options)?;
+            finish_load(&cluster, &options.load, "cold-reads.svg", &report)
         }
         Command::Contention(Arguments { cluster, options }) => {
             let report = contention::run_on_cluster(&cluster.load_client_config()?, &options)?;

@@ -97,3 +97,12 @@ fn benchmark_verifies_the_calls_to_idle_vats() {
     assert_eq!(report["violation_count"], 0);
     assert!(report["committed_per_second"].as_f64() > Some(0.0));
 }
+
+#[test]
+fn benchmark_verifies_the_reads_of_stored_documents() {
+    let options = "--documents 2200 --vats 3 --pause 3 --rate 200 --warmup 0 --duration 1";
+    let report =
+        start_cluster().run_json(&Vec::from_iter(["bench", "cold-reads"].into_iter().chain(options.split(' '))));
+    assert_eq!(report["violation_count"], 0);
+    assert!(report["committed_per_second"].as_f64() > Some(0.0));
+}
