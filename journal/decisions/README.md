@@ -52,6 +52,7 @@
 
 ## disks
 
+- [Reads of the state store on other threads](disks/background-reads.md)
 - [Scans and deleted rows](disks/deleted-rows.md)
 - [Review of the disk state](disks/disk-state-review.md)
 - [One disk state](disks/disk-state.md)

@@ -19,6 +19,7 @@ use crate::{
     },
     read_job::ReadTask,
     replica::Replica,
+    row_cache::expect_readable,
 };
 
 const MAX_SESSION_COUNT: usize = 64;
@@ -128,6 +129,7 @@ impl Replicator {
         self.send_due_writes();
         self.send_due_rows();
         self.start_chunk_reads();
+        self.send_due_rows();
     }
 
     fn start_outgoing_session(&mut self, timeline: TimelineId, recipient: ReplicaId) {
@@ -217,13 +219,24 @@ impl Replicator {
                 if *is_throttled {
                     return;
                 }
+                let (range, max_bytes) = (session.source.start_read(), self.context.config.snapshot_chunk_bytes);
+                if self.context.store.get_cached_reader().is_some() {
+                    let task = ReadTask::SnapshotChunk { session_id: session.chunk.session_id, range, max_bytes };
+                    self.context.start_read(replica.get_store_id(), task);
+                } else {
+                    let rows = expect_readable(ChunkRows::read(
+                        &*self.context.store,
+                        replica.get_store_id(),
+                        range,
+                        max_bytes,
+                    ));
+                    *last_chunk_bytes = rows.byte_count;
+                    session.source.finish_read(rows, replica.log());
+                }
+                read_count += usize::from(!session.has_due_rows());
                 session.charged_time = compute_send_time(&self.context, *last_chunk_bytes);
                 *next_read_time =
                     (*next_read_time).max(self.context.now.saturating_sub(MAX_BURST_TIME)) + session.charged_time;
-                let (session_id, max_bytes) = (session.chunk.session_id, self.context.config.snapshot_chunk_bytes);
-                let task = ReadTask::SnapshotChunk { session_id, range: session.source.start_read(), max_bytes };
-                self.context.start_read(replica.get_store_id(), task);
-                read_count += 1;
             }
         }
     }
