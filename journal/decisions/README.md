@@ -125,6 +125,7 @@
 - [The compiler: module state and guards](runtime/compiler.md)
 - [Making the JavaScript engine give the language's results](runtime/engine-conformance.md)
 - [Handling errors](runtime/errors.md)
+- [Tuple keys and indexes](runtime/indexes.md)
 - [Libraries with module-level state](runtime/libraries.md)
 - [The type `Ref<T>`](runtime/reference-types.md)
 - [The script engine: bindings, fields and scheduling](runtime/script-engine.md)

@@ -40,6 +40,8 @@ pub const JOBS_MODULE_NAME: &str = "vatline:jobs.ts";
 /// The specifier of the engine's functions for that module.
 pub const JOB_FUNCTIONS_MODULE: &str = "vatline:jobs";
 pub const JOB_CLASS_NAME: &str = "VatlineJob";
+/// The module that the compiler supplies for the specifier `vatline/indexes`.
+pub const INDEXES_MODULE_NAME: &str = "vatline:indexes.ts";
 /// The values that [`RUNTIME_MODULE`] exports.
 pub const RUNTIME_EXPORTS: &[&str] = &[
     "Counter",

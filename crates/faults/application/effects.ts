@@ -1,9 +1,10 @@
-// Tasks, cancellable timers and jobs that log their own events, so that a query can check them. The simulator runs it too.
+// Tasks, cancellable timers, jobs and indexes that log their own events, so that a query can check them. The simulator runs it too.
 
 import { Persistent, PersistentMap, cancelTimer, create, getRef, sendLater, type Ref } from "vatline";
+import { Index } from "vatline/indexes";
 import { TaskQueue, type ClaimedTask, type TaskOutcome } from "vatline/tasks";
 
-import { Group, type JobStarter } from "./groups.ts";
+import { Group, type JobStarter, type Member } from "./groups.ts";
 
 type Queue = TaskQueue<number, number>;
 
@@ -83,6 +84,7 @@ export class Dispatcher extends Persistent {
 export async function createDispatchers(root: Ref<JobStarter>, neighbors: (Ref | null)[]): Promise<Ref<Dispatcher>[]> {
   const getPlacement = (near: Ref | null | undefined) => (near ? { near } : { newVat: true as const });
   const queue = await create(TaskQueue<number, number>, [], getPlacement(neighbors.at(-1)));
-  const groups = await Promise.all(neighbors.map((near) => create(Group, [root], getPlacement(near))));
+  const index = await create(Index<Member>, [{ key: ["groupId", "jobIds"] }], getPlacement(neighbors[1]));
+  const groups = await Promise.all(neighbors.map((near) => create(Group, [root, index], getPlacement(near))));
   return Promise.all(groups.map((group) => create(Dispatcher, [queue, group], { near: group })));
 }

@@ -1,6 +1,7 @@
-// Jobs over a class whose objects count their visits, so that a query can check them.
+// Jobs and an index over a class whose objects count their visits, so that a query can check both.
 
-import { Persistent, create, destroy, replaceRef, startJob, type Job, type Ref } from "vatline";
+import { Persistent, create, destroy, facet, isSameObject, replaceRef, startJob, type Job, type Ref } from "vatline";
+import { Indexed, type Index } from "vatline/indexes";
 
 export interface JobStarter extends Persistent {
   startVisits(jobId: string): Promise<Ref<Job>>;
@@ -9,8 +10,15 @@ export interface JobStarter extends Persistent {
 const MAX_JOB_COUNT = 8;
 const MAX_MEMBER_COUNT = 80;
 
-export class Member extends Persistent {
-  jobIds: string[] = [];
+export class Member extends Indexed {
+  /** With `groupId`, the keys of the index. */
+  jobIds: string[] = ["created"];
+  groupId = "";
+
+  async enterIndex(index: Ref<Index<Member>>, groupId: string): Promise<void> {
+    await this.joinIndex(index, await facet<Member>(this, ["listVisits"]));
+    this.groupId = groupId;
+  }
 
   recordVisit(jobId: string) {
     this.jobIds.push(jobId);
@@ -33,8 +41,12 @@ export class Group extends Persistent {
   /** Each with the number of jobs that had started before its creation. */
   members: { member: Ref<Member>; firstJobIndex: number }[] = [];
   jobs: { id: string; job: Ref<Job> }[] = [];
+  id: string = crypto.randomUUID();
 
-  constructor(private root: Ref<JobStarter>) {
+  constructor(
+    private root: Ref<JobStarter>,
+    private index: Ref<Index<Member>>,
+  ) {
     super();
   }
 
@@ -43,7 +55,11 @@ export class Group extends Persistent {
     const entry = this.members[index];
     if (entry && number % 5 === 1) entry.member = await entry.member.replaceReference();
     if (entry && number % 5 === 3) await this.members.splice(index, 1)[0]!.member.destroyMember();
-    if (this.members.length < MAX_MEMBER_COUNT) this.members.push({ member: await create(Member, []), firstJobIndex: this.jobs.length });
+    if (this.members.length < MAX_MEMBER_COUNT) {
+      const member = await create(Member, []);
+      await member.enterIndex(this.index, this.id);
+      this.members.push({ member, firstJobIndex: this.jobs.length });
+    }
     // The intervals double, so that jobs run in short and in long tests.
     if (this.jobs.length < MAX_JOB_COUNT && Math.random() < 0.2 / 2 ** this.jobs.length) {
       const id = crypto.randomUUID();
@@ -62,6 +78,12 @@ export class Group extends Persistent {
         const visitCount = visits[index]!.filter((jobId) => jobId === id).length;
         if (visitCount > 1 || (visitCount === 0 && jobIndex >= firstJobIndex)) violations.push(`job=${id}: visit_count=${visitCount}`);
       }
+    }
+    const { items } = await this.index.listPage({ prefix: [this.id], limit: 1000 });
+    if (items.length !== visits.flat().length) violations.push(`entry_count=${items.length}, expected=${visits.flat().length}`);
+    for (const [index, { member }] of this.members.entries()) {
+      const keys = items.filter(({ ref }) => isSameObject(ref, member)).map(({ key }) => key[1]);
+      if (`${keys}` !== `${visits[index]!.toSorted()}`) violations.push(`keys=${keys}, expected=${visits[index]}`);
     }
     return violations;
   }

@@ -17,8 +17,8 @@ use vatline_model::{
     decode_counter,
 };
 use vatline_replication::{HistoryRun, compute_turn_digest};
-use vatline_script::layout::{CollectionId, Descriptor, EntryKey, get_counter_field, is_tombstone_column};
-use vatline_value::{Text, Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
+use vatline_script::layout::{CollectionId, Descriptor, decode_entry_key, get_counter_field, is_tombstone_column};
+use vatline_value::{Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
 
 use crate::{
     LineCache,
@@ -198,14 +198,6 @@ fn describe_name(name: &[u8]) -> String {
     redact_tokens(&String::from_utf8_lossy(name))
 }
 
-fn decode_entry_key(key: &[u8]) -> Value {
-    match EntryKey::decode(key) {
-        Some(EntryKey::Number(number)) => Value::Number(number),
-        Some(EntryKey::String(text)) => Text::from_cesu8(text).into(),
-        None => Value::Bytes(key.to_vec()),
-    }
-}
-
 #[derive(Clone, Copy, Default)]
 enum StoredValue<'a> {
     #[default]
@@ -220,7 +212,9 @@ impl StoredValue<'_> {
         match self {
             Self::Absent => None,
             Self::Cell(cell) => convert_value(cell),
-            Self::EntryKey(key) => convert_json(&decode_entry_key(key).to_json()),
+            Self::EntryKey(key) => {
+                convert_json(&decode_entry_key(key).unwrap_or_else(|| Value::Bytes(key.to_vec())).to_json())
+            }
             Self::Count(count) => convert_json(&count),
         }
     }

@@ -144,6 +144,8 @@ pub struct Class {
     pub upgrades: ClassUpgrades,
     /// The method to call when the version of this class rises.
     pub migrate: Option<Value>,
+    /// Present for a subclass of `Indexed`; see `execution/indexes.rs`.
+    pub update_indexes: Option<Value>,
     /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
     /// Each initializer with the index of its field, in initialization order. It includes overridden ones.
@@ -397,12 +399,17 @@ fn index_class(
     // In format 1, a class migrates for its whole hierarchy.
     let has_migration =
         declaration.has_migration || bundle.schema.legacy.as_ref().is_some_and(|legacy| legacy.histories.is_empty());
+    let get_parent = |class: &&bundle::Class| bundle.classes.iter().find(|parent| Some(parent.id) == class.parent);
+    let is_indexed = std::iter::successors(Some(class), get_parent)
+        .take(bundle.classes.len())
+        .any(|class| bundle.modules[class.module_index as usize].name == bundle::INDEXES_MODULE_NAME);
     Ok(Class {
         id: class.id,
         name: class.name.clone(),
         static_version,
         upgrades: ClassUpgrades::load(context, helpers, bundle, class_index, deploy, static_version)?,
         initializers: list_initializers(helpers, bundle, class, &prototype)?,
+        update_indexes: Some(prototype.get_named("_updateIndexes")?).filter(|update| is_indexed && update.is_object()),
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
         prototype,

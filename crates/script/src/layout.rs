@@ -17,7 +17,7 @@ use vatline_bundle::GenerationId;
 use vatline_model::{
     Bounds, CellValue, DeployNumber, FacetId, Key, KeySpace, ObjectId, Reference, Revision, RowAddress, TimelineId,
 };
-use vatline_value::MAX_SAFE_INTEGER;
+use vatline_value::{MAX_SAFE_INTEGER, Text, Value};
 
 const FORMAT_VERSION: u8 = 1;
 /// The first byte of a header that ends in a generation other than 0.
@@ -36,6 +36,7 @@ pub const TOMBSTONE: &[u8] = &[1];
 const DESCRIPTOR_TAG: u8 = 0x1f;
 const NUMBER_KEY_TAG: u8 = 1;
 const STRING_KEY_TAG: u8 = 2;
+const TUPLE_KEY_TAG: u8 = 3;
 
 /// Every call reads the header, so it is rewritten only when the object is upgraded or its reference is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,7 +242,8 @@ pub fn is_field_column(column: &[u8]) -> bool {
     column.last().is_some_and(|&byte| byte != COUNTER_SUFFIX && byte != TOMBSTONE_SUFFIX)
 }
 
-/// The key of an entry within its collection. Numbers sort before strings, and each type sorts as `<` compares it.
+/// The key of an entry within its collection, or an element of a tuple key. Numbers sort before strings, and those before
+/// tuples. Each of the first two types sorts as `<` compares it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EntryKey<'a> {
     /// Not NaN.
@@ -274,6 +276,40 @@ impl<'a> EntryKey<'a> {
             _ => None,
         }
     }
+
+    pub fn start_tuple(prefix: Key) -> Key {
+        prefix.with_suffix(&[TUPLE_KEY_TAG])
+    }
+
+    /// Each byte of a string is raised by 1, and a 0 ends it. So tuples sort by their elements, and the encoding of one
+    /// starts with that of another only if its elements do.
+    pub fn append_to_tuple(self, tuple: Key) -> Key {
+        let Self::String(text) = self else { return self.append_to(tuple) };
+        EntryKey::String(&Vec::from_iter(text.iter().map(|byte| byte + 1).chain([0]))).append_to(tuple)
+    }
+
+    pub fn decode_tuple<T>(suffix: &[u8], convert: impl Fn(EntryKey) -> T) -> Option<Vec<T>> {
+        let (mut remaining, mut elements) = (suffix.strip_prefix(&[TUPLE_KEY_TAG])?, Vec::new());
+        while let Some((&tag, content)) = remaining.split_first() {
+            if tag == STRING_KEY_TAG {
+                let text = Vec::from_iter(content.iter().map_while(|byte| byte.checked_sub(1)));
+                remaining = content.get(text.len() + 1..)?;
+                elements.push(convert(EntryKey::String(&text)));
+            } else {
+                elements.push(convert(EntryKey::decode(remaining.split_off(..=size_of::<f64>())?)?));
+            }
+        }
+        Some(elements)
+    }
+}
+
+/// Decodes any key of an entry, without the prefix of its collection.
+pub fn decode_entry_key(suffix: &[u8]) -> Option<Value> {
+    let convert = |key: EntryKey| match key {
+        EntryKey::Number(number) => Value::Number(number),
+        EntryKey::String(text) => Text::from_cesu8(text).into(),
+    };
+    EntryKey::decode(suffix).map(convert).or_else(|| EntryKey::decode_tuple(suffix, convert).map(Value::Array))
 }
 
 #[cfg(test)]

@@ -179,17 +179,22 @@ export class Counter {
   set(value: number): Promise<void>;
 }
 
+/** A key, or the first elements of a tuple key. */
+export type KeyPrefix<Key> = Key extends readonly unknown[] ? Readonly<Partial<Key>> : Key;
+
 export interface ScanOptions<Key> {
+  /** The first characters of every string key, or the first elements of every tuple key. */
+  prefix?: Key | KeyPrefix<Key>;
   /** The lowest key, inclusive. */
-  start?: Key;
+  start?: Key | KeyPrefix<Key>;
   /** The highest key, exclusive. */
-  end?: Key;
+  end?: Key | KeyPrefix<Key>;
   limit?: number;
   reverse?: boolean;
 }
 
 /** An ordered map of any size, loaded by key. It must be a field of an object. */
-export class PersistentMap<Key extends string | number, Value> {
+export class PersistentMap<Key extends string | number | readonly (string | number)[], Value> {
   get(key: Key): Promise<Value | undefined>;
   has(key: Key): Promise<boolean>;
   set(key: Key, value: Value): void;

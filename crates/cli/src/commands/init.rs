@@ -12,6 +12,7 @@ const SOURCE_FILES: &[(&str, &str)] = &[
     ("tsconfig.json", include_str!("../../templates/tsconfig.template.json")),
     ("types/vatline/application.ts", include_str!("../../templates/types/application.ts")),
     ("types/vatline/index.d.ts", include_str!("../../templates/types/index.d.ts")),
+    ("types/vatline/indexes.ts", include_str!("../../templates/types/indexes.ts")),
     ("types/vatline/tasks.ts", include_str!("../../templates/types/tasks.ts")),
     ("types/vatline/test.d.ts", include_str!("../../templates/types/test.d.ts")),
 ];

@@ -13,7 +13,8 @@ use oxc::{
 use crate::{CompileError, sources::Sources, syntax::get_annotation};
 
 /// The specifier, the name and the source of each module that the compiler supplies, so that an application needs no installed package.
-pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 2] = [
+pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 3] = [
+    (Some("vatline/indexes"), vatline_bundle::INDEXES_MODULE_NAME, include_str!("../indexes.ts")),
     (Some("vatline/tasks"), "vatline:tasks.ts", include_str!("../tasks.ts")),
     (None, vatline_bundle::JOBS_MODULE_NAME, include_str!("../jobs.ts")),
 ];

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     layout::{self, Descriptor, EntryKey, VALUE_COLUMN},
-    limits::{MAX_KEY_BYTES, MAX_STORED_VALUE_BYTES},
+    limits::MAX_STORED_VALUE_BYTES,
     quickjs::{JsResult, Kind, Value},
 };
 
@@ -122,7 +122,7 @@ impl Runner<'_> {
     pub(super) fn prepare_map_scan(
         &self,
         receiver: &Value,
-        [start, end, limit, reverse]: [&Value; 4],
+        [start, end, limit, reverse, prefix]: [&Value; 5],
     ) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
         let mut range = KeyRange::from_prefix(&collection.get_entry_prefix().key);
@@ -130,6 +130,10 @@ impl Runner<'_> {
             if !key.is_undefined() {
                 *bound = self.encode_map_key(&collection, key)?;
             }
+        }
+        if !prefix.is_undefined() {
+            let KeyRange { start, end } = KeyRange::from_prefix(&self.encode_map_key(&collection, prefix)?);
+            range = KeyRange { start: range.start.max(start), end: range.end.min(end) };
         }
         let limit = match limit.get_kind() {
             Kind::Undefined => usize::MAX,
@@ -221,15 +225,7 @@ impl Runner<'_> {
     }
 
     fn encode_map_key(&self, map: &Attachment, key: &Value) -> JsResult<Key> {
-        let prefix = map.get_entry_prefix().key;
-        let fail = |code, rule: &str| self.fail(code, format!("a key of {} {rule}", self.describe_attachment(map)));
-        match key.get_kind() {
-            Kind::Number(number) if !number.is_nan() => Ok(EntryKey::Number(number).append_to(prefix)),
-            Kind::String => key
-                .with_cesu8(|text| (text.len() <= MAX_KEY_BYTES).then(|| EntryKey::String(text).append_to(prefix)))?
-                .ok_or_else(|| fail(ErrorCode::LimitExceeded, &format!("exceeds max_key_bytes={MAX_KEY_BYTES}"))),
-            _ => Err(fail(ErrorCode::InvalidArgument, "must be a string or a number other than NaN")),
-        }
+        self.append_map_key(map.get_entry_prefix().key, key, &|| self.describe_attachment(map))
     }
 
     /// Returns the address of an entry. The entries of a new collection are never fetched.
@@ -357,17 +353,15 @@ impl Runner<'_> {
         Ok(self.context.new_array(progress.results.drain(..))?)
     }
 
-    pub(super) fn decode_map_key(&self, suffix: &[u8]) -> JsResult<Value> {
-        match EntryKey::decode(suffix).ok_or_else(|| self.fail_on_malformed("a map key"))? {
-            EntryKey::Number(number) => Ok(self.context.new_number(number)),
-            EntryKey::String(text) => self.context.new_string(text),
-        }
-    }
-
     /// Returns a path such as `Ledger.totals["ada"]`.
     pub(super) fn describe_entry(&self, collection: &Attachment, key: &Key) -> JsResult<String> {
-        let key = self.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
-        let key = if key.get_kind() == Kind::String { format!("{:?}", key.to_text()?) } else { key.to_text()? };
+        let suffix = &key[collection.get_entry_prefix().key.len()..];
+        let key = self.decode_map_key(suffix)?;
+        let key = match key.get_kind() {
+            Kind::String => format!("{:?}", key.to_text()?),
+            Kind::Array => layout::decode_entry_key(suffix).unwrap_or_default().to_json().to_string(),
+            _ => key.to_text()?,
+        };
         Ok(format!("{}[{key}]", self.describe_attachment(collection)))
     }
 

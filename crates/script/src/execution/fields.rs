@@ -105,6 +105,11 @@ impl Instance {
             .any(|field| *field.name.column == *column && matches!(field.content, Content::Dirty(_)))
     }
 
+    /// Like [`Self::may_have_changed_field`], for any field.
+    pub fn may_have_changed(&self) -> bool {
+        self.fields.borrow().iter().any(|field| matches!(field.content, Content::Dirty(_)))
+    }
+
     /// Returns whether the execution has assigned or deleted the field in `column`.
     pub fn has_replaced_field(&self, column: &[u8]) -> bool {
         self.fields.borrow().iter().any(|field| *field.name.column == *column && field.is_replaced)

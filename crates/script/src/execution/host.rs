@@ -210,7 +210,8 @@ impl Runner<'_> {
             Native::MapHas => self.prepare_lookup(this, first, CollectionOperation::Has),
             Native::MapGetSize => self.prepare_size_read(this),
             Native::MapScan => {
-                let options = self.parse_options(first, ["start", "end", "limit", "reverse"], "PersistentMap.scan")?;
+                let options =
+                    self.parse_options(first, ["start", "end", "limit", "reverse", "prefix"], "PersistentMap.scan")?;
                 self.prepare_map_scan(this, options.each_ref())
             }
             Native::ListSlice => self.prepare_list_slice(this, first, second),

@@ -6,9 +6,8 @@ use vatline_value::{Item, Reader, Value, Writer, split_annotation};
 
 use super::{Runner, Step};
 use crate::{
-    layout::{self, Descriptor, EntryKey, HEADER_COLUMN},
+    layout::{self, Descriptor, HEADER_COLUMN},
     limits::MAX_STORED_VALUE_BYTES,
-    quickjs::Kind,
 };
 
 const MAX_PAGE_ENTRY_COUNT: usize = 50;
@@ -78,13 +77,9 @@ impl Runner<'_> {
         let prefix = layout::get_collection_rows(target, id).key;
         let mut range = KeyRange::from_prefix(&prefix);
         let start = self.decode_value(&self.invocation.arguments)?;
-        match start.get_kind() {
-            Kind::Undefined => {}
-            Kind::Number(number) if !number.is_nan() => {
-                range.start = EntryKey::Number(number).append_to(prefix.clone())
-            }
-            Kind::String => range.start = start.with_cesu8(|text| EntryKey::String(text).append_to(prefix.clone()))?,
-            _ => return Err(refuse("start must be a string or a number other than NaN".into()).into()),
+        if !start.is_undefined() {
+            range.start =
+                self.append_map_key(prefix.clone(), &start, &|| format!("field={field:?}, such as start,"))?;
         }
         let rows = self.scan_page_rows(target, range)?;
 

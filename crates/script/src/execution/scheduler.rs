@@ -58,6 +58,7 @@ pub enum Purpose {
     Constructor,
     /// The initializers of new fields, and `migrate`.
     Upgrade(Rc<UpgradeState>),
+    IndexUpdate,
 }
 
 /// A call in progress.
@@ -192,7 +193,7 @@ impl Runner<'_> {
 
     fn run_call(&self, target: &Reference, name: Atom, arguments: &[Value]) -> Step<Value> {
         let (instance, method) = self.resolve_call(target, name, arguments)?;
-        self.run_frame(instance, Purpose::Method(self.context.share_atom(name)), |frame| {
+        let result = self.run_frame(instance.clone(), Purpose::Method(self.context.share_atom(name)), |frame| {
             // A variant could not be abandoned at a missing row, and its tickets could not run early.
             match method.blocking_variant.as_ref().filter(|_| !self.is_speculative()) {
                 Some(variant) => self.run_variant(frame, variant, arguments),
@@ -201,7 +202,8 @@ impl Runner<'_> {
                     method.function.call(&frame.instance.value, arguments)
                 }
             }
-        })
+        })?;
+        self.update_indexes(&instance).map(|()| result)
     }
 
     /// Runs a frame to its end, and returns the value for its caller. `start` returns a value or a promise.
@@ -280,7 +282,7 @@ impl Runner<'_> {
                 let max_bytes = if is_stored { MAX_STORED_VALUE_BYTES } else { vatline_value::MAX_VALUE_BYTES };
                 self.result.set(Some(self.encode_value(value, max_bytes, &describe_result)?));
             }
-            (Purpose::Upgrade(_), _) => {}
+            (Purpose::Upgrade(_) | Purpose::IndexUpdate, _) => {}
         }
         Ok(self.context.new_undefined())
     }
@@ -291,6 +293,7 @@ impl Runner<'_> {
             Purpose::Method(name) => &self.describe_key(name.as_atom()),
             Purpose::Constructor => "constructor",
             Purpose::Upgrade(_) => "migrate",
+            Purpose::IndexUpdate => "_updateIndexes",
         };
         format!("{}.{method}", self.get_class(&frame.instance).name)
     }

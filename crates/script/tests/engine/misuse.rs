@@ -155,7 +155,7 @@ fn unknown_options_and_surplus_arguments_are_refused() {
             ("new Counter(0, { minimum: 0 } as any);", r#"unknown option "minimum""#),
             ("new Counter(0, 0 as any);", "must be a plain object"),
             ("new Counter(0, { min: Infinity });", "min must be a safe integer"),
-            ("await map.scan({ prefix: 'a' });", r#"unknown option "prefix""#),
+            ("await map.scan({ suffix: 'a' });", r#"unknown option "suffix""#),
             ("await map.scan('b');", "must be a plain object"),
             ("await map.scan({ reverse: 'false' });", "reverse must be a boolean"),
             ("await create(Peer, [], { newvat: true } as any);", r#"unknown option "newvat""#),

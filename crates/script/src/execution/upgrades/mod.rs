@@ -99,6 +99,7 @@ impl<'a> Runner<'a> {
             Procedure::Conversion(conversion) => Converter::new(self, instance, conversion).convert_object()?,
             Procedure::Legacy(upgrade) => self.as_legacy().run_upgrade(instance, &stored, &upgrade)?,
         }
+        self.update_indexes(instance)?;
         if self.races.needs_accesses() {
             for (name, value) in instance.list_touched_fields() {
                 value.map_or(Ok(()), |value| self.watch_loaded_value(instance, &name, &value))?;

@@ -356,7 +356,8 @@ impl LegacyRunner<'_, '_> {
     fn verify_key_types(&self, map: &Value) -> Step<()> {
         let (undefined, limit) = (self.context.new_undefined(), self.new_integer(1));
         [false, true].into_iter().try_for_each(|is_reverse| {
-            let options = [&undefined, &undefined, &limit, &self.context.new_boolean(is_reverse)];
+            let options =
+                [&undefined, &undefined, &limit, &self.context.new_boolean(is_reverse), &self.context.new_undefined()];
             self.run_operation(&mut self.prepare_map_scan(map, options)?).map(drop)
         })
     }

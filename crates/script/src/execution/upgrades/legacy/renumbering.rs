@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, fmt};
 use vatline_bundle::{Content, Guard, GuardId, ValueType};
 use vatline_value::{Text, Value, split_annotation};
 
-use crate::layout::EntryKey;
+use crate::layout::decode_entry_key;
 
 /// A type of a field, or of the keys or values of a collection, in which an enum member has another value.
 pub struct Renumbering<'a> {
@@ -123,10 +123,7 @@ impl<'a> Renumbering<'a> {
         if !self.is_key {
             return self.find_in_cell(cell, cell);
         }
-        let key = match EntryKey::decode(key)? {
-            EntryKey::Number(number) => Value::Number(number),
-            EntryKey::String(text) => Value::String(Text::from_cesu8(text)),
-        };
+        let key = decode_entry_key(key)?;
         self.find_member([&[ValueType::ROOT]; 2], &key, &key)
     }
 

@@ -1,0 +1,1 @@
+../../../../packages/vatline/src/indexes.ts

@@ -1,0 +1,185 @@
+// The module "vatline/indexes". The compiler adds this source to each application that imports it.
+//
+// The declaration of an index is stored and immutable, so no deploy can make it disagree with the entries. Each member remembers
+// the entries that it has written, so a call that changes no indexed field does not involve the index's vat.
+
+import { Persistent, PersistentMap, facet, getRef, isSameObject, revoke, type Ref } from "vatline";
+
+type KeyElement = string | number;
+type Fields = Record<string, unknown>;
+
+export interface IndexDeclaration<Name extends string = string> {
+  /** The fields by which the index is sorted. An array gives an entry for each element, and `undefined` or `null` gives none. */
+  key: Name[];
+  /** Further fields that readers get. */
+  include?: Name[];
+}
+
+export interface PageOptions {
+  /** The first elements of every key. */
+  prefix?: KeyElement[];
+  /** The lowest key, inclusive. It can have fewer elements than a key, as can `end`. */
+  start?: KeyElement[];
+  /** The highest key, exclusive. */
+  end?: KeyElement[];
+  /** From the previous page with the same options. */
+  cursor?: string | null;
+  /** From 1 to 1,000. The default is 50. */
+  limit?: number;
+  reverse?: boolean;
+}
+
+export interface IndexPage<Target> {
+  items: { key: KeyElement[]; fields: Partial<Target>; ref: Ref<Target> }[];
+  /** `undefined` on the last page. */
+  cursor: string | undefined;
+}
+
+interface Membership {
+  index: Ref<Index>;
+  declaration: IndexDeclaration;
+  exposedRef: Ref;
+  /** The last element of each of its keys. */
+  id: string;
+  /** As JSON. */
+  keys: string[];
+  fields: Fields;
+}
+
+const MAX_PAGE_SIZE = 1000;
+const MAX_KEY_COUNT = 256;
+
+/** A sorted index of objects of any vats. They enter it with `joinIndex`. */
+export class Index<Target = Persistent> extends Persistent {
+  static override queries: readonly string[] = ["listPage", "getEntryCount"];
+
+  private declaration: IndexDeclaration;
+  private entries = new PersistentMap<KeyElement[], { fields: Fields; ref: Ref }>();
+
+  constructor(declaration: IndexDeclaration<keyof Target & string>) {
+    super();
+    const { key, include = [], ...others } = declaration;
+    const isNameList = (names: unknown) => Array.isArray(names) && names.every((name) => typeof name === "string");
+    if (!isNameList(key) || key.length === 0 || !isNameList(include) || Object.keys(others).length > 0) {
+      throw new TypeError("the declaration of an index must be { key, include? } with arrays of field names, and key must not be empty");
+    }
+    this.declaration = { key, include };
+  }
+
+  async listPage(options: PageOptions = {}): Promise<IndexPage<Target>> {
+    const { cursor, limit = 50, ...range } = options;
+    if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_SIZE) throw new RangeError(`limit=${limit} must be an integer from 1 to ${MAX_PAGE_SIZE}`);
+    if (cursor && range.reverse) range.end = parseCursor(cursor);
+    else if (cursor) range.start = [...parseCursor(cursor), -Infinity];
+    const entries = await this.entries.scan({ ...range, limit: limit + 1 });
+    const items = entries.slice(0, limit).map(([key, { fields, ref }]) => ({ key: key.slice(0, -1), fields, ref }));
+    return { items, cursor: entries.length > limit ? JSON.stringify(entries[limit - 1]![0]) : undefined } as IndexPage<Target>;
+  }
+
+  getEntryCount(): Promise<number> {
+    return this.entries.getSize();
+  }
+
+  /** Returns a facet that can only read. */
+  createReaderFacet(): Promise<Ref<Index<Target>>> {
+    return facet(getRef<Index<Target>>(this), ["listPage", "getEntryCount"]);
+  }
+
+  revokeReaderFacet(readerFacet: Ref): Promise<void> {
+    return revoke(readerFacet);
+  }
+
+  /** For members. */
+  getDeclaration(): IndexDeclaration {
+    return this.declaration;
+  }
+
+  /** For members. The keys are JSON. */
+  replaceEntries(deletedKeys: string[], writtenKeys: string[], fields: Fields, ref: Ref): void {
+    for (const key of deletedKeys) this.entries.delete(JSON.parse(key));
+    for (const key of writtenKeys) this.entries.set(JSON.parse(key), { fields, ref });
+  }
+}
+
+/** The base class of objects that can be in indexes. Their entries change at the end of each call that changes an indexed field. */
+export abstract class Indexed extends Persistent {
+  private indexMemberships: Membership[] = [];
+
+  /** Adds this object to `index`, whose readers get only `exposedRef`. Joining again replaces that reference. */
+  protected async joinIndex<Target>(index: Ref<Index<Target>>, exposedRef: Ref<NoInfer<Target>>): Promise<void> {
+    const declaration = await index.getDeclaration();
+    const id = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
+    const membership = { index, declaration, exposedRef, id, keys: [], fields: {} } as unknown as Membership;
+    const previous = this.takeMembership(membership.index);
+    this.indexMemberships.push(membership);
+    if (previous) await writeEntries(previous, [], {});
+    await this.updateMembership(membership);
+  }
+
+  protected async leaveIndex(index: Ref): Promise<void> {
+    const membership = this.takeMembership(index);
+    if (membership) await writeEntries(membership, [], {});
+  }
+
+  /** The engine calls this after each call or upgrade that may have changed a field. */
+  protected async _updateIndexes(isDestroyed: boolean): Promise<void> {
+    for (const membership of this.indexMemberships) {
+      if (isDestroyed) await writeEntries(membership, [], {});
+      else await this.updateMembership(membership);
+    }
+  }
+
+  private takeMembership(index: Ref): Membership | undefined {
+    const position = this.indexMemberships.findIndex((membership) => isSameObject(membership.index, index));
+    return position < 0 ? undefined : this.indexMemberships.splice(position, 1)[0];
+  }
+
+  private async updateMembership(membership: Membership): Promise<void> {
+    const { key, include = [] } = membership.declaration;
+    const fields = Object.fromEntries(include.map((name) => [name, readIncludedField(this, name)]));
+    await writeEntries(membership, listKeys(this, key, membership.id), fields);
+  }
+}
+
+function parseCursor(cursor: string): KeyElement[] {
+  try {
+    return [...JSON.parse(cursor)];
+  } catch {
+    throw new TypeError("cursor must be that of an earlier page");
+  }
+}
+
+function readField(object: object, name: string): unknown {
+  if (!(name in object)) throw new TypeError(`${object.constructor.name} has no field ${name}, which one of its indexes declares`);
+  return (object as Fields)[name];
+}
+
+function readIncludedField(object: object, name: string): unknown {
+  const value = readField(object, name);
+  if (value === Object(value)) throw new TypeError(`${object.constructor.name}.${name} is included in an index, so it must be a primitive value`);
+  return value;
+}
+
+function listKeys(object: object, names: string[], id: string): string[] {
+  let keys: unknown[][] = [[]];
+  for (const name of names) {
+    const elements = [...new Set([readField(object, name) ?? []].flat())];
+    if (!elements.every((element) => typeof element === "string" || Number.isFinite(element))) {
+      throw new TypeError(`${object.constructor.name}.${name} is a key of an index, so it must be a string, a finite number or an array of them`);
+    }
+    if (keys.length * elements.length > MAX_KEY_COUNT) {
+      throw new RangeError(`${object.constructor.name}.${name} exceeds max_key_count=${MAX_KEY_COUNT} for one object in an index`);
+    }
+    keys = keys.flatMap((key) => elements.map((element) => [...key, element]));
+  }
+  return keys.map((key) => JSON.stringify([...key, id]));
+}
+
+async function writeEntries(membership: Membership, keys: string[], fields: Fields): Promise<void> {
+  const hasSameFields = Object.keys(fields).every((name) => Object.is(fields[name], membership.fields[name]));
+  const deletedKeys = membership.keys.filter((key) => !keys.includes(key));
+  const writtenKeys = hasSameFields ? keys.filter((key) => !membership.keys.includes(key)) : keys;
+  if (deletedKeys.length + writtenKeys.length === 0) return;
+  Object.assign(membership, { keys, fields });
+  await membership.index.replaceEntries(deletedKeys, writtenKeys, fields, membership.exposedRef);
+}
