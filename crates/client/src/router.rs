@@ -415,7 +415,8 @@ impl Router {
         let had_ready_leader = self.get_leader(timeline).is_some_and(|leader| leader.is_ready());
         self.refresh_placement(timeline).await;
         if !had_ready_leader
-            && let Some(leader) = self.get_leader(timeline)
+            // A node that has failed is probed together with the other replicas, so that its timeout delays no search.
+            && let Some(leader) = self.get_leader(timeline).filter(|leader| leader.get_error().is_none())
             && timeout(SEARCH_STEP_TIMEOUT, leader.connect()).await == Ok(true)
             && self.update_route(timeline, |route| route.outage.is_none() && !route.replicas.is_empty()) == Some(true)
         {

@@ -284,7 +284,9 @@ export class Router {
     const startTime = performance.now();
     const hadReadyLeader = route.leader?.isReady ?? false;
     await this.#refreshPlacement(route);
-    if (!hadReadyLeader && route.leader && (await waitAtMost(SEARCH_STEP_TIMEOUT_MS, route.leader.connect()))) {
+    // A node that has failed is probed together with the other replicas, so that its timeout delays no search.
+    const leader = route.leader?.error === undefined ? route.leader : undefined;
+    if (!hadReadyLeader && leader && (await waitAtMost(SEARCH_STEP_TIMEOUT_MS, leader.connect()))) {
       // Only the connection was missing.
       if (route.outage === undefined && route.replicas.length > 0) return;
     }

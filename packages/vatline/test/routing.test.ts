@@ -24,6 +24,8 @@ interface MockCluster {
   answerRequest(node: number, body: Buffer): Response | undefined;
   /** This node has no placement. */
   outdatedNode?: number;
+  /** The default is node 2 alone. */
+  replicas?: number[];
 }
 
 /** Returns a client whose seed is node 1. It opens no socket. */
@@ -38,7 +40,8 @@ function createClient(context: TestContext, cluster: MockCluster) {
   });
   const sendRequest: Connection["sendRequest"] = function (this: Connection, body, handleResponse) {
     if (!this.isReady) return false;
-    const topology = { nodes: NODES, firstTimeline: 1, replicas: this.node === cluster.outdatedNode ? [] : [[2]] };
+    const replicas = this.node === cluster.outdatedNode ? [] : [cluster.replicas ?? [2]];
+    const topology = { nodes: NODES, firstTimeline: 1, replicas };
     const response: Response | undefined =
       body[0] === TOPOLOGY_REQUEST_TYPE ? { type: "topology", topology } : cluster.answerRequest(this.node, body);
     if (response) setImmediate(handleResponse, response);
@@ -191,4 +194,22 @@ test("a timeout that expires before the first connection does not blame the time
   const connect = Connection.prototype.connect as Mock<Connection["connect"]>;
   connect.mock.mockImplementation(() => new Promise(() => {}));
   await assert.rejects(client.prepareCall(account, { timeoutMs: 2 }).deposit(1).send(), { name: "TimeoutError" });
+});
+
+test("a search does not wait for a connection to a leader that has failed", async (context) => {
+  const answerRequest = (_: number, body: Buffer): Response => (body[0] === CALL_REQUEST_TYPE ? COMMITTED : { type: "done" });
+  const { account } = createClient(context, { answerRequest, replicas: [2, 1] });
+  const connect = Connection.prototype.connect;
+  let failedConnectCount = 0;
+  context.mock.getter(Connection.prototype, "isReady", function (this: Connection) {
+    if (this.node === 2) this.error = "no answer to a ping";
+    return this.node === 1;
+  });
+  context.mock.method(Connection.prototype, "connect", function (this: Connection) {
+    if (this.node === 1) return connect.call(this);
+    failedConnectCount++;
+    return new Promise(() => {});
+  });
+  assert.equal(await account.deposit(1), 7);
+  assert.equal(failedConnectCount, 1, "only the probe, which is concurrent with that of node 1, connects");
 });

@@ -67,6 +67,27 @@ async fn one_redirect_corrects_the_routes_of_all_timelines_that_left_the_node() 
 }
 
 #[tokio::test]
+async fn search_does_not_wait_for_a_connection_to_a_leader_that_has_failed() {
+    let cluster = MockCluster::start([Paused, Leader, Follower(Some(2))]).await;
+    let client = cluster.create_client();
+    assert_eq!(client.warm_connections().await, Ok(vec![]));
+    cluster.state.lock().silent_node = Some(1);
+    cluster.state.lock().disconnecting_node = Some(1);
+    let mut min_latency = Duration::MAX;
+    for timeline in 1..8 {
+        let start_time = std::time::Instant::now();
+        client.call(create_token(timeline), "echo", &[]).await.unwrap();
+        if timeline == 1 {
+            // Until the reconnect delay has passed, the client does not dial.
+            sleep(Duration::from_millis(60)).await;
+        } else {
+            min_latency = min_latency.min(start_time.elapsed());
+        }
+    }
+    assert!(min_latency < Duration::from_millis(100), "every search took its timeout: min_latency={min_latency:?}");
+}
+
+#[tokio::test]
 async fn call_survives_a_killed_leader() {
     check_failover(Paused, |cluster| cluster.kill_node(1)).await;
 }

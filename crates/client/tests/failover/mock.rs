@@ -52,6 +52,8 @@ pub struct State {
     pub acknowledged: Vec<u64>,
     /// This node closes the connection of its next request, once.
     pub disconnecting_node: Option<u32>,
+    /// This node accepts TCP connections, and starts no handshake on them.
+    pub silent_node: Option<u32>,
     /// A node reads nothing for this long after an operator request.
     pub admin_delay: Duration,
     pub admin_request_count: usize,
@@ -144,6 +146,9 @@ impl MockCluster {
 
 async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, state: Arc<Mutex<State>>) -> Option<()> {
     socket.set_nodelay(true).ok()?;
+    if state.lock().silent_node == Some(node) {
+        return std::future::pending().await;
+    }
     let mut stream = acceptor.accept(socket).await.ok()?;
     let hello: Hello = read_frame(&mut stream).await?;
     let welcome: Welcome = match hello.operator_credential.as_deref() {
