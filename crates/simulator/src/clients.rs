@@ -4,6 +4,7 @@ mod watches;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -25,6 +26,9 @@ use crate::{
 const SESSION_COUNT: u8 = 3;
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The Rust client suspects a node after this long without an answer, and then searches at the interval below.
+const REAL_REQUEST_TIMEOUT: Duration = Duration::from_millis(350);
+const REAL_SEARCH_INTERVAL: Duration = Duration::from_millis(40);
 const QUERY_TIMEOUT_MS: u32 = 5000;
 
 /// One request, with all its retransmissions.
@@ -92,6 +96,8 @@ pub struct Clients {
     pub are_nodes_pinged: bool,
     /// After a timeout, send a node nothing more until it would answer a ping, as the real client does.
     pub are_silent_nodes_avoided: bool,
+    request_timeouts: RangeInclusive<Duration>,
+    max_retry_delay: Duration,
     silent_nodes: BTreeSet<NodeId>,
     /// The time from which the next search for each timeline's leader may start.
     next_searches: BTreeMap<TimelineId, Duration>,
@@ -123,6 +129,8 @@ impl Clients {
             leader_search_interval: Duration::ZERO,
             are_nodes_pinged: false,
             are_silent_nodes_avoided: false,
+            request_timeouts: MIN_REQUEST_TIMEOUT..=MAX_REQUEST_TIMEOUT,
+            max_retry_delay: Duration::MAX,
             silent_nodes: BTreeSet::new(),
             next_searches: BTreeMap::new(),
             rng,
@@ -137,6 +145,15 @@ impl Clients {
             unacknowledged: BTreeMap::new(),
             event_index: EventIndex(0),
         }
+    }
+
+    /// Replaces the random timeouts, which explore more interleavings, with those of the Rust client.
+    pub fn use_real_timeouts(&mut self) {
+        (self.are_nodes_pinged, self.are_silent_nodes_avoided) = (true, true);
+        self.request_timeouts = REAL_REQUEST_TIMEOUT..=REAL_REQUEST_TIMEOUT;
+        // A retry asks one replica, where a search asks all three.
+        self.max_retry_delay = REAL_SEARCH_INTERVAL / 3;
+        self.leader_search_interval = self.leader_search_interval.min(self.max_retry_delay);
     }
 
     pub fn get_task(&self, task: TaskId) -> &Task {
@@ -332,7 +349,7 @@ impl Clients {
         if task.retry_count.is_multiple_of(6) {
             task.silent_nodes.clear();
         }
-        let max_delay = Duration::from_millis(1 << task.retry_count.min(8));
+        let max_delay = Duration::from_millis(1 << task.retry_count.min(8)).min(self.max_retry_delay);
         self.timers.push(time + draw_duration(&mut self.rng, max_delay / 4, max_delay), (task_id, None));
     }
 
@@ -474,7 +491,7 @@ impl Clients {
             assert!(!state.is_abandoned, "{program:?} was sent after it was abandoned");
             state.effective_transmission_count += 1;
         }
-        let timeout = draw_duration(&mut self.rng, MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
+        let timeout = draw_duration(&mut self.rng, *self.request_timeouts.start(), *self.request_timeouts.end());
         self.timers.push(time + timeout, (task_id, task.latest_request_id));
     }
 

@@ -69,6 +69,12 @@ pub struct PeakOptions {
     /// Clients repeat no refused request.
     #[arg(long)]
     pub abandon_refused: bool,
+    /// Clients have the timeouts of the Rust client, instead of random ones.
+    #[arg(long = "real-client-timeouts")]
+    pub has_real_client_timeouts: bool,
+    /// The shards of each node. The default is 1.
+    #[arg(long)]
+    pub shard_count: Option<u8>,
     /// The mean round trip between any two nodes, instead of that of one data centre.
     #[arg(long)]
     pub round_trip_ms: Option<u64>,
@@ -120,14 +126,19 @@ pub fn run_peak_scenario(seed: u64, options: &PeakOptions) -> Result<PeakRun, Vi
     options
         .round_trip_ms
         .inspect(|&round_trip_ms| cluster_options.network_latency = Duration::from_millis(round_trip_ms) / 2);
+    cluster_options.shard_count = options.shard_count.unwrap_or(cluster_options.shard_count);
+    let vat_count = options.node_count * u32::from(cluster_options.shard_count);
     let mut simulation = Simulation::new(seed, cluster_options);
-    simulation.deploy(options.node_count)?;
+    simulation.deploy(vat_count)?;
     simulation.run_for(Duration::from_secs(1))?;
     let timelines = simulation.generator.list_all_timelines();
     timelines.iter().try_for_each(|&timeline| simulation.find_leader(timeline).map(drop))?;
     let hot_leader = simulation.find_leader(HOT_CELL.object.timeline)?;
     simulation.clients.leader_search_interval = Duration::from_millis(10);
     simulation.clients.are_nodes_pinged = true;
+    if options.has_real_client_timeouts {
+        simulation.clients.use_real_timeouts();
+    }
     let start = simulation.time();
     for node in simulation.cluster.list_nodes() {
         let machine = simulation.cluster.get_machine(node);

@@ -1,6 +1,6 @@
 //! The one fault of a peak scenario.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
 use vatline_model::{NodeId, TimelineId};
@@ -19,6 +19,10 @@ pub enum PeakFault {
     LoseHotMajority,
     /// The hot leader and one in 60 nodes are cut off from the others and from the clients. Every timeline keeps its majority.
     PartitionHotLeader,
+    /// As many nodes are paused as leave every timeline its majority, beginning with the hot leader and the directory's.
+    PauseHotZone,
+    /// The leader of the hot stream's mirror is paused.
+    PauseMirrorLeader,
 }
 
 pub(super) struct FaultInjector {
@@ -47,6 +51,26 @@ impl FaultInjector {
                 let candidates: Vec<_> =
                     clients.placement[1..].iter().filter(|nodes| nodes.iter().all(is_unrelated)).collect();
                 candidates.choose(rng).expect("a timeline shares no node with the hot one")[..2].to_vec()
+            }
+            PeakFault::PauseHotZone => {
+                let mut zone = BTreeSet::new();
+                for node in [hot_leader.host(), clients.placement[0][0].host()].into_iter().chain(cluster.list_nodes())
+                {
+                    zone.insert(node);
+                    let is_lost = |replicas: &Vec<NodeId>| {
+                        2 * replicas.iter().filter(|replica| zone.contains(&replica.host())).count() >= replicas.len()
+                    };
+                    if clients.placement.iter().any(is_lost) {
+                        zone.remove(&node);
+                    }
+                }
+                zone.into_iter().collect()
+            }
+            PeakFault::PauseMirrorLeader => {
+                let shards = cluster.list_nodes().flat_map(|node| cluster.list_shards(node));
+                let count_batches =
+                    |&node: &NodeId| cluster.get_report(node).map(|report| report.transactions.mirrored_batches_total);
+                shards.max_by_key(count_batches).into_iter().collect()
             }
             PeakFault::LoseHotMajority => hot_replicas[..2].to_vec(),
             PeakFault::PartitionHotLeader => {
@@ -91,7 +115,9 @@ impl FaultInjector {
                 _ if Some(age) == duration => cluster.heal_node(node),
                 _ if !age.is_zero() => {}
                 PeakFault::KillHotLeader => cluster.crash_node(node, Crash::Process),
-                PeakFault::PauseHotLeader => cluster.set_paused(node, true),
+                PeakFault::PauseHotLeader | PeakFault::PauseHotZone | PeakFault::PauseMirrorLeader => {
+                    cluster.set_paused(node, true)
+                }
                 PeakFault::StallHotLeaderDisk => cluster.set_disk_stalled(node, true),
                 PeakFault::CutPowerOfOthers | PeakFault::LoseOtherMajority | PeakFault::LoseHotMajority => {
                     cluster.crash_node(node, Crash::PowerLoss)
