@@ -23,7 +23,7 @@ use crate::{
     answers::{Answerer, check_claims},
     context::{Context, IDLE_TICK},
     exchanges::{Exchanges, redirect_command},
-    gossip::{Gossip, send_update},
+    gossip::{Gossip, broadcast_delta, send_update},
     hosting::{Hosting, Registration},
     leader::Leader,
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
@@ -212,13 +212,15 @@ impl Directory {
             Body::EndDryRun(id) => end_dry_run(context, id),
             Body::KeepActive(vats) => return vats.iter().for_each(|vat| replicator.keep_active(vat)),
             Body::Update { delta, subtree } => {
-                let is_suspected = |node| replicator.get_failure_detector().is_suspected(node);
-                if let Some(delta) = self.gossip.handle_update(context, sender, delta, &subtree, is_suspected) {
-                    match self.update_map(replicator, delta.records) {
+                if self.gossip.handle_update(context, sender, &delta) {
+                    match self.update_map(replicator, delta.records.clone()) {
                         Ok(()) => self.hosting.handle_map_verified(&self.context, replicator),
                         Err(error) => tracing::error!(%sender, %error, "ignored an update of the cluster map"),
                     }
                 }
+                // The delta may itself list the nodes that cannot forward it.
+                let is_suspected = |node| !replicator.get_failure_detector().is_reachable(node);
+                broadcast_delta(&mut self.context, &delta, &subtree, is_suspected);
             }
             // A refusal could be wrong: this node may lack a new credential, or an earlier copy may have taken effect.
             Body::Command { credential: Some(credential), .. } if !self.accepted_credentials.contains(&credential) => {
@@ -586,6 +588,10 @@ impl Directory {
         if let Some(deploy) = context.map.deploy().filter(|_| changes.contains(|key| key == RecordKey::Deploy)) {
             let bundle = deploy.application.bundle.clone();
             context.events.push_back(Event::InstallDeploy { deploy: deploy.number, bundle });
+        }
+        if changes.contains(|key| key == RecordKey::UnreachableNodes) {
+            let others = context.map.unreachable_nodes().iter().filter(|node| node.host() != context.node_id.host());
+            replicator.get_failure_detector_mut().set_listed_nodes(others.copied().collect());
         }
         self.hosting.registration.update_coverage(context, replicator);
         for &timeline in &changes.timelines {

@@ -83,22 +83,14 @@ impl Gossip {
         self.observe_version(context, sender, version);
     }
 
-    /// Forwards `delta`, and returns it if it applies to this node's map and is no older.
-    pub fn handle_update(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        delta: Delta,
-        subtree: &[NodeId],
-        is_suspected: impl Fn(NodeId) -> bool,
-    ) -> Option<Delta> {
-        broadcast_delta(context, &delta, subtree, is_suspected);
+    /// Returns true if `delta` applies to this node's map and is no older.
+    pub fn handle_update(&mut self, context: &mut Context, sender: NodeId, delta: &Delta) -> bool {
         if delta.base > context.map.version() {
             self.observe_version(context, sender, delta.version);
-            return None;
+            return false;
         }
         self.startup_deadline = None;
-        (delta.version >= context.map.version().max(Version(1))).then_some(delta)
+        delta.version >= context.map.version().max(Version(1))
     }
 
     pub fn tick(&mut self, context: &mut Context, is_map_verified: bool, is_suspected: impl Fn(NodeId) -> bool) {

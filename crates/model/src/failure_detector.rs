@@ -3,7 +3,7 @@
 //! | State | Evidence | Effect |
 //! |---|---|---|
 //! | Suspected | Heartbeats, so only for nodes that share a timeline | Elections, a report to the directory, and no requests |
-//! | Silent | A reset connection or an unanswered probe, of any node | No requests |
+//! | Silent | The directory's list of unreachable nodes, a reset connection or an unanswered probe | No requests, until its next message |
 //! | Degraded | The node's own [`Condition`], in each of its messages | No leaderships, and no role in others' commits |
 
 use std::{
@@ -40,6 +40,7 @@ pub struct FailureDetector {
     suspected_nodes: BTreeMap<NodeId, Duration>,
     suspicion_ends: BTreeMap<NodeId, Duration>,
     silent_nodes: BTreeSet<NodeId>,
+    listed_nodes: BTreeSet<NodeId>,
     conditions: BTreeMap<NodeId, Condition>,
     newly_degraded_nodes: BTreeSet<NodeId>,
 }
@@ -63,6 +64,16 @@ impl FailureDetector {
             self.silent_nodes.insert(node);
         } else {
             self.silent_nodes.remove(&node);
+        }
+    }
+
+    /// Takes in the nodes that the directory lists as unreachable. Only a change of the list is evidence, so a message
+    /// overrides it permanently: the directory's own links may be at fault.
+    pub fn set_listed_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        let previous = std::mem::replace(&mut self.listed_nodes, nodes);
+        self.silent_nodes.extend(self.listed_nodes.difference(&previous));
+        for node in previous.difference(&self.listed_nodes) {
+            self.silent_nodes.remove(node);
         }
     }
 
@@ -134,6 +145,16 @@ mod tests {
         assert!(!detector.is_silent(node) && detector.suspicions().eq([(node, at(1))]));
         assert!(detector.set_suspected(at(5), node, false) && detector.is_reachable(node));
         assert_eq!([5, 6].map(|second| detector.was_suspected_since(node, at(second))), [true, false]);
+    }
+
+    #[test]
+    fn listed_node_is_silent_until_its_next_message_or_its_removal_from_the_list() {
+        let (mut detector, nodes) = (FailureDetector::default(), [1, 2, 3].map(NodeId));
+        detector.set_listed_nodes(nodes.into());
+        assert!(nodes.iter().all(|&node| detector.is_silent(node) && !detector.is_suspected(node)));
+        detector.record_message(nodes[0], Condition::default());
+        detector.set_listed_nodes([nodes[0], nodes[1]].into());
+        assert_eq!(nodes.map(|node| detector.is_reachable(node)), [true, false, true]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{Timelines, admin::directory::MemberState};
+use vatline_model::{NodeId, Timelines, admin::directory::MemberState};
 use vatline_replication::Replicator;
 
 use crate::{
@@ -18,6 +18,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct SuspectReporter {
     next_report: Duration,
+    /// The suspects of the last report. A further one is reported at once.
+    reported_nodes: Vec<NodeId>,
     call: Option<ExchangeId>,
 }
 
@@ -25,11 +27,16 @@ impl SuspectReporter {
     pub fn tick(&mut self, context: &mut Context, exchanges: &mut Exchanges, replicator: &Replicator) {
         let now = context.now;
         exchanges.poll_call(context, &mut self.call);
-        if self.call.is_some() || now < self.next_report {
+        if self.call.is_some() {
             return;
         }
-        if let Some(command) = self.build_report(context, replicator) {
-            self.next_report = now + REPORT_INTERVAL;
+        let Some(command) = self.build_report(context, replicator) else { return };
+        let nodes = match &command {
+            Command::ReportSuspects(suspects) => suspects.iter().map(|&(node, _)| node).collect(),
+            _ => Vec::new(),
+        };
+        if now >= self.next_report || nodes.iter().any(|node| !self.reported_nodes.contains(node)) {
+            (self.next_report, self.reported_nodes) = (now + REPORT_INTERVAL, nodes);
             self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
         }
     }

@@ -15,6 +15,7 @@ mod contention;
 mod dead_letters;
 mod degradation;
 mod deploys;
+mod detection;
 mod disks;
 mod expiry;
 mod failures;
