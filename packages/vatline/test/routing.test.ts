@@ -199,6 +199,7 @@ test("a timeout that expires before the first connection does not blame the time
 test("a search does not wait for a connection to a leader that has failed", async (context) => {
   const answerRequest = (_: number, body: Buffer): Response => (body[0] === CALL_REQUEST_TYPE ? COMMITTED : { type: "done" });
   const { account } = createClient(context, { answerRequest, replicas: [2, 1] });
+  await account.deposit(1);
   const connect = Connection.prototype.connect;
   let failedConnectCount = 0;
   context.mock.getter(Connection.prototype, "isReady", function (this: Connection) {

@@ -9,7 +9,7 @@ use vatline_simulator::{
     scenario::{PeakFault, PeakOptions, PeakRun, RequestKind, run_peak_scenario},
 };
 
-use crate::{stream_faults::*, support::*};
+use crate::{stream_faults::*, streams::*, support::*};
 
 fn create_options(node_count: u32, fault: PeakFault, seconds: u32) -> PeakOptions {
     PeakOptions {
