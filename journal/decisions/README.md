@@ -49,6 +49,7 @@
 - [Addresses and archives that change](directory/node-profiles.md)
 - [Repair and balance](directory/repair-and-balance.md)
 - [Spare vats](directory/spare-vats.md)
+- [A lost zone is repaired as one event](directory/zone-repair.md)
 
 ## disks
 
@@ -80,6 +81,7 @@
 - [Peer connections](network/peer-connections.md)
 - [Peer frames and the node's loop](network/peer-frames.md)
 - [Relays: one way to spare a busy node its packets](network/relays.md)
+- [A failure is detected once, not by every node](network/shared-failure-detection.md)
 - [The transport: datagrams beside TCP, with one timer per exchange](network/transport.md)
 
 ## performance
