@@ -15,6 +15,7 @@
 
 - [Backup: a cut by hybrid clock, read from pinned replicas](backup/backup.md)
 - [A restored cluster stays closed until the operator opens it](backup/closed-restore.md)
+- [Containers and readiness](backup/containers-and-readiness.md)
 - [Point-in-time recovery](backup/point-in-time-recovery.md)
 - [A node without a majority serves data only with a permit from its host](backup/salvage-permit.md)
 

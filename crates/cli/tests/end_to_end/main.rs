@@ -8,6 +8,7 @@ mod clock;
 mod commands;
 mod compatibility;
 mod console_lines;
+mod containers;
 mod deadlines;
 mod disk_errors;
 mod disk_state;

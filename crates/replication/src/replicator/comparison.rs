@@ -26,6 +26,12 @@ pub(super) struct Comparisons {
     probe_count: u64,
 }
 
+impl Comparisons {
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+}
+
 impl Replicator {
     /// Follows a change in the health of `node`. For this node, it concerns all peers.
     pub(super) fn restart_comparisons(&mut self, node: NodeId) {

@@ -6,7 +6,7 @@ use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
 
 use super::Replicator;
 use crate::{
-    Membership, ReplicaId, ReplicaStatus,
+    GroupMember, Membership, ReplicaId, ReplicaStatus,
     entry_log::{AppliedState, EntryLog},
     message::LogPosition,
     record::RowSlot,
@@ -41,6 +41,25 @@ impl Replicator {
         let mut timelines = self.context.idle.outdated.clone();
         timelines.extend(lagging.map(|replica| replica.timeline));
         timelines
+    }
+
+    /// Returns true if no replica of a timeline with a majority still lacks what it missed before this node's start.
+    pub fn has_caught_up(&self) -> bool {
+        let (context, peers) = (&self.context, &self.context.peers);
+        // A running peer is still suspected during the handshake.
+        let is_running = |member: &&GroupMember| {
+            let is_heard = peers.get(member.id.node).is_some_and(|peer| peer.boot.is_some() && peers.is_heard(peer));
+            (is_heard || member.id.node == context.config.node) && member.is_voter && !peers.is_lost(member)
+        };
+        let has_majority = |membership: &Membership| {
+            2 * membership.members.iter().filter(is_running).count() > membership.voters().count()
+        };
+        let active = self.replicas.values().filter(|replica| !replica.is_idle());
+        let mut lagging = active.filter(|replica| replica.is_surveying() || !replica.has_rows());
+        let available_idle = context.idle.select_timelines(has_majority);
+        !lagging.any(|replica| has_majority(replica.membership()))
+            && self.comparisons.is_empty()
+            && (&context.idle.outdated & &available_idle).is_empty()
     }
 
     pub fn count_replicas(&self) -> usize {

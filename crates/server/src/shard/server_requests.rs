@@ -60,16 +60,16 @@ impl Shard {
 
     fn build_report(&mut self) -> ShardReport {
         let node = &self.node;
+        let is_trusted = node.is_ready() && node.replicator().get_disk_state() == DiskState::Trusted;
+        // Only the first catch-up counts, or a later move would take a serving node out of its load balancer.
+        self.report.is_ready = is_trusted && (self.report.is_ready || node.replicator().has_caught_up());
         ShardReport {
             node: node.get_report(self.clock.read_now()),
             archive: self.disk.archive.get_archiver().map(|archiver| archiver.get_report()),
             record: self.record.get_report(&self.disk.archive),
             earlier_token_request_count: node.count_earlier_token_requests(),
             server: ServerReport {
-                is_ready: node.is_ready()
-                    && node.replicator().get_disk_state() == DiskState::Trusted
-                    && !self.secrets.is_lost
-                    && self.phase == Phase::Serving,
+                is_ready: self.report.is_ready && !self.secrets.is_lost && self.phase == Phase::Serving,
                 protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
                 shard_cpu_seconds: vec![process::get_thread_cpu_seconds()],
                 log_retained_bytes: self.log.get_retained_bytes(),

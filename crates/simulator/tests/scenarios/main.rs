@@ -29,6 +29,7 @@ mod migrations;
 mod object_size;
 mod peak;
 mod queries;
+mod readiness;
 mod record;
 mod recovery;
 mod retries;

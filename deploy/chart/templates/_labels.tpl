@@ -1,0 +1,3 @@
+{{- define "vatline.labels" -}}
+{{ dict "app.kubernetes.io/name" "vatline" "app.kubernetes.io/instance" .Release.Name | toJson }}
+{{- end }}
