@@ -13,6 +13,8 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// That of release 0.4.0. Data of earlier releases counts as this version.
     pub const FIRST: Self = Self(1);
+    /// That of the release after 0.4.0.
+    pub const SECOND: Self = Self(2);
 }
 
 impl Default for ClusterVersion {
@@ -44,7 +46,7 @@ impl fmt::Display for SupportedVersions {
 const TEST_FORMAT_TAG: u8 = 128;
 
 impl SupportedVersions {
-    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion::FIRST, newest: ClusterVersion::FIRST };
+    pub const THIS_RELEASE: Self = Self { oldest: ClusterVersion::FIRST, newest: ClusterVersion::SECOND };
     /// The successor that a build with debug assertions can emulate. It changes all peer frames and the stored map.
     pub const TEST_RELEASE: Self =
         Self { oldest: Self::THIS_RELEASE.newest, newest: ClusterVersion(Self::THIS_RELEASE.newest.0 + 1) };
