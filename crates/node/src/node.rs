@@ -521,6 +521,10 @@ impl Node {
         &self.replicator
     }
 
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
     /// Begins to hand over this node's leaderships. The node keeps working.
     pub fn begin_shutdown(&mut self, now: Now) {
         self.directory.begin_shutdown();
