@@ -29,6 +29,8 @@ pub use unreadable::UnreadableObjects;
 
 /// The file in which a backup in a directory keeps the cluster key.
 pub const CLUSTER_KEY_FILE: &str = "cluster.key";
+/// The root of a new ext4 volume has this directory, and still counts as empty.
+pub const LOST_AND_FOUND_DIRECTORY: &str = "lost+found";
 
 fn generate_random_number() -> u64 {
     getrandom::u64().expect("the operating system provides random bytes")

@@ -111,6 +111,7 @@ async fn check_unused(store: &dyn ObjectStore) -> Result<()> {
     let paths = listing.objects.iter().map(|object| &object.location).chain(&listing.common_prefixes);
     let mut names: BTreeSet<_> = paths.filter_map(Path::filename).collect();
     ensure!(!names.contains(MANIFEST_NAME), "it already holds a backup; choose a new location");
+    names.remove(crate::LOST_AND_FOUND_DIRECTORY);
     if names.remove(CHUNK_DIRECTORY) {
         names.remove(CLUSTER_KEY_FILE);
     }

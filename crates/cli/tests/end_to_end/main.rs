@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod backup_locations;
 mod bench;
 #[cfg(target_os = "linux")]
 mod clock;

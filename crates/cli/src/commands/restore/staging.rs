@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use vatline_backup::LOST_AND_FOUND_DIRECTORY;
 use vatline_server::ClusterDirectory;
 
 const STAGING_DIRECTORY: &str = "restore.partial";
@@ -20,6 +21,7 @@ pub fn prepare_staging(path: &Path) -> anyhow::Result<PathBuf> {
     let is_interrupted = list_path.exists() && !ClusterDirectory::exists(path);
     let moved_names = if is_interrupted { fs::read_to_string(&list_path)? } else { String::new() };
     let mut entries = fs::read_dir(path)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| entry.file_name() != LOST_AND_FOUND_DIRECTORY);
     for entry in &entries {
         let name = entry.file_name();
         // A node that was started by hand can have taken commits.
