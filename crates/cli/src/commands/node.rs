@@ -132,7 +132,7 @@ pub fn install_log_subscriber(LoggingConfig { level, format }: LoggingConfig) {
     // The S3 client logs each of its retries.
     let targets = Targets::new().with_default(level).with_target("object_store", Level::WARN);
     match format {
-        LogFormat::Text => builder.with_target(false).finish().with(targets).init(),
+        LogFormat::Text => builder.with_ansi(false).with_target(false).finish().with(targets).init(),
         LogFormat::Json => builder.json().flatten_event(true).finish().with(targets).init(),
     }
 }
