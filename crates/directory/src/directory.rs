@@ -426,7 +426,9 @@ impl Directory {
             migration_reports,
         );
         self.operations.tick(context, exchanges, replicator);
-        self.profile_announcer.iter_mut().for_each(|announcer| announcer.tick(context, exchanges));
+        if let Some(announcer) = &mut self.profile_announcer {
+            announcer.tick(context, exchanges, self.hosting.is_map_verified());
+        }
         self.unknown_vats.tick(context, exchanges);
         self.vat_listings.tick(context, exchanges);
         self.required_vats.tick(context, exchanges);

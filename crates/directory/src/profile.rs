@@ -68,13 +68,17 @@ impl ProfileAnnouncer {
         Self { profile, is_confirmed: false, call: None }
     }
 
-    pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges) {
+    pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges, is_map_verified: bool) {
         self.is_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|result| result.is_ok());
         let Some(stored) = read_profile(&context.map, context.node_id).filter(|_| self.call.is_none()) else { return };
         // A shard gets timelines only after its registration, so that its disk covers them.
         let mut added_indexes = stored.shard_counts.running..self.profile.shard_counts.running;
         let is_registered =
             added_indexes.all(|index| context.map.get_disks(context.node_id.with_shard(index)).is_some());
+        // The founding map of an empty disk has one shard per node, and announcing that count would move the replicas.
+        if !is_registered && !is_map_verified {
+            return;
+        }
         let shard_counts = if is_registered { self.profile.shard_counts } else { stored.shard_counts };
         let profile = NodeProfile { shard_counts, ..self.profile.clone() };
         if !self.is_confirmed || stored != profile {

@@ -107,7 +107,8 @@ async fn open_cluster(cluster: ClusterOptions) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(StartArguments { node_count, base_port, node, cluster }: StartArguments) -> anyhow::Result<()> {
-    let directory = if ClusterDirectory::exists(&cluster.directory) || (node.is_some() && node_count.is_none()) {
+    let is_existing = ClusterDirectory::exists(&cluster.directory) || (node.is_some() && node_count.is_none());
+    let directory = if is_existing {
         ClusterDirectory::open(&cluster.directory)?
     } else {
         local_cluster::create_directory(&cluster.directory, node_count.unwrap_or(3), base_port, None)?
@@ -118,7 +119,11 @@ async fn start_cluster(StartArguments { node_count, base_port, node, cluster }: 
             "warning: ignoring --nodes {node_count}, since this cluster has {listed_count}; see `vatline node add`"
         );
     }
-    LocalCluster::new(directory.clone()).start_nodes(node.map(NodeId)).await?;
+    let mut local_cluster = LocalCluster::new(directory.clone());
+    local_cluster.start_nodes(node.map(NodeId)).await?;
+    if !is_existing && node.is_none() {
+        local_cluster.wait_for_shards().await?;
+    }
 
     let manifest = directory.read_manifest()?;
     if cluster.is_json {

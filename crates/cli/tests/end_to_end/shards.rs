@@ -8,7 +8,7 @@ use vatline_client::parse_token;
 
 use crate::{
     backup::LEDGER_PATH,
-    harness::{TestCluster, wait_until},
+    harness::{TestCluster, reserve_ports, wait_until},
 };
 
 /// Restarts all nodes, and waits until their replicas are on the shards of `shard_count`.
@@ -60,6 +60,33 @@ fn shard_count_rises_and_falls_at_restarts() {
         shard_directory.read_dir().unwrap().count() == 0
     });
     deposit_into_all(&cluster, &accounts, 3);
+}
+
+#[test]
+fn new_cluster_starts_with_all_shards_ready() {
+    let cluster = TestCluster::new();
+    let mut command =
+        cluster.build_command(&["cluster", "start", "--nodes", "2", "--base-port", &reserve_ports(4).to_string()]);
+    assert!(command.env("VATLINE_SHARDS", "3").output().unwrap().status.success());
+    let status = cluster.run_json(&["status"]);
+    assert_eq!(status["moving_timeline_count"], 0);
+    for node in [1, 2] {
+        assert_eq!(status["nodes"][node - 1]["active_shard_count"], 3);
+        assert_eq!(cluster.send_http(node as u64, "GET", "/ready", b"").unwrap().0, 200);
+    }
+}
+
+#[test]
+fn node_with_an_empty_disk_keeps_its_shard_count() {
+    let cluster = TestCluster::start(3);
+    restart_with_shards(&cluster, 2);
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+    std::fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
+    let mut command = cluster.build_command(&["cluster", "start", "--node", "3"]);
+    assert!(command.env("VATLINE_SHARDS", "2").output().unwrap().status.success());
+    wait_until(|| cluster.send_http(3, "GET", "/ready", b"").unwrap().0 == 200);
+    let logs = [1, 2, 3].map(|node| cluster.read_node_log(node)).concat();
+    assert!(logs.contains("active: 2") && !logs.contains("active: 1"), "{logs}");
 }
 
 #[test]
