@@ -138,7 +138,14 @@ pub trait Timelines {
     }
 
     /// Loads `reads` on another thread, after which the node reports `ticket`, even if the leadership has ended.
-    fn start_store_read(&mut self, _timeline: TimelineId, _reads: Vec<StoreRead>, _ticket: ReadTicket) {
+    /// It skips the remaining [`StoreRead::Row`] reads once the loaded ones exceed `max_row_bytes`.
+    fn start_store_read(
+        &mut self,
+        _timeline: TimelineId,
+        _reads: Vec<StoreRead>,
+        _max_row_bytes: usize,
+        _ticket: ReadTicket,
+    ) {
         unreachable!("no read of a store that is never cold fails")
     }
 

@@ -154,9 +154,15 @@ impl Timelines for Replicator {
         page.map_err(|scan| Box::new(StoreRead::Page { scan: *scan, max_bytes }))
     }
 
-    fn start_store_read(&mut self, timeline: TimelineId, reads: Vec<StoreRead>, ticket: ReadTicket) {
+    fn start_store_read(
+        &mut self,
+        timeline: TimelineId,
+        reads: Vec<StoreRead>,
+        max_row_bytes: usize,
+        ticket: ReadTicket,
+    ) {
         self.with_leader(timeline, |leader, context| {
-            context.start_load(leader.rows.store_id, reads, LoadWaiter::Ticket(ticket))
+            context.start_load(leader.rows.store_id, reads, max_row_bytes, LoadWaiter::Ticket(ticket))
         });
     }
 

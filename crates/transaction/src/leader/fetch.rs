@@ -216,13 +216,14 @@ impl Leader {
         let result = if fetch.is_empty() {
             FetchResult::Reserved { process: services.process, clock: services.clock.tick(host.now) }
         } else {
-            self.read_rows(host, fetch, &Undo::new(), None)
+            self.read_rows(services, host, fetch, &Undo::new(), None)
         };
         services.router.reply(origin, self.create_reply(fetch, result));
     }
 
     pub(super) fn read_rows(
         &self,
+        services: &mut Services,
         host: &mut Host,
         fetch: &Fetch,
         undo: &Undo,
@@ -253,6 +254,7 @@ impl Leader {
             rows.push(row);
         }
         if fetch.credit_kib.is_some_and(|credit_kib| byte_count > usize::from(credit_kib) << 10) {
+            services.fetch_backlog.record_deferred_bytes(byte_count);
             return FetchResult::Deferred { byte_count };
         }
         FetchResult::Rows { rows, scans, hot_rows, validity }

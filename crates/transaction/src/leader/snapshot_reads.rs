@@ -148,7 +148,7 @@ impl Leader {
         for change in changes.iter_changes_after(validity.start).filter(|change| fetch.contains_key(&change.key)) {
             undo.entry(&change.key).or_default().push(change);
         }
-        let reply = self.create_reply(fetch, self.read_rows(host, fetch, &undo, Some(Box::new(validity))));
+        let reply = self.create_reply(fetch, self.read_rows(services, host, fetch, &undo, Some(Box::new(validity))));
         let change_clock =
             self.history.find_uncommitted_change(self.committed_clock, |key: &Key| fetch.contains_key(key));
         self.reply_after_confirmation(services, host, origin, reply, fence, change_clock);
