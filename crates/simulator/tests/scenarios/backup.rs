@@ -711,7 +711,6 @@ fn convert_branches_to_0_3_0(rows: &[Rows]) -> Vec<Rows> {
 fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_reported() -> TestResult {
     let (vat, stalled_vat, mut simulation) = (get_buyer(1), get_buyer(0), start_separated_cluster()?);
     let (catalog, replicas) = (read_catalog(&mut simulation)?, get_replicas(&simulation, vat));
-    let (lost_nodes, survivor) = (&replicas[..2], replicas[2]);
     let run_call = |simulation: &mut Simulation, index: u8| {
         let mut steps = vec![append(HOT, 0), append(vat, 100), append(vat, 100 + index)];
         steps.extend((index != 2).then(|| append(stalled_vat, 100 + index)));
@@ -721,6 +720,10 @@ fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_repo
     let stalled_nodes = get_replicas(&simulation, stalled_vat);
     stalled_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
     run_call(&mut simulation, 1)?;
+    // The leader may have sent the vote of call 1 to only one follower.
+    let followers = simulation.describe_replicas(vat, &replicas[1..])?;
+    let survivor = if followers[0].last_index > followers[1].last_index { replicas[1] } else { replicas[2] };
+    let lost_nodes: Vec<_> = replicas.iter().copied().filter(|&node| node != survivor).collect();
     lost_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(node, survivor));
     let task = run_call(&mut simulation, 2)?;
     expect_commit(&mut simulation, task)?;

@@ -57,6 +57,8 @@ pub(super) struct LockGrant {
     pub timestamp: Timestamp,
     /// For a prepared attempt, when this leader took its locks. For a reservation, when it expires.
     pub time: Duration,
+    /// For a prepared attempt, when this leader received the proposal of its executor.
+    pub proposed_at: Option<Duration>,
     pub waiters: Vec<Waiter>,
     pub stream: Option<StreamLock>,
     /// The number of rows that hold parts of a large `footprint`.
@@ -65,7 +67,7 @@ pub(super) struct LockGrant {
 
 impl LockGrant {
     pub fn new(footprint: Arc<Footprint>, timestamp: Timestamp, time: Duration) -> Self {
-        Self { footprint, timestamp, time, waiters: Vec::new(), stream: None, stored_part_count: 0 }
+        Self { footprint, timestamp, time, proposed_at: None, waiters: Vec::new(), stream: None, stored_part_count: 0 }
     }
 
     pub fn is_branch(&self) -> bool {

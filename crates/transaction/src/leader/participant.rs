@@ -154,6 +154,11 @@ impl Leader {
         if let CommitMessage::Recover { attempt } | CommitMessage::Decide { attempt, .. } = message {
             self.discard_upload(attempt);
         }
+        if let CommitMessage::Accept { attempt, .. } = message
+            && let Some(grant) = self.locks.get_grant(Owner::Prepared(attempt))
+        {
+            grant.proposed_at.get_or_insert(host.now.monotonic);
+        }
         self.manager.handle_message(message, &mut effects);
         self.execute_effects(services, host, effects);
         if let Some(attempt) = requested.filter(|attempt| !self.recovery_deadlines.contains_key(attempt)) {
