@@ -506,6 +506,14 @@ impl Directory {
         self.gossip.has_started() && self.context.map.get_member(self.context.node_id).is_some()
     }
 
+    /// Returns `None` once the node has caught up since its start, so that another node can be stopped.
+    pub fn find_unready_reason(&self, replicator: &Replicator) -> Option<String> {
+        if !self.is_ready() {
+            return Some("the node has not joined the cluster".to_owned());
+        }
+        self.hosting.readiness.find_unready_reason(&self.context, replicator)
+    }
+
     /// Returns true if the map gives this node a timeline that no other node is known to have.
     pub fn has_sole_replica(&self) -> bool {
         self.hosting.has_sole_replica()

@@ -104,7 +104,7 @@ impl Membership {
     }
 
     /// Returns true if the voters that `is_included` are a majority.
-    pub(crate) fn is_majority(&self, is_included: impl Fn(&GroupMember) -> bool) -> bool {
+    pub fn is_majority(&self, is_included: impl Fn(&GroupMember) -> bool) -> bool {
         self.get_majority_value(is_included)
     }
 

@@ -128,6 +128,7 @@ fn bad_requests_get_clear_errors_and_tokens_stay_out_of_logs_and_metrics() {
     assert_eq!(post_text(&format!("\u{feff}{}\r\n", build_body(r#""args": [1]"#))).1["result"], 1);
 
     let get = |path| cluster.send_http(1, "GET", path, b"").unwrap();
+    wait_until(|| get("/ready").0 == 200);
     assert_eq!(["/health", "/ready", "/v1/call", "/missing"].map(|path| get(path).0), [200, 200, 405, 404]);
     assert!(serde_json::from_str::<Json>(&get("/openapi.json").1).unwrap()["paths"]["/v1/call"].is_object());
     assert!(!get("/openapi.json").1.contains(r#""const": true"#), "openapi-python-client fails on a boolean constant");

@@ -194,5 +194,5 @@ fn a_node_survives_sighup() {
     let cluster = TestCluster::start(1);
     cluster.signal_node(1, Signal::HUP);
     wait_until(|| cluster.read_node_log(1).contains("ignoring SIGHUP"));
-    assert_eq!(cluster.send_http(1, "GET", "/ready", b"").unwrap().0, 200);
+    wait_until(|| cluster.send_http(1, "GET", "/ready", b"").unwrap().0 == 200);
 }

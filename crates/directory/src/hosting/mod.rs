@@ -4,12 +4,14 @@ mod isolation;
 mod leadership;
 mod load;
 mod moves;
+mod readiness;
 mod registration;
 mod shedding;
 mod suspects;
 
 use leadership::LeadershipReturn;
 use moves::Mover;
+use readiness::Readiness;
 pub use registration::Registration;
 use rustc_hash::FxHashSet;
 use shedding::Shedder;
@@ -27,6 +29,7 @@ pub struct Hosting {
     sole_timelines: FxHashSet<TimelineId>,
     was_disk_trusted: bool,
     pub mover: Mover,
+    pub readiness: Readiness,
     leadership_return: LeadershipReturn,
     shedder: Shedder,
     suspect_reporter: SuspectReporter,
@@ -42,6 +45,7 @@ impl Hosting {
             sole_timelines: FxHashSet::default(),
             was_disk_trusted: true,
             mover,
+            readiness: Readiness::default(),
             leadership_return,
             shedder,
             suspect_reporter,
@@ -59,7 +63,8 @@ impl Hosting {
 
     pub fn handle_map_discarded(&mut self) {
         self.is_map_verified = false;
-        (self.sole_timelines, self.mover, self.leadership_return) = Default::default();
+        self.registration.is_map_confirmed = false;
+        (self.sole_timelines, self.mover, self.readiness, self.leadership_return) = Default::default();
     }
 
     pub fn record_load(&mut self, timeline: TimelineId, write_count: u64) {
@@ -135,6 +140,7 @@ impl Hosting {
             context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
         }
         self.registration.tick(context, exchanges, replicator, self.is_map_verified);
+        self.readiness.tick(context, replicator, self.registration.is_map_confirmed);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
         if registration::find_own_disks(context, replicator).is_some() {
             self.suspect_reporter.tick(context, exchanges, replicator);

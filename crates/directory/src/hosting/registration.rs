@@ -26,6 +26,8 @@ const FOUNDING_MAP_VERSION: Version = Version(1);
 pub struct Registration {
     /// An incarnation with the first vat that it covered before the map had any disk of this node.
     stored_coverage: (Incarnation, Option<TimelineId>),
+    /// The directory has answered this process, so the map has every change from before its start.
+    pub is_map_confirmed: bool,
     next_recovery_check: Duration,
     call: Option<ExchangeId>,
 }
@@ -55,7 +57,7 @@ impl Registration {
         }
         let encoded = postcard::to_stdvec(&stored_coverage).expect("ids are serializable");
         replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
-        Ok(Self { stored_coverage, next_recovery_check: Duration::ZERO, call: None })
+        Ok(Self { stored_coverage, is_map_confirmed: false, next_recovery_check: Duration::ZERO, call: None })
     }
 
     /// Follows every change of the map.
@@ -74,7 +76,7 @@ impl Registration {
         replicator: &mut Replicator,
         is_map_verified: bool,
     ) {
-        exchanges.poll_call(context, &mut self.call);
+        self.is_map_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|reply| reply.is_ok());
         if self.call.is_some() {
             return;
         }
@@ -96,6 +98,7 @@ impl Registration {
             {
                 Command::FinishRecovery(incarnation)
             }
+            Some(false) if !self.is_map_confirmed && replicator.is_ready() => Command::Synchronize,
             Some(_) => return,
         };
         self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));

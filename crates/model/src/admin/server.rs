@@ -74,6 +74,9 @@ pub struct ConsoleRecord {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ServerReport {
     pub is_ready: bool,
+    /// Present exactly while `is_ready` is false.
+    #[serde(default)]
+    pub unready_reason: Option<String>,
     pub uptime_seconds: f64,
     /// User and system time of all threads.
     pub cpu_seconds_total: f64,

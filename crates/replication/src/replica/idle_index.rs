@@ -44,6 +44,8 @@ pub(crate) struct IdleIndex {
     pub ends: FxHashMap<u64, IdleEnds>,
     /// Those with [`ActivationTime::UNKNOWN`].
     pub unexamined: TimelineSet,
+    /// Those that were idle at the start of the process, and have stayed so.
+    pub recovered: TimelineSet,
     /// Those whose log differs from that of a peer.
     pub outdated: TimelineSet,
     /// Those that are still a [`crate::replica::Replica`].
@@ -88,6 +90,7 @@ impl IdleIndex {
         self.scheduled.remove(&(state.activation_time, timeline));
         for set in [
             &mut self.unexamined,
+            &mut self.recovered,
             &mut self.outdated,
             &mut self.loaded,
             &mut self.awaited,

@@ -36,6 +36,7 @@ impl UnloadedReplica {
     /// Also adds the replica to `index`. `image` must have no entries.
     pub fn new(index: &mut IdleIndex, timeline: TimelineId, image: ReplicaImage, idle_state: IdleState) -> Box<Self> {
         let membership = index.insert(timeline, &image.run.base, idle_state);
+        index.recovered.insert(timeline);
         Self::from_image(image, membership, idle_state)
     }
 

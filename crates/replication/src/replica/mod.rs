@@ -91,6 +91,8 @@ pub(crate) struct Replica {
     stream: steady_state::Stream,
     election: ElectionTimer,
     survey: Option<Box<survey::Survey>>,
+    /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
+    has_reached_leader: bool,
     /// Present exactly while the replica is idle.
     idle_state: Option<IdleState>,
     /// The time from which the delay of a deactivation counts. It can be in the future.
@@ -135,6 +137,7 @@ impl Replica {
             stream: Default::default(),
             election: ElectionTimer::default(),
             survey: None,
+            has_reached_leader: false,
             idle_state: None,
             used_until: Duration::ZERO,
         })
@@ -220,6 +223,12 @@ impl Replica {
         }
     }
 
+    /// Returns true if the replica votes, and a leader's log has shown that it lacks no commit from before it was loaded.
+    pub fn has_caught_up(&self) -> bool {
+        let status = self.get_status();
+        status.is_voter && (status.is_leader || self.has_reached_leader)
+    }
+
     pub fn get_leader_status(&self, context: &Context) -> LeaderStatus {
         match self.get_live_leader(context) {
             Some(leader) => LeaderStatus::Known(leader.node),
@@ -249,6 +258,8 @@ impl Replica {
                         self.step_message(context, sender, message);
                     }
                     self.review_survey(term, commit_index);
+                    let applied = &self.log().applied;
+                    self.has_reached_leader |= applied.term == term && applied.index >= commit_index;
                 }
                 return;
             }

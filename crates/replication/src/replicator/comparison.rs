@@ -24,12 +24,8 @@ struct Comparison {
 pub(super) struct Comparisons {
     peers: BTreeMap<NodeId, Comparison>,
     probe_count: u64,
-}
-
-impl Comparisons {
-    pub fn is_empty(&self) -> bool {
-        self.peers.is_empty()
-    }
+    /// The timelines in which each peer has had the log with which this node started.
+    matching_timelines: BTreeMap<NodeId, TimelineSet>,
 }
 
 impl Replicator {
@@ -90,14 +86,29 @@ impl Replicator {
         let answered =
             self.comparisons.peers.extract_if(sender..=sender, |_, comparison| comparison.probe == probe).next();
         let Some((_, Comparison { mut remaining, .. })) = answered else { return };
+        let mut page: TimelineSet = remaining.iter().take(PAGE_TIMELINE_COUNT).collect();
+        remaining -= &page;
         for timeline in differing {
+            page.remove(timeline);
             if self.is_idle(timeline) {
                 self.context.idle.outdated.insert(timeline);
                 self.context.idle.queued.insert(timeline);
                 self.schedule_activations();
             }
         }
-        remaining -= &remaining.iter().take(PAGE_TIMELINE_COUNT).collect();
+        *self.comparisons.matching_timelines.entry(sender).or_default() |= &(&page & &self.context.idle.recovered);
         self.compare_timelines(sender, remaining);
+    }
+
+    /// Returns the timelines that have been idle since this node's start, and whose log no majority has confirmed.
+    pub(super) fn list_uncompared_timelines(&self) -> TimelineSet {
+        let (idle, matching) = (&self.context.idle, &self.comparisons.matching_timelines);
+        let mut timelines = idle.recovered.clone();
+        for (membership, group) in &idle.groups {
+            let peer_sets = membership.voters().filter_map(|voter| Some(matching.get(&voter)? & group));
+            let sets: Vec<_> = peer_sets.chain([group.clone()]).collect();
+            timelines -= &TimelineSet::find_common(&sets, membership.voters().count() / 2 + 1);
+        }
+        timelines
     }
 }

@@ -2,11 +2,11 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
+use vatline_model::{LeaderStatus, NodeId, TimelineId, TimelineSet};
 
 use super::Replicator;
 use crate::{
-    GroupMember, Membership, ReplicaId, ReplicaStatus,
+    Membership, ReplicaId, ReplicaStatus,
     entry_log::{AppliedState, EntryLog},
     message::LogPosition,
     record::RowSlot,
@@ -43,23 +43,19 @@ impl Replicator {
         timelines
     }
 
-    /// Returns true if no replica of a timeline with a majority still lacks what it missed before this node's start.
-    pub fn has_caught_up(&self) -> bool {
-        let (context, peers) = (&self.context, &self.context.peers);
-        // A running peer is still suspected during the handshake.
-        let is_running = |member: &&GroupMember| {
-            let is_heard = peers.get(member.id.node).is_some_and(|peer| peer.boot.is_some() && peers.is_heard(peer));
-            (is_heard || member.id.node == context.config.node) && member.is_voter && !peers.is_lost(member)
-        };
-        let has_majority = |membership: &Membership| {
-            2 * membership.members.iter().filter(is_running).count() > membership.voters().count()
-        };
-        let active = self.replicas.values().filter(|replica| !replica.is_idle());
-        let mut lagging = active.filter(|replica| replica.is_surveying() || !replica.has_rows());
-        let available_idle = context.idle.select_timelines(has_majority);
-        !lagging.any(|replica| has_majority(replica.membership()))
-            && self.comparisons.is_empty()
-            && (&context.idle.outdated & &available_idle).is_empty()
+    /// Returns the timelines in which this node votes, and is known to lack no commit from before its start.
+    pub fn list_caught_up_timelines(&self) -> TimelineSet {
+        let mut timelines = self.context.idle.select_timelines(|_| true);
+        timelines -= &self.list_uncompared_timelines();
+        let current = self.replicas.values().filter(|replica| replica.has_caught_up());
+        timelines.extend(current.map(|replica| replica.timeline));
+        timelines
+    }
+
+    /// Returns true if `node` exchanges heartbeats with this node, and is not suspected.
+    pub fn is_peer_healthy(&self, node: NodeId) -> bool {
+        let peers = &self.context.peers;
+        peers.get(node).is_some_and(|peer| peer.is_watched) && peers.get_healthy_incarnation(node).is_some()
     }
 
     pub fn count_replicas(&self) -> usize {

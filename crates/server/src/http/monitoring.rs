@@ -56,9 +56,13 @@ pub async fn handle_health(State(gateway): State<Arc<Gateway>>) -> Result<Json<V
 
 pub async fn handle_readiness(State(gateway): State<Arc<Gateway>>) -> Result<(StatusCode, Json<Value>), ApiError> {
     let report = fetch_report(&gateway).await?;
-    let is_ready = report["server"]["is_ready"] == true;
-    let status = if is_ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
-    Ok((status, Json(json!({"node": report["node"], "is_ready": is_ready}))))
+    let (node, server) = (&report["node"], &report["server"]);
+    Ok(if server["is_ready"] == true {
+        (StatusCode::OK, Json(json!({"node": node, "is_ready": true})))
+    } else {
+        let body = json!({"node": node, "is_ready": false, "reason": server["unready_reason"]});
+        (StatusCode::SERVICE_UNAVAILABLE, Json(body))
+    })
 }
 
 pub async fn handle_metrics(State(gateway): State<Arc<Gateway>>) -> Result<impl IntoResponse, ApiError> {

@@ -5,7 +5,6 @@ use vatline_model::{
     ErrorCode, Failure,
     admin::{
         AdminRequest,
-        replication::DiskState,
         server::{ServerReport, ServerRequest},
     },
     client::{Response, ResponseBody},
@@ -60,16 +59,19 @@ impl Shard {
 
     fn build_report(&mut self) -> ShardReport {
         let node = &self.node;
-        let is_trusted = node.is_ready() && node.replicator().get_disk_state() == DiskState::Trusted;
-        // Only the first catch-up counts, or a later move would take a serving node out of its load balancer.
-        self.report.is_ready = is_trusted && (self.report.is_ready || node.replicator().has_caught_up());
+        let unready_reason = match self.phase {
+            Phase::Serving if self.secrets.is_lost => Some("the node lacks the cluster's current secrets".to_owned()),
+            Phase::Serving => node.directory().find_unready_reason(node.replicator()),
+            _ => Some("the node is stopping".to_owned()),
+        };
         ShardReport {
             node: node.get_report(self.clock.read_now()),
             archive: self.disk.archive.get_archiver().map(|archiver| archiver.get_report()),
             record: self.record.get_report(&self.disk.archive),
             earlier_token_request_count: node.count_earlier_token_requests(),
             server: ServerReport {
-                is_ready: self.report.is_ready && !self.secrets.is_lost && self.phase == Phase::Serving,
+                is_ready: unready_reason.is_none(),
+                unready_reason,
                 protocol_thread_cpu_seconds_total: process::get_thread_cpu_seconds(),
                 shard_cpu_seconds: vec![process::get_thread_cpu_seconds()],
                 log_retained_bytes: self.log.get_retained_bytes(),
