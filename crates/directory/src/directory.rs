@@ -176,6 +176,7 @@ impl Directory {
             let records = build_founding_map(&directory.seed_members).get_delta(Version(0)).records;
             directory.update_map(replicator, records).map_err(describe_error)?;
         } else {
+            replicator.set_failure_domains([]);
             directory.context.events.push_back(Event::MembersChanged);
         }
         if directory.get_members().map(|member| member.id).eq([node_id]) && directory.seed_members.is_empty() {
@@ -408,6 +409,7 @@ impl Directory {
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.follow_history(replicator);
+        replicator.set_active_version(self.active_version);
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
             return;
@@ -592,6 +594,8 @@ impl Directory {
             self.seed_members.retain(|member| context.map.get_member(member.id).is_none());
             let unmapped_nodes: Vec<_> = self.seed_members.iter().map(|member| member.id).collect();
             replicator.set_members(&context.map.get_nodes(), &unmapped_nodes);
+            let members = context.map.members().map(|membership| &membership.member);
+            replicator.set_failure_domains(members.map(|member| (member.id, member.failure_domain.clone())));
             self.gossip.handle_members_changed(context);
             context.events.push_back(Event::MembersChanged);
         }

@@ -11,7 +11,8 @@ use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use vatline_model::{
-    ByteReserve, MemoryPressure, StoreRead, TimelineEvent, TimelineId, Timestamp, admin::replication::ReplicationReport,
+    ByteReserve, ClusterVersion, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
+    admin::replication::ReplicationReport,
 };
 use vatline_storage::{LogSequence, RowReader, StateStore};
 
@@ -47,6 +48,10 @@ pub(crate) struct Context {
     pub logger: slog::Logger,
     pub outbox: Outbox,
     pub peers: Peers,
+    /// See [`crate::Replicator::set_failure_domains`].
+    pub failure_domains: Option<FxHashMap<NodeId, String>>,
+    /// See [`crate::Replicator::set_active_version`].
+    pub active_version: ClusterVersion,
     pub followers: Followers,
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
@@ -140,6 +145,8 @@ impl Context {
             logger: slog::Logger::root(slog::Discard, slog::o!()),
             outbox,
             peers,
+            failure_domains: None,
+            active_version: ClusterVersion::FIRST,
             followers: Followers::default(),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             fence_ceiling,

@@ -34,7 +34,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 pub(crate) use snapshot::{ChunkRows, get_full_range};
 use vatline_model::{
-    Key, NodeId, Now, Row, TimelineEvent, TimelineId,
+    ClusterVersion, Key, NodeId, Now, Row, TimelineEvent, TimelineId,
     admin::{
         backup::BackupId,
         replication::{DiskState, StaleReason},
@@ -426,6 +426,17 @@ impl Replicator {
     pub fn reconfigure(&mut self, timeline: TimelineId, generation: u64, nodes: &[NodeId]) {
         assert_distinct(nodes);
         self.with_replica(timeline, |replica, context| replica.request_target(context, generation, nodes));
+    }
+
+    /// Names every known host with the label of its failure domain, which is empty if it is a domain of its own.
+    pub fn set_failure_domains(&mut self, labels: impl IntoIterator<Item = (NodeId, String)>) {
+        self.context.failure_domains = Some(labels.into_iter().collect());
+    }
+
+    /// Selects the formats that replication may write. No older release opens the data of this node or of its peers.
+    #[inline]
+    pub fn set_active_version(&mut self, version: ClusterVersion) {
+        self.context.active_version = version;
     }
 
     /// Names the disk that the directory has recorded for `node`, so that it can become a third voter while it is down.
