@@ -22,6 +22,8 @@ pub enum Degradation {
     CutLinks,
     StealTime,
     StalledCheckpoint,
+    /// From cluster version 2 on. The node has not loaded a deploy that its peers run.
+    MissingCode,
 }
 
 impl fmt::Display for Degradation {
@@ -33,6 +35,7 @@ impl fmt::Display for Degradation {
             Self::CutLinks => "cut links",
             Self::StealTime => "steal time",
             Self::StalledCheckpoint => "stalled checkpoint",
+            Self::MissingCode => "missing code",
         })
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatline_model::{NodeId, Timestamp};
+use vatline_model::{DeployNumber, NodeId, Timestamp};
 
 use crate::{FrameError, FrameReport, backup_relay::RelayMessage};
 
@@ -32,6 +32,19 @@ pub(crate) enum Message {
         message: vatline_directory::Message,
         clock: Timestamp,
     },
+    /// From cluster version 2 on. The sender requires this deploy, whose code may have caused the rest of the frame.
+    Deploy(DeployNumber),
+}
+
+impl Message {
+    /// Returns false for the messages by which a node stays a member and gets the map. No application code affects them.
+    pub fn depends_on_deploy(&self) -> bool {
+        match self {
+            Self::Replication(message) => !message.is_periodic(),
+            Self::Transaction(_) | Self::BackupRelay(_) => true,
+            Self::Directory(..) | Self::DetouredDirectory { .. } | Self::Deploy(_) => false,
+        }
+    }
 }
 
 /// Iterates over the messages of a frame. It ends after an error.
@@ -69,11 +82,14 @@ struct PeerBuffer {
     schedule: Schedule,
     /// A request may be waiting for one of its messages.
     is_awaited: bool,
+    /// That of the last [`Message::Deploy`] in `frame`, or 0.
+    deploy: DeployNumber,
 }
 
 /// Concatenates the messages for each peer, in order, into one frame per flush.
 pub(crate) struct Outbox {
     deferral: Duration,
+    deploy: DeployNumber,
     buffers: FxHashMap<NodeId, PeerBuffer>,
     due_peers: Vec<NodeId>,
     deferred_peers: BTreeSet<(Duration, NodeId)>,
@@ -87,12 +103,18 @@ impl Outbox {
     pub fn new(node: NodeId) -> Self {
         Self {
             deferral: MAX_DEFERRAL - MAX_DEFERRAL / 2048 * (node.0.reverse_bits() >> 22),
+            deploy: DeployNumber(0),
             buffers: FxHashMap::default(),
             due_peers: Vec::new(),
             deferred_peers: BTreeSet::new(),
             full_frames: Vec::new(),
             report: FrameReport::default(),
         }
+    }
+
+    /// Makes a [`Message::Deploy`] precede the later messages in each frame, unless `deploy` is 0.
+    pub fn set_deploy(&mut self, deploy: DeployNumber) {
+        self.deploy = deploy;
     }
 
     pub fn push(&mut self, peer: NodeId, message: &impl Serialize) {
@@ -157,6 +179,11 @@ impl Outbox {
         }
         if buffer.frame.is_empty() {
             buffer.frame.push(FORMAT_VERSION);
+            buffer.deploy = DeployNumber(0);
+        }
+        if buffer.deploy < self.deploy {
+            buffer.deploy = self.deploy;
+            vatline_model::append_encoded(&mut buffer.frame, &Message::Deploy(self.deploy));
         }
         vatline_model::append_encoded(&mut buffer.frame, message);
         buffer
@@ -188,6 +215,18 @@ mod tests {
         assert_eq!(frames, [(PEER, vec![1, 0xac, 0x02, 7]), (NodeId(3), vec![1, 5])]);
         assert_eq!(decode_frame::<u32>(&frames[0].1).collect::<Vec<_>>(), [Ok(300), Ok(7)]);
         assert_eq!(outbox.get_deadline(), Duration::MAX);
+    }
+
+    #[test]
+    fn each_frame_announces_the_deploy_before_the_messages_that_follow_it() {
+        let mut outbox = Outbox::new(NodeId(0));
+        outbox.push(PEER, &10_u8);
+        outbox.set_deploy(DeployNumber(7));
+        outbox.push(PEER, &11_u8);
+        outbox.push(PEER, &12_u8);
+        assert_eq!(drain_frames(&mut outbox, Duration::ZERO), [(PEER, vec![1, 10, 5, 7, 11, 12])]);
+        outbox.push(PEER, &13_u8);
+        assert_eq!(drain_frames(&mut outbox, Duration::ZERO), [(PEER, vec![1, 5, 7, 13])]);
     }
 
     #[test]
@@ -235,7 +274,8 @@ mod tests {
         assert!(matches!(decode(2), Ok(Message::Directory(..))));
         assert!(matches!(decode(3), Ok(Message::BackupRelay(_))));
         assert!(matches!(decode(4), Ok(Message::DetouredDirectory { .. })));
-        assert!(matches!(decode(5), Err(FrameError::Malformed { offset: 1, .. })));
+        assert!(matches!(decode(5), Ok(Message::Deploy(_))));
+        assert!(matches!(decode(6), Err(FrameError::Malformed { offset: 1, .. })));
     }
 
     #[test]

@@ -1,8 +1,9 @@
 //! The composition of the layers.
 
+mod deploys;
+
 use std::{collections::BTreeSet, time::Duration};
 
-use bytes::Bytes;
 use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
     ClusterVersion, ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId,
@@ -20,6 +21,7 @@ use vatline_storage::{DiskCondition, LogSequence};
 use vatline_transaction::{ClientRequest, Host, JobId, JobResult, Needs, Output, Requester, Transactions};
 use vatline_value::KeyRing;
 
+use self::deploys::Deploys;
 use crate::{
     Config, Effect, FrameError, NodeReport, StartError, Storage,
     backup_relay::{RelayMessage, RelayTicket},
@@ -31,16 +33,6 @@ use crate::{
 
 /// Each takes a few reads of the state store.
 const MAX_DEACTIVATIONS_PER_RUN: usize = 32;
-const DEPLOY_POLL_INTERVAL: Duration = Duration::from_millis(2);
-
-/// A deploy that the engine is loading on another thread. Turns run on the previous code meanwhile.
-struct PendingDeploy {
-    deploy: DeployNumber,
-    bundle: Bytes,
-    next_poll_at: Duration,
-    /// The deploy checks that have found it.
-    tickets: Vec<u64>,
-}
 
 pub struct Node {
     id: NodeId,
@@ -59,7 +51,7 @@ pub struct Node {
     export_jobs: Vec<(ConnectionId, u64, ExportJob)>,
     /// The transaction layer's requests that the next [`vatline_directory::Event::DeployChecked`] answers.
     deploy_check_tickets: Vec<u64>,
-    pending_deploy: Option<PendingDeploy>,
+    deploys: Deploys,
     /// Virtual time would pass while another thread works, so deploys are loaded on this one.
     is_time_virtual: bool,
     has_copy_flag: bool,
@@ -83,6 +75,7 @@ impl Node {
         }
         let keys = KeyTable::new(cluster_key);
         let create_root = if settings.are_objects_tagged { ObjectId::new_root } else { ObjectId };
+        let supported_versions = settings.directory.supported_versions;
         let directory_config = vatline_directory::Config {
             node_id,
             initial_members,
@@ -92,12 +85,14 @@ impl Node {
             root_object: create_root(derive_seed(&seed, "root object")),
             sign_reference: keys.create_signer(),
         };
+        let directory = Directory::new(now, directory_config, &mut replicator)?;
         let mut node = Self {
             id: node_id,
-            supported_versions: directory_config.settings.supported_versions,
+            supported_versions,
             process_id: u64::from_le_bytes(derive_seed(&seed, "process")),
             keys,
-            directory: Directory::new(now, directory_config, &mut replicator)?,
+            deploys: Deploys::new(DeployNumber(directory.get_report().deploy as u32)),
+            directory,
             replicator,
             is_time_virtual: settings.transaction.is_time_virtual,
             transactions: Transactions::new(node_id, settings.transaction, derive_seed(&seed, "transactions")),
@@ -107,7 +102,6 @@ impl Node {
             responses: Vec::new(),
             export_jobs: Vec::new(),
             deploy_check_tickets: Vec::new(),
-            pending_deploy: None,
             has_copy_flag,
         };
         node.deliver_timeline_events(now);
@@ -117,29 +111,44 @@ impl Node {
     /// `sender` must be authenticated by the transport.
     pub fn handle_frame(&mut self, now: Now, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
         self.outbox.report.frames_received_total += 1;
+        let (mut deploy, mut held_messages) = (DeployNumber(0), Vec::new());
         for message in decode_frame(decode_test_format(self.supported_versions, frame)) {
             let message = message?;
             tracing::trace!(%sender, ?message, "received");
-            match message {
-                Message::Replication(message) => self.replicator.handle_message(now, sender, message),
-                Message::Transaction(message) => {
-                    self.call_transactions(now, |transactions, host| {
-                        transactions.handle_message(host, sender, message)
-                    });
-                }
-                Message::Directory(message, clock) => self.handle_directory_message(now, sender, message, clock),
-                message @ Message::DetouredDirectory { destination, .. } if destination != self.id => {
-                    self.outbox.push(destination, &message);
-                }
-                Message::DetouredDirectory { source, message, clock, .. } => {
-                    self.transactions.accept_detour(now, source, sender);
-                    self.handle_directory_message(now, source, message, clock);
-                }
-                Message::BackupRelay(message) => self.handle_relay_message(now, sender, *message),
+            if let Message::Deploy(announced) = message {
+                deploy = announced;
             }
-            self.deliver_timeline_events(now);
+            if self.deploys.is_stored(deploy) || !message.depends_on_deploy() {
+                self.handle_peer_message(now, sender, message);
+            } else {
+                held_messages.push(message);
+            }
+        }
+        if !held_messages.is_empty() {
+            self.deploys.hold_messages(now, sender, deploy, held_messages, frame.len());
         }
         Ok(())
+    }
+
+    #[inline]
+    fn handle_peer_message(&mut self, now: Now, sender: NodeId, message: Message) {
+        match message {
+            Message::Replication(message) => self.replicator.handle_message(now, sender, message),
+            Message::Transaction(message) => {
+                self.call_transactions(now, |transactions, host| transactions.handle_message(host, sender, message));
+            }
+            Message::Directory(message, clock) => self.handle_directory_message(now, sender, message, clock),
+            message @ Message::DetouredDirectory { destination, .. } if destination != self.id => {
+                self.outbox.push(destination, &message);
+            }
+            Message::DetouredDirectory { source, message, clock, .. } => {
+                self.transactions.accept_detour(now, source, sender);
+                self.handle_directory_message(now, source, message, clock);
+            }
+            Message::BackupRelay(message) => self.handle_relay_message(now, sender, *message),
+            Message::Deploy(deploy) => return self.handle_announcement(now, sender, deploy),
+        }
+        self.deliver_timeline_events(now);
     }
 
     /// Reports a new connection to the host of `peer`. It is optional, and only shortens the handshake of replication.
@@ -327,7 +336,10 @@ impl Node {
         &mut self,
         store_version: impl FnOnce(ClusterVersion) -> Result<ClusterVersion, E>,
     ) -> Result<(), E> {
-        store_version(self.directory.get_finalized_version()).map(|version| self.directory.set_active_version(version))
+        let version = store_version(self.directory.get_finalized_version())?;
+        self.directory.set_active_version(version);
+        self.update_announcement();
+        Ok(())
     }
 
     /// Replaces the keys of tokens.
@@ -349,6 +361,7 @@ impl Node {
     pub fn handle_log_sync(&mut self, now: Now, durable_sequence: LogSequence) {
         self.replicator.handle_log_sync(now, durable_sequence);
         self.deliver_timeline_events(now);
+        self.update_stored_deploy(now);
     }
 
     /// Returns true if a restart would find the members of the last [`Effect::UpdateMembers`] in the map.
@@ -418,7 +431,7 @@ impl Node {
     pub fn run_turns(&mut self, now: Now, mut perform: impl FnMut(Effect<'_>)) -> bool {
         self.replicator.handle_queued_messages(now);
         self.deliver_timeline_events(now);
-        self.poll_pending_deploy(now, &mut perform);
+        self.poll_deploys(now, &mut perform);
         if now.monotonic >= self.directory.get_next_timeout() {
             self.directory.set_clock(self.transactions.advance_clock(now, Timestamp::default()));
         }
@@ -488,9 +501,8 @@ impl Node {
     /// Returns the monotonic time at which [`Self::flush`] is due if no input arrives. It can be in the past.
     pub fn get_deadline(&self) -> Duration {
         let layer_deadline = self.replicator.get_next_timeout().min(self.directory.get_next_timeout());
-        let deploy_deadline = self.pending_deploy.as_ref().map_or(Duration::MAX, |pending| pending.next_poll_at);
         layer_deadline
-            .min(deploy_deadline)
+            .min(self.deploys.get_deadline())
             .min(self.held_outputs.get_deadline())
             .min(self.transactions.get_deadline())
             .min(self.outbox.get_deadline())
@@ -597,7 +609,7 @@ impl Node {
     pub fn get_report(&self, now: Now) -> NodeReport {
         NodeReport {
             node: self.id,
-            is_ready: self.is_ready(),
+            is_ready: self.is_ready() && !self.is_unready_for_code(),
             frames: self.outbox.report.clone(),
             replication: self.replicator.get_report(),
             directory: self.directory.get_report(),
@@ -608,7 +620,8 @@ impl Node {
 
     fn call_transactions<T>(&mut self, now: Now, call: impl FnOnce(&mut Transactions, &mut Host) -> T) -> T {
         let (timelines, placement) = (&mut self.replicator, &mut self.directory);
-        call(&mut self.transactions, &mut Host { now, timelines, placement, engine: self.engine.as_mut() })
+        let (engine, required_deploy) = (self.engine.as_mut(), self.deploys.get_required_deploy());
+        call(&mut self.transactions, &mut Host { now, timelines, placement, engine, required_deploy })
     }
 
     fn deliver_timeline_events(&mut self, now: Now) {
@@ -711,25 +724,6 @@ impl Node {
         }
     }
 
-    fn poll_pending_deploy(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
-        let is_loaded = |pending: &mut PendingDeploy| {
-            pending.next_poll_at = now.monotonic + DEPLOY_POLL_INTERVAL;
-            self.is_time_virtual || self.engine.prepare_deploy(pending.deploy, &pending.bundle)
-        };
-        let Some(PendingDeploy { deploy, bundle, tickets, .. }) = self.pending_deploy.take_if(is_loaded) else {
-            return;
-        };
-        match self.engine.install_deploy(deploy, &bundle) {
-            Ok(()) => perform(Effect::InstallDeploy { deploy, bundle }),
-            Err(failure) => {
-                tracing::error!(%deploy, %failure, "cannot install the deploy");
-                self.directory.handle_install_failure(deploy, failure);
-            }
-        }
-        self.directory.set_installing(false);
-        tickets.into_iter().for_each(|ticket| self.transactions.handle_deploy_check(ticket));
-    }
-
     fn handle_directory_event(
         &mut self,
         now: Now,
@@ -740,17 +734,10 @@ impl Node {
         match event {
             Event::Respond { connection, response } => perform(Effect::Respond { connection, response }),
             Event::InstallDeploy { deploy, bundle } => {
-                let tickets = self.pending_deploy.take().map(|pending| pending.tickets).unwrap_or_default();
-                self.pending_deploy = Some(PendingDeploy { deploy, bundle, next_poll_at: now.monotonic, tickets });
-                self.directory.set_installing(true);
-                self.poll_pending_deploy(now, perform);
+                self.start_installation(now, deploy, bundle);
+                self.poll_deploys(now, perform);
             }
-            Event::DeployChecked { .. } => match &mut self.pending_deploy {
-                Some(pending) => pending.tickets.append(&mut self.deploy_check_tickets),
-                None => {
-                    self.deploy_check_tickets.drain(..).for_each(|ticket| self.transactions.handle_deploy_check(ticket))
-                }
-            },
+            Event::DeployChecked { .. } => self.finish_deploy_check(),
             Event::Migration(command) => self.transactions.handle_migration_command(now, command),
             Event::MembersChanged => {
                 let members = self.directory.get_members().cloned().collect();

@@ -66,6 +66,8 @@ pub(crate) struct DegradationDetector {
     pub report: HealthReport,
     /// It is a hub or a relay. That load is messages, which the operation rate does not show.
     pub is_serving_cluster: bool,
+    /// It can execute nothing. That is a fact and no measurement, so it needs no window and no comparison.
+    pub is_code_missing: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,
     /// The median [`Scores::sync_time`] of this node and its peers.
@@ -105,6 +107,11 @@ impl DegradationDetector {
         let reports = [peers, &[self.report]].concat();
         self.typical_sync_time = compute_median(&reports, |scores| scores.sync_time).unwrap_or_default();
         self.median_sync_time = compute_median(&reports, |scores| scores.slow_sync_time).unwrap_or_default();
+        self.report.degradation.take_if(|cause| *cause == Degradation::MissingCode);
+        if self.is_code_missing {
+            self.report.degradation = Some(Degradation::MissingCode);
+            return;
+        }
         let outlier = self.find_outlier(sample, peers);
         self.outlier_bits = (self.outlier_bits << 1 | u32::from(outlier.is_some())) % (1 << WINDOW_TICK_COUNT);
         self.normal_tick_count = self.normal_tick_count.saturating_add(1);

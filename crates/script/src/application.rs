@@ -1,6 +1,10 @@
 //! A deploy, loaded into a frozen QuickJS context. It is immutable once loaded.
 
-use std::{fmt::Write, rc::Rc, time::Instant};
+use std::{
+    fmt::Write,
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use rustc_hash::FxHashMap;
 use vatline_bundle::{self as bundle, Bundle, RUNTIME_MODULE};
@@ -206,16 +210,21 @@ impl Class {
 }
 
 impl Application {
-    pub fn load(deploy: DeployNumber, bundle: Rc<Bundle>) -> Result<Self, Failure> {
-        let application = Self::load_heap(deploy, &bundle, bundle.has_library_state)?;
+    pub fn load(deploy: DeployNumber, bundle: Rc<Bundle>, cpu_time: Duration) -> Result<Self, Failure> {
+        let application = Self::load_heap(deploy, &bundle, cpu_time, bundle.has_library_state)?;
         // What freezing cannot protect is reset after each execution, as the state of a library is.
-        if application.has_hidden_state { Self::load_heap(deploy, &bundle, true) } else { Ok(application) }
+        if application.has_hidden_state { Self::load_heap(deploy, &bundle, cpu_time, true) } else { Ok(application) }
     }
 
-    fn load_heap(deploy: DeployNumber, bundle: &Rc<Bundle>, is_resettable: bool) -> Result<Self, Failure> {
+    fn load_heap(
+        deploy: DeployNumber,
+        bundle: &Rc<Bundle>,
+        cpu_time: Duration,
+        is_resettable: bool,
+    ) -> Result<Self, Failure> {
         // Both lanes must agree on whether a bundle loads, so both use the same limits.
         let limits = Limits::for_lane(Lane::Background);
-        let limits = Limits { stack_bytes: LOADING_STACK_BYTES, ..limits };
+        let limits = Limits { cpu_time, stack_bytes: LOADING_STACK_BYTES, ..limits };
         let context = Context::new(&limits, is_resettable).map_err(|error| {
             let message = format!("cannot map a JavaScript heap: {error}; raise the node's RLIMIT_AS or RLIMIT_DATA");
             Failure::new(ErrorCode::Overloaded, message)
@@ -503,6 +512,8 @@ mod tests {
               async run() { this.#check(); return RATES.round(await this.#sales.get()); }
             }";
         let bundle = vatline_compiler::compile_sources(&[("app.ts", source)]).unwrap();
-        assert!(Application::load(DeployNumber(1), Rc::new(bundle)).unwrap().snapshot.is_none());
+        assert!(
+            Application::load(DeployNumber(1), Rc::new(bundle), Duration::from_secs(3)).unwrap().snapshot.is_none()
+        );
     }
 }

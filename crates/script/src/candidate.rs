@@ -1,5 +1,7 @@
 //! The code of a planned deploy, which an engine holds beside the active one during a dry run.
 
+use std::time::Duration;
+
 use vatline_model::{Candidate, DryRunRequest, ErrorCode, Failure, Invocation};
 
 use crate::{
@@ -11,14 +13,15 @@ pub struct LoadedCandidate {
     candidate: Candidate,
     /// Whether it loads on another thread.
     is_detached: bool,
+    load_cpu_time: Duration,
     loader: Option<Loader>,
     /// `None` until the load has ended.
     application: Option<Result<Application, Failure>>,
 }
 
 impl LoadedCandidate {
-    pub fn new(candidate: Candidate, is_detached: bool) -> Self {
-        Self { candidate, is_detached, loader: None, application: None }
+    pub fn new(candidate: Candidate, is_detached: bool, load_cpu_time: Duration) -> Self {
+        Self { candidate, is_detached, load_cpu_time, loader: None, application: None }
     }
 
     pub fn get_id(&self) -> u64 {
@@ -30,8 +33,9 @@ impl LoadedCandidate {
         let Candidate { deploy, bundle, .. } = &self.candidate;
         self.application.take_if(|result| result.as_ref().is_err_and(|failure| failure.code == ErrorCode::Overloaded));
         if self.application.is_none() && self.loader.is_none() {
-            self.loader = self.is_detached.then(|| Loader::start(*deploy, bundle.clone()).ok()).flatten();
-            self.application = self.loader.is_none().then(|| load_application(*deploy, bundle));
+            self.loader =
+                self.is_detached.then(|| Loader::start(*deploy, bundle.clone(), self.load_cpu_time).ok()).flatten();
+            self.application = self.loader.is_none().then(|| load_application(*deploy, bundle, self.load_cpu_time));
         }
         if let Some(loader) = self.loader.take_if(|loader| loader.is_finished()) {
             self.application = Some(loader.wait_for_application());
@@ -44,7 +48,7 @@ impl LoadedCandidate {
 
     /// Frees the heap that executions have retained. If the load fails this time, the present application stays.
     pub fn reload_application(&mut self) {
-        if let Ok(application) = load_application(self.candidate.deploy, &self.candidate.bundle) {
+        if let Ok(application) = load_application(self.candidate.deploy, &self.candidate.bundle, self.load_cpu_time) {
             self.application = Some(Ok(application));
         }
     }

@@ -22,6 +22,8 @@ use crate::{
 /// The application is loaded again once its heap is this much larger than at first. QuickJS never shrinks its tables
 /// of atoms and shapes, and may leak when an allocation fails.
 const MAX_RETAINED_HEAP_BYTES: usize = 4 << 20;
+/// See [`ScriptEngine::allow_slow_loads`]. It only ends the endless load of a bundle that has bypassed the check.
+const CHECKED_BUNDLE_CPU_TIME: Duration = Duration::from_secs(60);
 
 /// An [`Engine`] on QuickJS. It is not `Send`: create it on the thread that uses it.
 pub struct ScriptEngine {
@@ -37,6 +39,8 @@ pub struct ScriptEngine {
     candidate: Option<LoadedCandidate>,
     /// The driver has called [`Engine::prepare_deploy`], so its thread must not wait for a load.
     is_loading_detached: bool,
+    has_attempted_load: bool,
+    load_cpu_time: Duration,
     /// Empty between executions. It is kept for its capacity.
     tables: Tables,
     console_sink: Option<ConsoleSink>,
@@ -61,6 +65,8 @@ impl ScriptEngine {
             loader: None,
             candidate: None,
             is_loading_detached: false,
+            has_attempted_load: false,
+            load_cpu_time: Limits::for_lane(Lane::Background).cpu_time,
             tables: Tables::default(),
             console_sink: None,
             console_lines: Vec::new(),
@@ -72,6 +78,12 @@ impl ScriptEngine {
     pub fn set_memory_budget(&mut self, memory: &MemoryBudget) {
         self.limits.heap_bytes = self.limits.heap_bytes.min(memory.get_max_execution_bytes());
         self.memory = (self.lane == Lane::Background).then(|| memory.clone());
+    }
+
+    /// Raises the CPU limit of a load, for bundles that have met the default one before they were stored. Whether they load
+    /// must not depend on the speed of this machine.
+    pub fn allow_slow_loads(&mut self) {
+        self.load_cpu_time = CHECKED_BUNDLE_CPU_TIME;
     }
 
     /// Sets the receiver of published console lines. Without one, executions produce no lines.
@@ -102,9 +114,10 @@ impl ScriptEngine {
 
 impl Engine for ScriptEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
+        self.has_attempted_load = true;
         let application = match self.loader.take().filter(|loader| loader.deploy == deploy) {
             Some(loader) => loader.wait_for_application()?,
-            None => load_application(deploy, bundle)?,
+            None => load_application(deploy, bundle, self.load_cpu_time)?,
         };
         self.bundle = bundle.clone();
         if let Some(previous) = self.application.replace(application).filter(|_| self.is_loading_detached) {
@@ -115,9 +128,9 @@ impl Engine for ScriptEngine {
 
     fn prepare_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> bool {
         self.is_loading_detached = true;
-        // Without an application there is no execution to delay.
-        if self.application.is_some() && self.loader.as_ref().is_none_or(|loader| loader.deploy != deploy) {
-            self.loader = Loader::start(deploy, bundle.clone()).ok();
+        // The first load delays no execution.
+        if self.has_attempted_load && self.loader.as_ref().is_none_or(|loader| loader.deploy != deploy) {
+            self.loader = Loader::start(deploy, bundle.clone(), self.load_cpu_time).ok();
         }
         self.loader.as_ref().is_none_or(Loader::is_finished)
     }
@@ -127,7 +140,9 @@ impl Engine for ScriptEngine {
             self.unload_candidate();
         }
         self.candidate
-            .get_or_insert_with(|| LoadedCandidate::new(candidate.clone(), self.is_loading_detached))
+            .get_or_insert_with(|| {
+                LoadedCandidate::new(candidate.clone(), self.is_loading_detached, self.load_cpu_time)
+            })
             .poll_load()
     }
 

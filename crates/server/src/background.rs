@@ -231,7 +231,11 @@ fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox
                     Err(mpsc::RecvError) => None,
                 }
             }),
-            Err(failure) => JobResult::from_failure(id, failure),
+            // The protocol thread has loaded the same bundle, so the failure is no outcome of the turn.
+            Err(failure) => {
+                let message = format!("a background thread cannot load the deploy: {}", failure.message);
+                JobResult::from_failure(id, Failure::new(ErrorCode::Overloaded, message))
+            }
         };
         inbox.send_input(Input::JobFinished(thread, Box::new(result)));
     }

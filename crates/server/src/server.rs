@@ -49,6 +49,7 @@ impl Default for ServerOptions {
             let mut engine = ScriptEngine::new(lane);
             engine.set_console_sink(sink);
             engine.set_memory_budget(memory);
+            engine.allow_slow_loads();
             Box::new(engine)
         };
         Self {

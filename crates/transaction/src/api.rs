@@ -19,6 +19,14 @@ pub struct Host<'a> {
     pub placement: &'a mut dyn Placement,
     /// An engine of [`vatline_model::Lane::Inline`].
     pub engine: &'a mut dyn Engine,
+    /// The code of this deploy may have written what the node can read, so earlier code must not execute.
+    pub required_deploy: vatline_model::DeployNumber,
+}
+
+impl Host<'_> {
+    pub(crate) fn has_required_deploy(&self) -> bool {
+        self.engine.get_deploy() >= self.required_deploy
+    }
 }
 
 /// Where a response goes.

@@ -38,6 +38,8 @@ use crate::{
 
 /// A node that has not answered within this time, plus the next two for an installation, counts as unreachable.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a deploy waits for the nodes that answer other questions, and have not confirmed its installation.
+const INSTALLATION_TIMEOUT: Duration = Duration::from_secs(45);
 const TIMEOUT_PER_MIB: Duration = Duration::from_secs(2);
 const TIMEOUT_PER_NODE: Duration = Duration::from_millis(10);
 /// How long the search for objects that the new code cannot read can make no progress.
@@ -72,7 +74,7 @@ enum Step {
     /// A check has found no reason to refuse the deploy.
     Accepted,
     Store(ExchangeId),
-    Install(ExchangeId),
+    Install(Installation),
     /// Ends the retirement of a deploy that has failed.
     Reinstate {
         survey: ExchangeId,
@@ -93,6 +95,16 @@ enum Step {
         survey: ExchangeId,
         unreachable_nodes: Vec<NodeId>,
     },
+}
+
+/// A node that is still loading the code runs the previous one, so only a node that answers nothing is left out.
+struct Installation {
+    survey: ExchangeId,
+    /// Goes to the same nodes, which answer it at once.
+    probe: ExchangeId,
+    /// Those of the surveys that have ended.
+    answers: Answers,
+    deadline: Duration,
 }
 
 /// The code that a deploy stores.
@@ -411,8 +423,25 @@ impl Deployment {
                 Some(Ok(reply)) => return refuse_request(format!("the directory sent an unexpected reply={reply:?}")),
                 Some(Err(failure)) => return Err(failure),
             },
-            Step::Install(id) => {
-                let Some(answers) = exchanges.take_answers(context, timelines, *id) else { return Ok(None) };
+            Step::Install(Installation { survey, probe, answers, deadline }) => {
+                let Some(new_answers) = exchanges.take_answers(context, timelines, *survey) else { return Ok(None) };
+                answers.extend(new_answers);
+                let (answers, deadline) = (std::mem::take(answers), *deadline);
+                let loading_nodes = Vec::from_iter(
+                    exchanges.cancel_survey(*probe).into_keys().filter(|node| !answers.contains_key(node)),
+                );
+                if let Some(node) = loading_nodes.first() {
+                    if context.now >= deadline {
+                        let message = format!(
+                            "version={} is stored, but node={} has not installed it within timeout={INSTALLATION_TIMEOUT:?}",
+                            self.get_number(),
+                            node.host()
+                        );
+                        return Err(Failure::new(ErrorCode::Timeout, message));
+                    }
+                    self.survey_installation(context, exchanges, loading_nodes, answers, deadline);
+                    return Ok(None);
+                }
                 self.installation_error = find_installation_error(&answers);
                 let silent_shards = context.map.get_nodes().into_iter().filter(|node| !answers.contains_key(node));
                 let unreachable_nodes = NodeId::list_hosts(&Vec::from_iter(silent_shards));
@@ -573,12 +602,24 @@ impl Deployment {
     fn start_installation(&mut self, context: &Context, exchanges: &mut Exchanges, number: DeployNumber) {
         // A copy of this request on another node may have been the one that was stored.
         self.previous = DeployNumber(number.0 - 1);
-        let nodes = context.map.get_nodes();
+        let deadline = context.now + INSTALLATION_TIMEOUT;
+        self.survey_installation(context, exchanges, context.map.get_nodes(), Answers::new(), deadline);
+    }
+
+    fn survey_installation(
+        &mut self,
+        context: &Context,
+        exchanges: &mut Exchanges,
+        nodes: Vec<NodeId>,
+        answers: Answers,
+        deadline: Duration,
+    ) {
         let transfer_time =
             context.map.deploy().map_or(Duration::ZERO, |deploy| get_transfer_time(&deploy.application.bundle));
         let timeout = SURVEY_TIMEOUT + transfer_time + TIMEOUT_PER_NODE * nodes.len() as u32;
-        self.step =
-            Step::Install(exchanges.start_survey(context, nodes, Question::Installation(self.get_number()), timeout));
+        let probe = exchanges.start_survey(context, nodes.clone(), Question::Load, timeout);
+        let survey = exchanges.start_survey(context, nodes, Question::Installation(self.get_number()), timeout);
+        self.step = Step::Install(Installation { survey, probe, answers, deadline });
     }
 
     fn start_storing(&mut self, context: &mut Context, exchanges: &mut Exchanges) {

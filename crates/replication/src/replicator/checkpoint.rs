@@ -107,6 +107,15 @@ impl Checkpoints {
 }
 
 impl Replicator {
+    /// Returns the log record of the latest [`Self::put_node_value`].
+    pub fn get_node_value_sequence(&self) -> LogSequence {
+        self.node_value_sequence
+    }
+
+    pub fn is_record_durable(&self, sequence: LogSequence) -> bool {
+        sequence <= self.context.outbox.durable_sequence
+    }
+
     /// Makes a checkpoint due at the next flush.
     pub fn request_checkpoint(&mut self) {
         self.checkpoints.is_requested = true;

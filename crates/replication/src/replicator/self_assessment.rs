@@ -113,6 +113,11 @@ impl Replicator {
         self.measurements.processor = score;
     }
 
+    /// Degrades the node from the next tick on, for as long as `is_missing`. Requires cluster version 2 if it is true.
+    pub fn set_code_missing(&mut self, is_missing: bool) {
+        self.context.peers.own_health.is_code_missing = is_missing;
+    }
+
     pub fn get_degradation(&self) -> Option<Degradation> {
         self.context.peers.own_health.report.degradation
     }

@@ -197,7 +197,8 @@ impl Cluster {
 
     fn borrow_node(&mut self, index: usize) -> (&mut Transactions, Host<'_>) {
         let Node { transactions, engine, store } = &mut self.nodes[index];
-        (transactions, Host { now: self.now, timelines: store, placement: &mut self.placement, engine })
+        let (placement, required_deploy) = (&mut self.placement, Default::default());
+        (transactions, Host { now: self.now, timelines: store, placement, engine, required_deploy })
     }
 
     pub fn get_engine_time(&self) -> Duration {

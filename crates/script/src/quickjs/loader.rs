@@ -3,6 +3,7 @@
 use std::{
     io,
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,9 +19,9 @@ struct Detached(Application);
 // QuickJS has no thread-local state, and `Context::enter` sets the stack bounds and the CPU clock for each entry.
 unsafe impl Send for Detached {}
 
-pub fn load_application(deploy: DeployNumber, bundle: &[u8]) -> Result<Application, Failure> {
+pub fn load_application(deploy: DeployNumber, bundle: &[u8], cpu_time: Duration) -> Result<Application, Failure> {
     let bundle = Bundle::decode(bundle).map_err(|error| Failure::new(ErrorCode::InvalidRequest, error.to_string()))?;
-    Application::load(deploy, bundle.into())
+    Application::load(deploy, bundle.into(), cpu_time)
 }
 
 /// Frees `application`, which must not be executing. Without a thread for it, it is freed on this one.
@@ -36,8 +37,8 @@ pub struct Loader {
 }
 
 impl Loader {
-    pub fn start(deploy: DeployNumber, bundle: Bytes) -> io::Result<Self> {
-        Ok(Self { deploy, thread: spawn_thread(move || load_application(deploy, &bundle).map(Detached))? })
+    pub fn start(deploy: DeployNumber, bundle: Bytes, cpu_time: Duration) -> io::Result<Self> {
+        Ok(Self { deploy, thread: spawn_thread(move || load_application(deploy, &bundle, cpu_time).map(Detached))? })
     }
 
     pub fn is_finished(&self) -> bool {

@@ -146,6 +146,7 @@ impl Process {
                 Input::Shutdown => self.node.begin_shutdown(now),
             }
         }
+        let Ok(()) = self.node.update_cluster_version(Ok::<_, std::convert::Infallible>);
     }
 }
 

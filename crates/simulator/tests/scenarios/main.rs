@@ -17,6 +17,7 @@ mod degradation;
 mod deploys;
 mod detection;
 mod disks;
+mod earlier_code;
 mod expiry;
 mod failures;
 mod founding;

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row, RowAddress, client::ResponseBody};
+use vatline_model::{
+    ENCODED_UNDEFINED, ErrorCode, Execution, Failure, InvocationKind, Lane, Row, RowAddress, client::ResponseBody,
+};
 
 use super::{Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource};
 use crate::{
@@ -66,6 +68,12 @@ impl Executor {
         }
         if let Err(failure) = transaction.check_deadline(context.host) {
             return self.refuse(context, transaction, failure);
+        }
+        if transaction.is_execution_outdated(context.host) {
+            transaction.discard_results();
+        }
+        if !context.host.has_required_deploy() && transaction.invocation.kind != InvocationKind::DryRun {
+            return self.suspend(context, transaction, Phase::Sleeping);
         }
         if let Some(commit) = transaction.as_call_mut().and_then(|call| call.pending_commit.take()) {
             let (verdict, footprints) = *commit;

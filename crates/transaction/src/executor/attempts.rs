@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use vatline_commit::{AttemptId, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report};
-use vatline_model::{TimelineId, admin::call_times::CallPhase};
+use vatline_model::{DeployNumber, TimelineId, admin::call_times::CallPhase};
 
 use super::{Executor, Transaction};
 use crate::{
@@ -26,6 +26,8 @@ pub(super) struct Attempt {
     descriptor: Option<Descriptor>,
     initiator: Initiator,
     owner: TaskId,
+    /// See [`Transaction::deploy`].
+    deploy: Option<DeployNumber>,
     priority: Priority,
     /// The participants whose prepares have been sent, each with the route of its latest request.
     routes: Vec<(TimelineId, Option<Route>)>,
@@ -42,6 +44,7 @@ impl Attempt {
             descriptor: None,
             initiator: Initiator::new(id),
             owner: transaction.id,
+            deploy: transaction.deploy,
             priority: transaction.priority,
             routes: Vec::new(),
             refusals: Vec::new(),
@@ -137,7 +140,10 @@ impl Executor {
 
     pub(crate) fn handle_report(&mut self, context: &mut Context, id: AttemptId, report: Report) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
-        match attempt.initiator.handle_report(report) {
+        // A participant's vote can be the first news of a deploy that has returned before the call began.
+        let is_outdated = attempt.deploy.is_some_and(|deploy| deploy < context.host.required_deploy);
+        let is_aborting = is_outdated && matches!(report, Report::Prepared(_)) && !attempt.initiator.has_proposed();
+        match attempt.initiator.handle_report(if is_aborting { Report::Refused } else { report }) {
             Some(InitiatorStep::Propose(message)) => {
                 let owner = self.waiting.get_mut(&attempt.owner).expect("the owner of an attempt waits for it");
                 owner.phase_timer.enter_phase(context.host.now.monotonic, CallPhase::Decision);

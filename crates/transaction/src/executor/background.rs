@@ -241,7 +241,9 @@ impl Executor {
         self.release_thread(context, result.id);
         let Some(mut transaction) = self.take_job_owner(result.id) else { return drop_in_background(result) };
         let JobResult { execution, workspace, large_result, mut cache, .. } = result;
-        let is_stale = transaction.job.is_stale() || transaction.reads.is_inconsistent();
+        // Later code may have written the rows that the job has fetched.
+        let is_outdated = transaction.is_execution_outdated(context.host);
+        let is_stale = transaction.job.is_stale() || transaction.reads.is_inconsistent() || is_outdated;
         transaction.job = JobState::Ended;
         if is_stale {
             cache.invalidate();

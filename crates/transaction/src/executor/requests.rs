@@ -187,6 +187,7 @@ impl Executor {
             admission: Default::default(),
             forced_failure: None,
             console_lines: Vec::new(),
+            deploy: None,
             has_checked_deploy: false,
             has_timer: false,
         })

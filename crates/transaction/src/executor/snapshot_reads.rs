@@ -105,6 +105,10 @@ impl Transaction {
 impl SnapshotRead {
     pub fn clear_reads(&mut self) {
         self.snapshot.clear_reads();
+        self.discard_guessed_result();
+    }
+
+    pub fn discard_guessed_result(&mut self) {
         self.guessed_result = None;
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{ConsoleLine, Epoch, Failure, Invocation, Lane, TimelineId};
+use vatline_model::{ConsoleLine, DeployNumber, Epoch, Failure, Invocation, InvocationKind, Lane, TimelineId};
 
 use super::{
     background::JobState,
@@ -84,6 +84,8 @@ pub(super) struct Transaction {
     pub forced_failure: Option<Failure>,
     /// Those of its latest execution. They are published with that execution's verdict.
     pub console_lines: Vec<ConsoleLine>,
+    /// The installed deploy at the start of its latest execution. A dry run has none, because it runs its own code.
+    pub deploy: Option<DeployNumber>,
     pub has_checked_deploy: bool,
     pub has_timer: bool,
 }
@@ -136,7 +138,19 @@ impl Transaction {
         host.engine.publish_console_lines(std::mem::take(&mut self.console_lines));
     }
 
+    /// Returns true if the node has come to require later code than that of the latest execution.
+    pub fn is_execution_outdated(&self, host: &Host) -> bool {
+        self.deploy.is_some_and(|deploy| deploy < host.required_deploy)
+    }
+
+    /// Discards the results that could take the place of the next execution.
+    pub fn discard_results(&mut self) {
+        self.reads.snapshot_read.iter_mut().for_each(|read| read.discard_guessed_result());
+        self.as_call_mut().into_iter().for_each(|call| call.pending_commit = None);
+    }
+
     pub fn begin_execution(&mut self, host: &Host) {
+        self.deploy = (self.invocation.kind != InvocationKind::DryRun).then(|| host.engine.get_deploy());
         self.console_lines.clear();
         // With a new time, the keys that it derives from the time would be outside its reservations again.
         let is_repeated = self.reservations.get_round_count() > 1;

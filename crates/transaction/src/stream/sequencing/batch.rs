@@ -62,7 +62,9 @@ impl FormingBatch {
         submission: &Submission,
     ) -> Result<(), Obstacle> {
         let &Submission { attempt, ref invocation, ref claim, ref branches, .. } = submission;
-        if !branches.iter().all(|branch| remote.overlay.is_complete(branch.snapshot.watermark)) {
+        if !host.has_required_deploy()
+            || !branches.iter().all(|branch| remote.overlay.is_complete(branch.snapshot.watermark))
+        {
             return Err(Refusal::Unready.into());
         }
         services.counters.executions_total += 1;
