@@ -99,7 +99,11 @@ impl DegradationDetector {
         self.peer_round_trip = compute_median(peers, |scores| scores.round_trip).unwrap_or_default();
         self.report.scores = Scores {
             round_trip: sample.round_trip.max(previous.round_trip * 3 / 4),
-            sync_time: sample.sync_time.max(previous.sync_time * 3 / 4),
+            // Zero means that no sync was timed, as on a slow disk under load. That must not make this disk seem fast.
+            sync_time: match sample.sync_time {
+                Duration::ZERO => previous.sync_time,
+                sync_time => sync_time.max(previous.sync_time * 3 / 4),
+            },
             stall_time: sample.stall_time.max(previous.stall_time * 3 / 4),
             operation_rate: (previous.operation_rate * 3 + sample.operation_rate) / 4,
             ..sample
@@ -211,6 +215,14 @@ mod tests {
             detector.record_tick(sample, &peers);
             detector.report.degradation != verdict
         })
+    }
+
+    #[test]
+    fn reported_sync_time_outlasts_ticks_without_a_sample() {
+        let (mut detector, sync_time) = (DegradationDetector::default(), Duration::from_millis(60));
+        detector.record_tick(Scores { sync_time, ..Scores::default() }, &[]);
+        (0..20).for_each(|_| detector.record_tick(Scores::default(), &[]));
+        assert_eq!((detector.report.scores.sync_time, detector.typical_sync_time), (sync_time, sync_time));
     }
 
     #[test]
