@@ -6,7 +6,7 @@ use vatline_bench::{
     schedule::{Request, ScheduleRunner, ScheduledRequest},
 };
 use vatline_model::Token;
-use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions};
+use vatline_simulator::{application::ApplicationCluster, cluster::ClusterOptions, measure_seeds};
 use vatline_value::Value;
 
 pub const TRIP_TIME: Duration = Duration::from_millis(2);
@@ -59,6 +59,10 @@ pub struct Marketplace {
 
 impl Marketplace {
     pub fn new(node_count: u32, has_hot_catalog: bool) -> Self {
+        Self::with_seed(1, node_count, has_hot_catalog)
+    }
+
+    pub fn with_seed(seed: u64, node_count: u32, has_hot_catalog: bool) -> Self {
         let mut options = ClusterOptions {
             network_latency: TRIP_TIME,
             max_sync_time: Duration::from_micros(8),
@@ -67,7 +71,7 @@ impl Marketplace {
         };
         // A frame replaces a heartbeat, so subtracting the heartbeats of an idle cluster would hide it.
         options.settings.replication.tick_interval = Duration::from_secs(3600);
-        let (mut runner, mut rng) = (ApplicationCluster::new(1, options), SmallRng::seed_from_u64(1));
+        let (mut runner, mut rng) = (ApplicationCluster::new(seed, options), SmallRng::seed_from_u64(1));
         let labels = create_labels(&mut runner);
         let (mut requests, mut buyers) = (Vec::new(), Vec::new());
         while requests.len() < LABEL_COUNT * RIGHTS_PER_LABEL {
@@ -173,8 +177,22 @@ pub fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
     Marketplace::new(30, false).measure_cost(30, ISOLATED_INTERVAL, create_request)
 }
 
+/// Returns the medians of five seeds, because the costs depend on the nodes of the mirror and the relays.
 pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
-    Marketplace::new(node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
+    let costs = measure_seeds(1..6, |seed| {
+        Marketplace::with_seed(seed, node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
+    });
+    println!("{costs:?}");
+    let get_median = |get_count: fn(&Cost) -> f64| {
+        let mut counts = Vec::from_iter(costs.iter().map(get_count));
+        counts.sort_by(f64::total_cmp);
+        counts[counts.len() / 2]
+    };
+    Cost {
+        trip_count: get_median(|cost| cost.trip_count),
+        frame_count: get_median(|cost| cost.frame_count),
+        entry_count: get_median(|cost| cost.entry_count),
+    }
 }
 
 pub fn create_purchase(sale: Sale) -> Request {

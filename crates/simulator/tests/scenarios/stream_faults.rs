@@ -665,7 +665,7 @@ fn failed_relay_is_replaced() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "exceeds limit=1.5s")]
+#[should_panic(expected = "exceeds limit=")]
 fn known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node() {
     check_relay_faults(false, 1500 * MILLISECOND, 100 * MILLISECOND).unwrap();
 }
