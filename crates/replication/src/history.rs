@@ -38,7 +38,18 @@ pub struct HistoryEntry<'a> {
     pub end: ChainPosition,
     /// `None` if the entry has no turn and no write.
     pub clock: Option<Timestamp>,
+    /// That of the leader that wrote it.
+    pub term: u64,
     pub(crate) data: &'a [u8],
+}
+
+impl<'a> HistoryEntry<'a> {
+    pub fn turns(&self) -> impl Iterator<Item = TurnView<'a>> {
+        TurnView::decode_all(match Payload::decode(self.data) {
+            Payload::Batch(batch) => batch.get_encoded_turns(),
+            _ => &[],
+        })
+    }
 }
 
 /// A part of what one replica has in memory.
@@ -124,7 +135,12 @@ impl HistoryRun {
         let mut state = self.0.base.clone();
         self.0.payloads().map(move |payload| {
             state.apply_payload(payload);
-            HistoryEntry { end: state.get_position(), clock: get_content_clock(payload.data), data: payload.data }
+            HistoryEntry {
+                end: state.get_position(),
+                clock: get_content_clock(payload.data),
+                term: payload.term,
+                data: payload.data,
+            }
         })
     }
 

@@ -21,12 +21,14 @@ mod prune;
 mod reader;
 mod recovery;
 mod replay;
+mod rollback;
 mod search;
 mod series;
 mod spool;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod wall_time;
 
 use std::{
     cell::RefCell,
@@ -46,6 +48,7 @@ pub use lookup::{ArchiveLookup, ArchivedRuns};
 pub use prune::prune_archive;
 pub use reader::TurnReader;
 pub use recovery::{Recovery, RecoveryTarget};
+use rollback::RollbackDetector;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
@@ -95,6 +98,7 @@ struct Shared {
     write_lock: Mutex<()>,
     spool_request: Notify,
     identity: ArchiveIdentity,
+    rollback_detector: RollbackDetector,
     state: Mutex<State>,
     /// Notified when the spool has shrunk, or the archiver stops.
     spool_change: Condvar,
@@ -105,6 +109,8 @@ struct Shared {
 struct State {
     report: ArchiveReport,
     is_stopped: bool,
+    /// No upload has succeeded since the last failure. `report.is_failing` lasts until the files of that time are gone.
+    is_retrying: bool,
     /// The captures that are not in the spool yet.
     queue: VecDeque<ArchiveCapture>,
     needs_full_capture: bool,
@@ -155,8 +161,10 @@ impl Shared {
         mem::take(&mut state.is_flush_requested) || state.report.spooled_bytes >= self.options.max_spool_bytes / 2
     }
 
-    fn report_success(&self) {
-        if mem::take(&mut self.lock_state().report.is_failing) {
+    fn report_success(&self, has_inherited_files: bool) {
+        let mut state = self.lock_state();
+        state.is_retrying = false;
+        if !has_inherited_files && mem::take(&mut state.report.is_failing) {
             tracing::info!("uploads to the archive have resumed");
         }
     }
@@ -181,10 +189,12 @@ impl Shared {
                     never = peers::follow_peers(self, &*store, &progress) => never,
                 }
             };
-            if let Err(error) = upload_series.await
-                && !mem::replace(&mut self.lock_state().report.is_failing, true)
-            {
-                tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
+            if let Err(error) = upload_series.await {
+                let mut state = self.lock_state();
+                state.is_retrying = true;
+                if !mem::replace(&mut state.report.is_failing, true) {
+                    tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
+                }
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
@@ -212,6 +222,7 @@ impl Archiver {
         let state = State {
             report,
             is_stopped: false,
+            is_retrying: false,
             queue: VecDeque::new(),
             needs_full_capture: false,
             is_flush_requested: false,
@@ -220,6 +231,7 @@ impl Archiver {
         };
         let shared = Arc::new(Shared {
             identity: ArchiveIdentity::new(data_directory, &options.location),
+            rollback_detector: RollbackDetector::open(data_directory, &options.location)?,
             options,
             spool,
             write_lock: Mutex::new(()),
@@ -250,7 +262,7 @@ impl Archiver {
     pub fn get_capture_interval(&self) -> Option<Duration> {
         let state = self.shared.lock_state();
         match state.needs_full_capture {
-            _ if state.report.is_failing || !state.queue.is_empty() => None,
+            _ if state.is_retrying || !state.queue.is_empty() => None,
             true => Some(Duration::ZERO),
             false => Some(self.shared.options.upload_interval),
         }
@@ -260,6 +272,7 @@ impl Archiver {
     pub fn queue_capture(&self, capture: impl FnOnce(bool) -> ArchiveCapture) {
         let is_full = mem::take(&mut self.shared.lock_state().needs_full_capture);
         let capture = capture(is_full);
+        self.shared.rollback_detector.observe_capture(&capture);
         self.shared.lock_state().queue.push_back(capture);
         self.shared.spool_request.notify_one();
     }

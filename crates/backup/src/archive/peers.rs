@@ -11,8 +11,9 @@ use vatline_model::{NodeId, Timestamp};
 use super::{
     Shared,
     format::ObjectId,
-    progress::{Progress, convert_to_time},
+    progress::Progress,
     series::{MAX_CONCURRENT_REQUESTS, Series, list_node_series, read_index},
+    wall_time::convert_to_time,
 };
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
@@ -67,12 +68,12 @@ fn update_report(shared: &Shared, progress: &mut Progress, previous_clock: Times
     // A leader uploads what the archive lacks together with its report, and the node has not read the older objects.
     progress.update_clocks(|_| u64::MAX);
     let clocks = progress.iter_hosted(shared.options.node).map(|(id, timeline)| {
-        timeline.complete_clock = timeline.complete_clock.max(previous_clock);
-        (timeline.complete_clock, id)
+        timeline.complete.clock = timeline.complete.clock.max(previous_clock);
+        (timeline.complete.clock, id)
     });
     let oldest = clocks.min();
     let mut state = shared.lock_state();
-    let (clock, timeline) = oldest.unwrap_or((state.uploaded_header.fence, Default::default()));
+    let (clock, timeline) = oldest.unwrap_or((state.uploaded_header.clock, Default::default()));
     if clock > Timestamp(0) {
         state.restorable_time = convert_to_time(&state.uploaded_header, clock);
     }

@@ -5,13 +5,54 @@
 //!
 //! - One is the leader, and none knows a later term. The leader's later writes, and every later leader, exceed their fences.
 //! - All are idle in the same term. Nothing commits until one of them votes.
+//!
+//! The same reports show that the archive has every entry that was committed before their wall times.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::{NodeId, TimelineId, Timestamp, admin::rollback::HistoryId};
-use vatline_replication::{CaptureHeader, ReplicaReport, ReplicaRole};
+use vatline_replication::{ReplicaReport, ReplicaRole};
 
 use super::format::{Index, Span};
+
+/// The archive has every entry up to `clock`, and every entry that was committed by the wall time `time`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Point {
+    pub clock: Timestamp,
+    pub time: Timestamp,
+}
+
+impl Point {
+    pub const MAX: Self = Self { clock: Timestamp(u64::MAX), time: Timestamp(u64::MAX) };
+
+    #[must_use]
+    pub fn intersect(self, other: Self) -> Self {
+        Self { clock: self.clock.min(other.clock), time: self.time.min(other.time) }
+    }
+
+    #[must_use]
+    pub fn unite(self, other: Self) -> Self {
+        Self { clock: self.clock.max(other.clock), time: self.time.max(other.time) }
+    }
+}
+
+/// No entry after `entry_index` has content within `point`.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Proof {
+    pub entry_index: u64,
+    point: Point,
+    /// `entry_index` was committed by this wall time.
+    report_time: Timestamp,
+}
+
+/// Of a node whose reports are current.
+#[derive(Clone, Copy)]
+struct NodeProgress {
+    /// The fence and the time of its last header.
+    point: Point,
+    /// Another disk of the node may have had a replica of an earlier vat.
+    first_covered_vat: u64,
+}
 
 #[derive(Default)]
 pub struct TimelineProgress {
@@ -19,9 +60,13 @@ pub struct TimelineProgress {
     /// The archived entries, as ascending inclusive ranges with gaps between them.
     ranges: Vec<(u64, u64)>,
     pub was_reported: bool,
-    pub complete_clock: Timestamp,
+    pub complete: Point,
+    /// The last one that has counted.
+    pub proof: Proof,
     /// The latest proof needs an entry that is not in the archive.
     pub has_gap: bool,
+    /// A majority has lost committed entries, so its later reports are of another history.
+    pub is_rolled_back: bool,
 }
 
 impl TimelineProgress {
@@ -42,23 +87,45 @@ impl TimelineProgress {
         self.reports.iter().find(|(reporter, _)| *reporter == node).map(|(_, report)| report)
     }
 
-    /// Returns a clock, and the index of an entry after which none has content at or below that clock.
-    fn find_proof(&self, fences: &BTreeMap<NodeId, Timestamp>) -> Option<(Timestamp, u64)> {
+    pub fn find_leader_term(&self, node: NodeId) -> Option<u64> {
+        let report = self.find_report(node)?;
+        matches!(report.role, ReplicaRole::Leader { .. }).then_some(report.term)
+    }
+
+    fn find_proof(&self, nodes: &BTreeMap<NodeId, NodeProgress>) -> Option<Proof> {
         let prove = |(node, report): &(NodeId, ReplicaReport)| {
+            let has_moved = |(_, other): &(_, ReplicaReport)| other.term > report.term && other.voters != report.voters;
             let (entry_index, pending_clock) = match report.role {
                 ReplicaRole::Follower => return None,
                 ReplicaRole::Leader { entry_index, pending_clock } => (entry_index, pending_clock),
+                // Release 0.4.0 did not always withdraw the report of a replica that had moved.
+                ReplicaRole::Idle { .. } if self.reports.iter().any(has_moved) => return None,
                 ReplicaRole::Idle { entry_index } => (entry_index, None),
             };
             let agrees = |other: &ReplicaReport| match report.role {
                 ReplicaRole::Idle { .. } => other == report,
                 _ => other.term <= report.term,
             };
-            let get_fence = |voter| fences.get(&voter).copied().filter(|_| self.find_report(voter).is_some_and(agrees));
-            let clock = find_majority_fence(&report.voters, get_fence)?.min(get_fence(*node)?);
-            Some((pending_clock.map_or(clock, |pending| clock.min(get_predecessor(pending))), entry_index))
+            let get_point =
+                |voter| Some(nodes.get(&voter).filter(|_| self.find_report(voter).is_some_and(agrees))?.point);
+            let own_point = get_point(*node)?;
+            let mut point = find_majority_point(&report.voters, get_point)?.intersect(own_point);
+            point.clock = pending_clock.map_or(point.clock, |pending| point.clock.min(get_predecessor(pending)));
+            Some(Proof { entry_index, point, report_time: own_point.time })
         };
         self.reports.iter().filter_map(prove).max()
+    }
+
+    /// `proof` counts if the archive has its entries after `base_index`.
+    fn add_proof(&mut self, proof: Proof, base_index: u64) {
+        if proof.entry_index < self.proof.entry_index {
+            self.is_rolled_back |= proof.point.time > self.proof.report_time;
+        } else if !self.is_rolled_back {
+            self.has_gap = !self.has_entries(base_index.saturating_add(1), proof.entry_index);
+            if !self.has_gap {
+                (self.complete, self.proof) = (self.complete.unite(proof.point), proof);
+            }
+        }
     }
 }
 
@@ -66,14 +133,13 @@ pub fn get_predecessor(clock: Timestamp) -> Timestamp {
     Timestamp(clock.0.saturating_sub(1))
 }
 
-/// Returns the wall time of `clock`, by the offset between the two clocks of `header`.
-pub fn convert_to_time(header: &CaptureHeader, clock: Timestamp) -> Timestamp {
-    Timestamp(header.time.0.saturating_add_signed(clock.0.wrapping_sub(header.clock.0) as i64))
-}
-
-fn find_majority_fence(voters: &[NodeId], get_fence: impl Fn(NodeId) -> Option<Timestamp>) -> Option<Timestamp> {
-    let fences = || voters.iter().filter_map(|&voter| get_fence(voter));
-    fences().filter(|&fence| 2 * fences().filter(|&other| other >= fence).count() > voters.len()).max()
+/// Returns the highest clock, and the highest time, that a majority of `voters` has reached.
+fn find_majority_point(voters: &[NodeId], get_point: impl Fn(NodeId) -> Option<Point>) -> Option<Point> {
+    let find_majority_value = |get_value: fn(Point) -> Timestamp| {
+        let values = || voters.iter().filter_map(|&voter| get_point(voter).map(get_value));
+        values().filter(|&value| 2 * values().filter(|&other| other >= value).count() > voters.len()).max()
+    };
+    Some(Point { clock: find_majority_value(|point| point.clock)?, time: find_majority_value(|point| point.time)? })
 }
 
 #[derive(Default)]
@@ -82,8 +148,7 @@ pub struct Progress {
     observer: Option<NodeId>,
     /// The objects of any other are ignored. It follows the observer's.
     history: HistoryId,
-    /// Of each node whose reports are current.
-    fences: BTreeMap<NodeId, Timestamp>,
+    nodes: BTreeMap<NodeId, NodeProgress>,
     pub timelines: BTreeMap<TimelineId, TimelineProgress>,
 }
 
@@ -98,7 +163,11 @@ impl Progress {
 
     /// Ignores the reports of `node` until its next full ones, because some of their changes are missing.
     pub fn invalidate_reports(&mut self, node: NodeId) {
-        self.fences.remove(&node);
+        self.nodes.remove(&node);
+    }
+
+    pub fn has_current_reports(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
     }
 
     /// Takes the objects of each `node` in order. Returns false for one of another history.
@@ -112,11 +181,15 @@ impl Progress {
         }
         if header.is_full {
             self.timelines.values_mut().for_each(|timeline| timeline.reports.retain(|(reporter, _)| *reporter != node));
+            self.nodes.insert(node, NodeProgress { point: Point::default(), first_covered_vat: 0 });
         }
-        if header.is_full || self.fences.contains_key(&node) {
-            self.fences.insert(node, header.fence);
+        if let Some(progress) = self.nodes.get_mut(&node) {
+            progress.point = Point { clock: header.fence, time: header.time };
+            if let Some((_, coverage)) = reports.iter().rfind(|(id, _)| *id == ReplicaReport::COVERAGE_KEY) {
+                progress.first_covered_vat = coverage.as_ref().map_or(0, |coverage| coverage.term);
+            }
         }
-        for (id, report) in reports {
+        for (id, report) in reports.iter().filter(|(id, _)| *id != ReplicaReport::COVERAGE_KEY) {
             let is_observed = |report: &&ReplicaReport| self.observer.is_none_or(|node| report.voters.contains(&node));
             if let Some(timeline) = self.timelines.get_mut(id) {
                 timeline.reports.retain(|(reporter, _)| *reporter != node);
@@ -143,21 +216,21 @@ impl Progress {
         timeline.is_some_and(|timeline| timeline.has_entries(span.first_entry_index, span.last_entry_index))
     }
 
-    /// Raises each `complete_clock`. A proof counts if the archive has its entries after `get_base_index`.
+    /// Raises the `complete` point of each timeline. A proof counts if the archive has its entries after `get_base_index`.
     pub fn update_clocks(&mut self, get_base_index: impl Fn(TimelineId) -> u64) {
         for (&id, timeline) in &mut self.timelines {
-            if let Some((clock, entry_index)) = timeline.find_proof(&self.fences) {
-                timeline.has_gap = !timeline.has_entries(get_base_index(id).saturating_add(1), entry_index);
-                if !timeline.has_gap {
-                    timeline.complete_clock = timeline.complete_clock.max(clock);
-                }
+            if let Some(proof) = timeline.find_proof(&self.nodes) {
+                timeline.add_proof(proof, get_base_index(id));
             }
         }
     }
 
-    /// Returns the clock up to which a timeline on `founders` has not started, given that no node has reported it.
-    pub fn find_unstarted_clock(&self, founders: &[NodeId]) -> Timestamp {
-        find_majority_fence(founders, |node| self.fences.get(&node).copied()).unwrap_or_default()
+    /// Returns the point up to which `timeline` has not started on its `founders`, given that no node has reported it.
+    pub fn find_unstarted_point(&self, timeline: TimelineId, founders: &[NodeId]) -> Point {
+        // An object without a fence omits reports.
+        let is_witness =
+            |node: &&NodeProgress| node.point.clock > Timestamp(0) && node.first_covered_vat <= timeline.0.into();
+        find_majority_point(founders, |node| Some(self.nodes.get(&node).filter(is_witness)?.point)).unwrap_or_default()
     }
 
     /// Iterates over the timelines in which `node` votes.

@@ -11,17 +11,21 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::ObjectStore;
 use vatline_directory::CatalogChange;
-use vatline_model::{DeployNumber, NodeId, Row, TimelineId, Timestamp, admin::directory::CatalogTimeline};
-use vatline_replication::{CaptureHeader, fold_entries};
+use vatline_model::{
+    DeployNumber, NodeId, Row, TimelineId, Timestamp,
+    admin::{directory::CatalogTimeline, rollback::HistoryId},
+};
+use vatline_replication::{HistoryRun, fold_entries};
 
 use super::{
-    format::{Index, ObjectId, split_run},
-    progress::{Progress, convert_to_time, get_predecessor},
-    series::{Series, read_index},
+    format::{BlockRecord, Index, ObjectId, split_run},
+    progress::{Point, Progress, get_predecessor},
+    series::{Series, read_blocks, read_index},
+    wall_time::{Interval, WallTimes},
 };
-use crate::{Location, Manifest, TimelineRecord, location::convert_error};
+use crate::{Location, Manifest, TimelineRecord};
 
 /// The indexes of each node that are read ahead.
 const PREFETCH_COUNT: usize = 8;
@@ -40,11 +44,14 @@ pub enum RecoveryTarget {
 pub struct Recovery {
     pub(super) location: Location,
     pub(super) store: Arc<dyn ObjectStore>,
-    /// Those with runs after the backup, each with the time that is restorable without it.
-    pub(super) objects: Vec<(ObjectId, Timestamp)>,
+    /// Those with runs after the backup, each with the point that is restorable without it.
+    pub(super) objects: Vec<(ObjectId, Point)>,
+    /// The entry index of the proof of each timeline that has one.
+    pub(super) proven_indexes: BTreeMap<TimelineId, u64>,
+    pub(super) times: WallTimes,
     /// That of the backup, with the cut, the code and the timelines of the recovery. The positions are still the backup's.
     pub manifest: Manifest,
-    /// The wall time of the cut.
+    /// The cut has every call that was acknowledged by this wall time.
     pub time: Timestamp,
     /// The wall time of the last object that was read.
     pub archive_time: Timestamp,
@@ -79,13 +86,17 @@ impl Recovery {
         let store = location.open_store()?;
         let mut planner = Planner::new(manifest, target);
         planner.read_objects(&*store).await.with_context(|| format!("cannot read {location}"))?;
-        let cut = planner.choose_cut().with_context(|| format!("cannot restore from {location}"))?;
+        let (cut, time) = planner.choose_cut().with_context(|| format!("cannot restore from {location}"))?;
+        let proven_indexes = planner.progress.timelines.iter().map(|(id, timeline)| (*id, timeline.proof.entry_index));
+        let has_entries = cut > manifest.cut;
         Ok(Self {
-            manifest: planner.build_manifest(cut),
-            time: planner.find_time(cut),
-            archive_time: planner.headers.last().map_or(Timestamp(0), |header| header.time),
+            manifest: planner.build_manifest(cut, time),
+            time,
+            archive_time: planner.archive_time,
             limiting_timeline: planner.limiting_timeline,
-            objects: planner.objects,
+            proven_indexes: proven_indexes.filter(|_| has_entries).collect(),
+            objects: if has_entries { planner.objects } else { Vec::new() },
+            times: planner.times,
             location,
             store,
         })
@@ -95,38 +106,50 @@ impl Recovery {
 struct Planner<'a> {
     manifest: &'a Manifest,
     target: RecoveryTarget,
-    /// The cut that the target asks for, once the objects have shown it.
+    /// The cut that the target asks for, by the objects so far.
     target_clock: Option<Timestamp>,
     progress: Progress,
-    complete_clock: Timestamp,
+    /// Of all timelines.
+    complete: Point,
     limiting_timeline: TimelineId,
-    /// In ascending order of clock.
-    headers: Vec<CaptureHeader>,
-    objects: Vec<(ObjectId, Timestamp)>,
+    times: WallTimes,
+    archive_time: Timestamp,
+    objects: Vec<(ObjectId, Point)>,
     /// The changes after the backup with their clocks, by the index of the directory's entry.
     catalog_changes: BTreeMap<u64, (Timestamp, Vec<CatalogChange>)>,
-    /// The timelines that had not started in the backup, each with a clock up to which it has no entry.
-    new_timelines: BTreeMap<TimelineId, (Timestamp, CatalogTimeline)>,
-    /// Why the archive may be incomplete, and the clock after which that has no effect.
-    defect: Option<(String, Timestamp)>,
+    /// The timelines that had not started in the backup, each with a point up to which it has no entry.
+    new_timelines: BTreeMap<TimelineId, (Point, CatalogTimeline)>,
+    /// A node that has missed a rollback still uploads one of these.
+    earlier_histories: Vec<HistoryId>,
+    /// Why the last invalid reports of each node were invalid, and the clock after which that has no effect.
+    defects: BTreeMap<NodeId, (String, Timestamp)>,
 }
 
 impl<'a> Planner<'a> {
     fn new(manifest: &'a Manifest, target: RecoveryTarget) -> Self {
         let unstarted = manifest.origin.iter().flat_map(|origin| &origin.unstarted_timelines);
+        let backup_point = Point { clock: manifest.cut, time: Timestamp(0) };
         Self {
             manifest,
             target,
-            target_clock: None,
+            target_clock: matches!(target, RecoveryTarget::Time(_)).then_some(manifest.cut),
             progress: Progress::for_history(manifest.origin.as_ref().map(|origin| origin.history).unwrap_or_default()),
-            complete_clock: manifest.cut,
+            complete: backup_point,
             limiting_timeline: TimelineId::DIRECTORY,
-            headers: Vec::new(),
+            times: WallTimes::new(manifest.cut),
+            archive_time: Timestamp(0),
             objects: Vec::new(),
             catalog_changes: BTreeMap::new(),
-            new_timelines: unstarted.map(|(id, timeline)| (*id, (manifest.cut, timeline.clone()))).collect(),
-            defect: None,
+            new_timelines: unstarted.map(|(id, timeline)| (*id, (backup_point, timeline.clone()))).collect(),
+            earlier_histories: vec![HistoryId::default()],
+            defects: BTreeMap::new(),
         }
+    }
+
+    /// Returns the cut once the archive is complete up to the target.
+    fn find_complete_target(&self) -> Option<Timestamp> {
+        let has_time = !matches!(self.target, RecoveryTarget::Time(time) if time > self.complete.time);
+        self.target_clock.filter(|&clock| has_time && clock <= self.complete.clock)
     }
 
     /// Merges the objects of all nodes in order of their clocks, until the archive is complete up to the target.
@@ -139,6 +162,10 @@ impl<'a> Planner<'a> {
                     .entry(first.node)
                     .or_default()
                     .extend(sequences.map(|sequence| first.with_sequence(sequence)));
+            } else if let Some(Ok(Index { header, .. })) = read_index(store, series.last).await?
+                && header.time.0 / 1_000_000 < self.manifest.start_time_ms
+            {
+                self.earlier_histories.push(header.history);
             }
         }
         ensure!(!ids_by_node.is_empty(), "it has no upload from after the backup");
@@ -150,6 +177,7 @@ impl<'a> Planner<'a> {
         let open_reader = |(node, ids)| (node, stream::iter(ids).map(&read_object_index).buffered(PREFETCH_COUNT));
         let mut readers: BTreeMap<_, _> = ids_by_node.into_iter().map(open_reader).collect();
         let (mut heads, mut advancing_nodes) = (BTreeMap::new(), Vec::from_iter(readers.keys().copied()));
+        let (mut last_clock, mut damage) = (Timestamp(u64::MAX), None);
         loop {
             for node in advancing_nodes.drain(..) {
                 let (reader, mut defect) = (readers.get_mut(&node).expect("each node has a reader"), None);
@@ -163,83 +191,119 @@ impl<'a> Planner<'a> {
                         Err(error) => defect = Some(format!("{error:#}")),
                     }
                 }
-                if let Some(defect) = defect {
-                    self.defect =
-                        Some((defect, self.headers.last().map_or(Timestamp(u64::MAX), |header| header.clock)));
-                }
+                self.defects.extend(defect.map(|defect| (node, (defect, last_clock))));
             }
             let Some(((clock, id), (index, defect))) = heads.pop_first() else { break };
+            last_clock = clock;
             if let Some(defect) = defect {
-                self.update_complete_clock();
+                self.update_complete_point();
                 self.progress.invalidate_reports(id.node);
-                self.defect = Some((defect, clock));
+                self.defects.insert(id.node, (defect, clock));
             }
-            self.add_object(store, id, &index).await?;
+            if let Err(error) = self.add_object(store, id, &index).await? {
+                damage.get_or_insert((id, error, self.complete));
+                self.objects.pop();
+            }
+            // Each plan reads as far as the backup's time needs.
+            if damage.is_some() && self.complete.clock > self.manifest.cut {
+                break;
+            }
             let evaluation_interval = self.progress.timelines.len() / TIMELINES_PER_OBJECT + 1;
             if remaining_count < FINAL_OBJECT_COUNT || remaining_count.is_multiple_of(evaluation_interval) {
-                self.update_complete_clock();
+                self.update_complete_point();
             }
-            if self.target_clock.is_some_and(|clock| clock <= self.complete_clock) {
+            if self.find_complete_target().is_some() && self.complete.clock > self.manifest.cut {
                 break;
             }
             advancing_nodes.push(id.node);
         }
-        self.update_complete_clock();
+        match damage {
+            Some((id, error, complete)) => {
+                let defect = format!("cannot use {}: {error:#}", id.to_path());
+                (self.complete, self.defects) = (complete, [(id.node, (defect, Point::MAX.clock))].into());
+            }
+            None => self.update_complete_point(),
+        }
         Ok(())
     }
 
-    async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<()> {
-        let header = index.header;
+    /// The inner error is damage, and the outer one can be transient.
+    async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<Result<()>> {
+        let (header, had_current_reports) = (index.header, self.progress.has_current_reports(id.node));
         if !self.progress.add_index(id.node, index) {
-            self.defect =
-                Some(("it continues after an accepted rollback, which needs a later backup".into(), header.clock));
-            return Ok(());
+            if !self.earlier_histories.contains(&header.history) {
+                let defect = "it continues after an accepted rollback, which needs a later backup";
+                self.defects.insert(id.node, (defect.into(), header.clock));
+            }
+            return Ok(Ok(()));
         }
-        if let (RecoveryTarget::Time(time), None) = (self.target, self.target_clock)
-            && header.time > time
+        if let Some((_, clock)) = self.defects.get_mut(&id.node).filter(|_| !had_current_reports) {
+            *clock = header.clock;
+        }
+        let interval = self.times.add_header(id.node, header);
+        self.archive_time = header.time;
+        let is_after_backup = |block: &BlockRecord| {
+            index.is_current(block)
+                && block.span.last_entry_index > self.manifest.get_position(block.timeline).entry_index
+        };
+        let mut blocks = Vec::from_iter(index.locate_blocks().filter(|(block, _)| is_after_backup(block)));
+        self.objects.extend((!blocks.is_empty()).then_some((id, self.complete)));
+        if let RecoveryTarget::Time(time) = self.target
+            && header.time <= time
+            && blocks.iter().any(|(block, _)| self.find_uncovered_time(block.timeline).is_some())
         {
-            // The hybrid clock only gains on the wall clock, so the earlier offset includes nothing after `time`.
-            let earlier = self.headers.last().unwrap_or(&header);
-            let clock = earlier.clock.0.saturating_add_signed(time.0.wrapping_sub(earlier.time.0) as i64);
-            self.target_clock = Some(Timestamp(clock).min(header.clock));
+            self.target_clock = self.target_clock.max(Some(header.clock));
         }
-        self.headers.extend(self.headers.last().is_none_or(|last| last.clock < header.clock).then_some(header));
-        if header.clock <= self.manifest.cut || index.blocks.is_empty() {
-            return Ok(());
-        }
-        let restorable_time = self.find_time(self.complete_clock);
-        self.objects.push((id, restorable_time));
-        for (_, range) in index
-            .locate_blocks()
-            .filter(|(block, _)| block.timeline == TimelineId::DIRECTORY && index.is_current(block))
-        {
-            let block =
-                store.get_range(&id.to_path(), range.start as u64..range.end as u64).await.map_err(convert_error)?;
-            self.add_directory_run(&block).with_context(|| super::replay::describe_damage(id, restorable_time))?;
-        }
-        Ok(())
+        blocks.retain(|(block, _)| {
+            block.timeline == TimelineId::DIRECTORY || self.find_split_time(block, interval).is_some()
+        });
+        let ranges = Vec::from_iter(blocks.iter().map(|(_, range)| range.clone()));
+        let encoded_runs = read_blocks(store, id, &ranges).await?;
+        Ok(blocks.iter().zip(encoded_runs).try_for_each(|((block, _), encoded)| {
+            let run = split_run(&mut &encoded[..])?;
+            if let Some(time) = self.find_split_time(block, interval) {
+                let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
+                self.target_clock = self.target_clock.max(Some(interval.find_required_clock(&run, leader_term, time)));
+            }
+            if block.timeline == TimelineId::DIRECTORY { self.add_directory_run(&run) } else { Ok(()) }
+        }))
     }
 
-    fn add_directory_run(&mut self, mut block: &[u8]) -> Result<()> {
-        let (run, base_index) = (split_run(&mut block)?, self.manifest.get_position(TimelineId::DIRECTORY).entry_index);
+    /// Returns the target's time, unless the objects so far have all entries that `timeline` had committed by then.
+    fn find_uncovered_time(&self, timeline: TimelineId) -> Option<Timestamp> {
+        let RecoveryTarget::Time(time) = self.target else { return None };
+        (self.complete.time.max(self.progress.timelines[&timeline].complete.time) < time).then_some(time)
+    }
+
+    /// Returns the target's time if only the entries of `block` tell which of them precede it.
+    fn find_split_time(&self, block: &BlockRecord, Interval { start, end }: Interval) -> Option<Timestamp> {
+        let may_have_earlier_entries = |time| start.time <= time || start == end || block.span.earliest <= time;
+        self.find_uncovered_time(block.timeline).filter(|&time| time < end.time && may_have_earlier_entries(time))
+    }
+
+    fn add_directory_run(&mut self, run: &HistoryRun) -> Result<()> {
+        let base_index = self.manifest.get_position(TimelineId::DIRECTORY).entry_index;
+        // An entry that the archive has lacked so far was committed after this.
+        let time = self.progress.timelines[&TimelineId::DIRECTORY].complete.time;
         for entry in run.entries().filter(|entry| entry.end.entry_index > base_index) {
             let (Some(clock), mut changes) = (entry.clock, Vec::new()) else { continue };
             for (key, update) in fold_entries([entry], 0) {
                 // A record is the only column of its row, so a patch has all of it.
                 changes.extend(CatalogChange::decode(&key, &update.into_row(|| anyhow::Ok(Row::default()))?)?);
             }
-            for change in &mut changes {
+            for change in &changes {
                 match change {
                     CatalogChange::Deploy(code) if self.target == RecoveryTarget::BeforeDeploy(code.number) => {
                         self.target_clock = Some(get_predecessor(clock));
                     }
                     CatalogChange::Timelines(timelines) => {
-                        timelines.retain(|(id, _)| {
-                            id.0 as usize >= self.manifest.timelines.len() || self.new_timelines.contains_key(id)
-                        });
                         for (id, timeline) in timelines {
-                            let first_clock = self.new_timelines.get(id).map_or(clock, |(known_clock, _)| *known_clock);
-                            self.new_timelines.insert(*id, (first_clock.min(get_predecessor(clock)), timeline.clone()));
+                            let known_point = self.new_timelines.get(id).map(|(point, _)| *point);
+                            if known_point.is_some() || id.0 as usize >= self.manifest.timelines.len() {
+                                let point = Point { clock: get_predecessor(clock), time };
+                                let point = point.intersect(known_point.unwrap_or(Point::MAX));
+                                self.new_timelines.insert(*id, (point, timeline.clone()));
+                            }
                         }
                     }
                     _ => {}
@@ -250,7 +314,7 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn update_complete_clock(&mut self) {
+    fn update_complete_point(&mut self) {
         self.progress.update_clocks(|timeline| self.manifest.get_position(timeline).entry_index);
         let timeline_count = self
             .new_timelines
@@ -258,54 +322,67 @@ impl<'a> Planner<'a> {
             .next_back()
             .map_or(0, |last| last.0 + 1)
             .max(self.manifest.timelines.len() as u32);
-        let find_clock = |id: TimelineId| {
+        let find_point = |id: TimelineId| {
             let reported = self.progress.timelines.get(&id).filter(|timeline| timeline.was_reported);
-            let reported_clock = reported.map(|timeline| timeline.complete_clock);
-            let clock = match self.new_timelines.get(&id) {
-                None => reported_clock.unwrap_or_default(),
-                Some((_, timeline)) if timeline.is_abandoned && reported_clock <= Some(Timestamp(0)) => {
-                    Timestamp(u64::MAX)
-                }
-                Some((empty_clock, timeline)) => reported_clock
-                    .unwrap_or_else(|| self.progress.find_unstarted_clock(&timeline.replicas))
-                    .max(*empty_clock),
+            let reported_point = reported.map(|timeline| timeline.complete);
+            let point = match self.new_timelines.get(&id) {
+                None => reported_point.unwrap_or_default(),
+                Some((_, timeline)) if timeline.is_abandoned && reported_point <= Some(Point::default()) => Point::MAX,
+                Some((empty_point, timeline)) => reported_point
+                    .unwrap_or_else(|| self.progress.find_unstarted_point(id, &timeline.replicas))
+                    .unite(*empty_point),
             };
-            (clock, id)
+            (point, id)
         };
-        if let Some((clock, timeline)) = (0..timeline_count).map(TimelineId).map(find_clock).min() {
-            (self.complete_clock, self.limiting_timeline) = (self.complete_clock.max(clock), timeline);
+        let points = (0..timeline_count).map(TimelineId).map(find_point);
+        if let Some((point, timeline)) = points.reduce(|left, right| (left.0.intersect(right.0), left.min(right).1)) {
+            (self.complete, self.limiting_timeline) = (self.complete.unite(point), timeline);
+        }
+        if self.complete.clock > self.manifest.cut {
+            self.times.freeze_backup_time();
         }
     }
 
-    fn find_time(&self, clock: Timestamp) -> Timestamp {
-        let position = self.headers.partition_point(|header| header.clock <= clock);
-        self.headers.get(position.saturating_sub(1)).map_or(clock, |header| convert_to_time(header, clock))
+    /// Returns why the archive may be complete only up to an earlier point than its nodes had reached.
+    fn find_defect(&self) -> Option<String> {
+        let defect =
+            self.defects.values().filter(|(_, clock)| *clock > self.complete.clock).min_by_key(|(_, clock)| clock);
+        let rolled_back = self.progress.timelines.iter().find(|(_, timeline)| timeline.is_rolled_back);
+        let timeline = self.limiting_timeline;
+        let has_gap = self.progress.timelines.get(&timeline).is_some_and(|timeline| timeline.has_gap);
+        (defect.map(|(defect, _)| defect.clone()))
+            .or(rolled_back
+                .map(|(id, _)| format!("it continues after timeline={id} has returned to old data directories")))
+            .or(has_gap.then(|| format!("it has a gap in timeline={timeline}")))
     }
 
-    fn choose_cut(&self) -> Result<Timestamp> {
-        let (timeline, last_time) = (self.limiting_timeline, self.find_time(self.complete_clock));
-        let defect =
-            self.defect.as_ref().filter(|(_, clock)| *clock > self.complete_clock).map(|(defect, _)| defect.clone());
-        let has_gap = self.progress.timelines.get(&timeline).is_some_and(|timeline| timeline.has_gap);
-        let defect = defect.or(has_gap.then(|| format!("it has a gap in timeline={timeline}")));
-        let backup_time = self.find_time(self.manifest.cut);
-        let cause = match (self.target, self.target_clock, defect) {
+    /// Also returns the time of the cut.
+    fn choose_cut(&self) -> Result<(Timestamp, Timestamp)> {
+        let (backup_time, last_time) = (self.times.get_backup_time(), self.times.find_restorable_time(self.complete));
+        let cause = match (self.target, self.find_complete_target(), self.find_defect()) {
             // Times are printed in whole milliseconds.
             (RecoveryTarget::Time(time), ..) if time.0 / 1_000_000 < backup_time.0 / 1_000_000 => {
                 bail!("the backup is from {}; use an earlier backup", format_time(backup_time))
             }
-            (_, Some(clock), _) if clock <= self.complete_clock => return Ok(clock.max(self.manifest.cut)),
-            (RecoveryTarget::Time(time), ..) if time <= last_time => return Ok(self.complete_clock),
-            (RecoveryTarget::Latest, _, None) => return Ok(self.complete_clock),
+            (RecoveryTarget::Time(time), ..) if time <= backup_time => return Ok((self.manifest.cut, time)),
+            (RecoveryTarget::Time(time), Some(clock), _) => return Ok((clock, time)),
+            (RecoveryTarget::Time(time), ..) if time <= last_time => return Ok((self.complete.clock, time)),
+            (_, Some(clock), _) => {
+                let time = self.times.find_restorable_time(Point { clock, ..self.complete });
+                return Ok((clock.max(self.manifest.cut), time));
+            }
+            (RecoveryTarget::Latest, _, None) => return Ok((self.complete.clock, last_time)),
             (_, _, Some(defect)) => defect,
-            (RecoveryTarget::BeforeDeploy(deploy), None, _) => format!("it does not have deploy={deploy}"),
-            _ => format!("its uploads of timeline={timeline} end"),
+            (RecoveryTarget::BeforeDeploy(deploy), ..) if self.target_clock.is_none() => {
+                format!("it does not have deploy={deploy}")
+            }
+            _ => format!("its uploads of timeline={} end", self.limiting_timeline),
         };
         bail!("{cause}; the last restorable time is --until {}", format_time(last_time))
     }
 
-    fn build_manifest(&self, cut: Timestamp) -> Manifest {
-        let mut manifest = Manifest { cut, start_time_ms: self.find_time(cut).0 / 1_000_000, ..self.manifest.clone() };
+    fn build_manifest(&self, cut: Timestamp, time: Timestamp) -> Manifest {
+        let mut manifest = Manifest { cut, start_time_ms: time.0 / 1_000_000, ..self.manifest.clone() };
         let mut migration_state = manifest.code.as_ref().and_then(|code| code.migration_state);
         for change in
             self.catalog_changes.values().take_while(|(clock, _)| *clock <= cut).flat_map(|(_, changes)| changes)
@@ -314,12 +391,11 @@ impl<'a> Planner<'a> {
                 CatalogChange::Deploy(code) => manifest.code = Some((**code).clone()),
                 CatalogChange::MigrationState(state) => migration_state = Some(*state),
                 CatalogChange::Timelines(timelines) => {
-                    let known_count = manifest.timelines.len();
-                    let added = timelines.iter().filter(|(id, _)| id.0 as usize >= known_count);
-                    manifest.timelines.extend(added.map(|(_, timeline)| TimelineRecord {
-                        requested_replica_count: timeline.requested_replica_count,
-                        ..TimelineRecord::default()
-                    }));
+                    for (id, timeline) in timelines {
+                        let timeline_count = manifest.timelines.len().max(id.0 as usize + 1);
+                        manifest.timelines.resize_with(timeline_count, TimelineRecord::default);
+                        manifest.timelines[id.0 as usize].requested_replica_count = timeline.requested_replica_count;
+                    }
                 }
             }
         }

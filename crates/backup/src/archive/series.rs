@@ -1,6 +1,9 @@
 //! Lists the series of an archive, and reads the indexes of their objects.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use vatline_model::{NodeId, Timestamp};
@@ -87,4 +90,16 @@ pub async fn read_index(store: &dyn ObjectStore, id: ObjectId) -> Result<Option<
         head = store.get_range(&path, 0..head_bytes as u64).await.map_err(convert_error)?;
     }
     Ok(Some(Index::decode(&head).with_context(|| format!("cannot use {path}"))))
+}
+
+/// Returns the bytes of each of the ascending `ranges`, as far as the object has them.
+pub async fn read_blocks(store: &dyn ObjectStore, id: ObjectId, ranges: &[Range<usize>]) -> Result<Vec<Bytes>> {
+    let Some((first, last)) = ranges.first().zip(ranges.last()) else { return Ok(Vec::new()) };
+    let (path, start) = (id.to_path(), first.start);
+    let bytes = match store.get_range(&path, start as u64..last.end as u64).await {
+        Err(_) if store.head(&path).await.is_ok_and(|object| object.size <= start as u64) => Bytes::new(),
+        result => result.map_err(convert_error)?,
+    };
+    let get_offset = |position: usize| (position - start).min(bytes.len());
+    Ok(ranges.iter().map(|range| bytes.slice(get_offset(range.start)..get_offset(range.end))).collect())
 }

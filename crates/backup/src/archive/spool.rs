@@ -97,7 +97,7 @@ impl Spool {
     }
 
     /// Only one thread at a time may write.
-    pub fn write_file(&self, ArchiveCapture { header, reports, runs }: &ArchiveCapture) -> Result<WrittenFile<'_>> {
+    pub fn write_file(&self, ArchiveCapture { header, reports, runs, .. }: &ArchiveCapture) -> Result<WrittenFile<'_>> {
         let mut blocks = Vec::new();
         let records =
             runs.iter().map(|(timeline, run)| BlockRecord::encode_run(&mut blocks, *timeline, run, header.history));

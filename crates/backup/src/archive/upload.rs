@@ -1,13 +1,13 @@
 //! Moves the spool to the archive, as one series of objects.
 //!
-//! An object has the reports of the new spool files, and the runs of the timelines that the node leads. Another run stays in
-//! the spool until a peer's object has it, or until it is overdue.
+//! An object has the reports of the new spool files, and the runs of the timelines that the node leads or reports as idle.
+//! Another run stays in the spool until a peer's object has it, or until it is overdue.
 
 use std::{cell::RefCell, collections::BTreeMap, fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, timeout_at};
 use vatline_model::{TimelineId, admin::rollback::HistoryId};
 use vatline_replication::{CaptureHeader, ReplicaReport, ReplicaRole};
@@ -63,6 +63,7 @@ impl<'a> Uploader<'a> {
         shared.identity.verify_id(&**store).await?;
         let node = shared.options.node;
         let series = list_node_series(&**store, node).await?.pop().map_or(0, |last| last + 1);
+        shared.rollback_detector.read_last_upload(&**store, node, series).await?;
         let last_inherited_path = shared.spool.list_files()?.pop().map(|(path, _)| path);
         shared.lock_state().needs_full_capture = true;
         Ok(Self {
@@ -85,7 +86,7 @@ impl<'a> Uploader<'a> {
         loop {
             let is_flush = self.shared.take_flush_request();
             while self.upload_object(is_flush).await? {}
-            self.shared.report_success();
+            self.report_success();
             let due_time = self.files.values().map(|file| file.due_time).min();
             match due_time {
                 Some(due_time) => _ = timeout_at(due_time, self.shared.upload_request.notified()).await,
@@ -98,6 +99,7 @@ impl<'a> Uploader<'a> {
     async fn upload_object(&mut self, is_flush: bool) -> Result<bool> {
         let (mut index, file_count) = (Index::default(), self.files.len());
         self.take_new_files(&mut index)?;
+        self.shared.rollback_detector.detect_rollback()?;
         let blocks = self.take_due_blocks(&mut index, is_flush)?;
         let has_object = self.files.len() > file_count || !blocks.is_empty();
         if has_object {
@@ -110,7 +112,6 @@ impl<'a> Uploader<'a> {
             index.summaries = self.summaries.add_object(self.next_id.sequence, &index.blocks);
             self.put_object([index.encode(), blocks].concat().into()).await?;
             self.progress.borrow_mut().add_index(self.next_id.node, &index);
-            self.shared.report_success();
         }
         for (path, file) in self.files.extract_if(.., |_, file| file.blocks.is_empty()) {
             if file.is_damaged { fs::rename(&path, path.with_extension("damaged")) } else { fs::remove_file(path) }?;
@@ -118,12 +119,27 @@ impl<'a> Uploader<'a> {
             report.spooled_bytes = report.spooled_bytes.saturating_sub(file.byte_count);
             self.shared.spool_change.notify_all();
         }
+        if has_object {
+            self.report_success();
+        }
         Ok(has_object)
+    }
+
+    /// An object without the runs of the inherited files does not show that their upload can succeed.
+    fn report_success(&self) {
+        let oldest_path = self.files.keys().next();
+        self.shared.report_success(oldest_path.is_some_and(|path| Some(path) <= self.last_inherited_path.as_ref()));
     }
 
     async fn put_object(&mut self, object: Bytes) -> Result<()> {
         let (shared, store, path) = (self.shared, &**self.store, self.next_id.to_path());
         shared.identity.verify_id(store).await?;
+        if let Some(sequence) = self.next_id.sequence.checked_sub(1) {
+            // The object has only the changes of the reports, so a replaced archive needs another series.
+            let previous_path = self.next_id.with_sequence(sequence).to_path();
+            let is_missing = matches!(store.head(&previous_path).await, Err(object_store::Error::NotFound { .. }));
+            ensure!(!is_missing, "the archive no longer has {previous_path}");
+        }
         let is_created = shared.options.location.create_object(store, &path, object.clone()).await?;
         ensure!(is_created, "another process has uploaded {path}");
         // The volume may have been unmounted during the upload.
@@ -189,16 +205,20 @@ impl<'a> Uploader<'a> {
     /// Adds the records of the returned blocks to `index`.
     fn take_due_blocks(&mut self, index: &mut Index, is_flush: bool) -> Result<Vec<u8>> {
         let (mut blocks, progress, now) = (Vec::new(), self.progress.borrow(), Instant::now());
-        let is_led = |timeline| {
+        let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
+        // The proof that such a report gives needs the runs.
+        let is_uploader = |timeline| {
             let report = self.reports.as_ref().and_then(|reports| reports.get(&timeline));
-            report.is_some_and(|report| matches!(report.role, ReplicaRole::Leader { .. }))
+            report.is_some_and(|report| report.role != ReplicaRole::Follower)
         };
         for (path, file) in &mut self.files {
-            file.blocks.retain(|(block, _)| !progress.has_entries(block.timeline, &block.span));
+            file.blocks.retain(|(block, _)| is_rolled_back || !progress.has_entries(block.timeline, &block.span));
             let is_overdue = (is_flush || now >= file.due_time) && blocks.len() < OBJECT_BYTES;
             let has_space = blocks.len() < 4 * OBJECT_BYTES;
-            let mut due_blocks =
-                file.blocks.extract_if(.., |(block, _)| is_overdue || (has_space && is_led(block.timeline))).peekable();
+            let mut due_blocks = file
+                .blocks
+                .extract_if(.., |(block, _)| is_overdue || (has_space && is_uploader(block.timeline)))
+                .peekable();
             let Some(source) = due_blocks.peek().map(|_| SpoolFile::open(path)).transpose()? else { continue };
             for (block, range) in due_blocks {
                 let bytes = source.read_range(range)?;
@@ -216,10 +236,12 @@ impl<'a> Uploader<'a> {
         Ok(blocks)
     }
 
-    /// Fails if a run differs from what was archived before an accepted rollback, which uses entry indexes again.
+    /// Fails if a run differs from what was archived before a rollback, which uses entry indexes again.
     async fn compare_histories(&mut self, index: &Index, blocks: &[u8]) -> Result<()> {
+        let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
+        let first_history = Some(HistoryId::default()).filter(|_| !is_rolled_back);
         for (&BlockRecord { timeline, span, .. }, range) in index.locate_blocks() {
-            if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(Some(HistoryId::default())) {
+            if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(first_history) {
                 continue;
             }
             if self.search.is_none() {
@@ -228,7 +250,7 @@ impl<'a> Uploader<'a> {
             let (search, run) = (self.search.as_mut().expect("it was just set"), split_run(&mut &blocks[range])?);
             let (mut cursor, mut has_later_entries) = (search.open_cursor(timeline).await?, false);
             let mut is_skipped = |archived: &Span| {
-                let is_earlier_history = archived.history != span.history;
+                let is_earlier_history = is_rolled_back || archived.history != span.history;
                 has_later_entries |= is_earlier_history && archived.last_entry_index > span.last_entry_index;
                 !is_earlier_history
                     || archived.last_entry_index + 1 < span.first_entry_index

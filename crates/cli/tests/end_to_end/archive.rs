@@ -10,13 +10,19 @@ use std::{
 };
 
 use serde_json::Value as Json;
-use vatline_backup::archive::get_block_bytes;
+use vatline_backup::{
+    Location,
+    archive::{TurnReader, get_block_bytes},
+};
+use vatline_model::TimelineId;
 
 use crate::{
     backup::LEDGER_PATH,
+    disk_state::start_and_accept_rollback,
     harness::{TestCluster, reserve_ports, wait_until},
 };
 
+const OBJECT_MAGIC: &str = "VLARCH02";
 /// Makes a restart drop the turns that a checkpoint covers.
 const NO_RECORD: &str = "[record]\nmax_bytes = 0\n";
 const FREQUENT_CHECKPOINTS: &str = "[storage]\ncheckpoint_interval = '100ms'\n";
@@ -64,8 +70,12 @@ pub fn list_objects(archive_path: &Path) -> BTreeSet<PathBuf> {
     objects.map(walkdir::DirEntry::into_path).collect()
 }
 
+/// The command fails until the first turn of `timeline` is uploaded.
 fn has_archived_credit(cluster: &TestCluster, archive_path: &Path, timeline: &str) -> bool {
-    cluster.run(&["timeline", "turns", timeline, "--archive", archive_path.to_str().unwrap()]).contains("credit")
+    let output = cluster.try_run(&["timeline", "turns", timeline, "--archive", archive_path.to_str().unwrap()]);
+    let error_text = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || error_text.contains("has no such turns"), "{error_text}");
+    String::from_utf8_lossy(&output.stdout).contains("credit")
 }
 
 pub fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
@@ -106,7 +116,7 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
     for path in list_objects(&archive_path) {
         let mut bytes = fs::read(&path).unwrap();
         let get_block_end = |bytes: &[u8], start: usize| start + get_block_bytes(&bytes[start..]).unwrap();
-        let mut end = get_block_end(&bytes, "VLARCH02".len());
+        let mut end = get_block_end(&bytes, OBJECT_MAGIC.len());
         while end < bytes.len() {
             end = get_block_end(&bytes, end);
             bytes[end - 1] ^= 1;
@@ -114,6 +124,36 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
         fs::write(path, bytes).unwrap();
     }
     cluster.assert_failure(&read_archive, "does not match its checksum");
+}
+
+/// An accepted copy continues the archive. The original then returns with its log's witness, as a snapshot of its machine would.
+#[test]
+fn an_undetected_rollback_uploads_no_divergent_turn() {
+    let (cluster, archive_path) = start_archiving_cluster(1, "upload_interval = '100ms'\n");
+    let (account, timeline) = open_account(&cluster);
+    cluster.run(&["cluster", "stop"]);
+    let [data_path, original_path, witness_path] =
+        ["data", "original", "log-witness"].map(|name| cluster.path.join("nodes/1").join(name));
+    let read_file =
+        |entry: std::io::Result<fs::DirEntry>| entry.map(|entry| (entry.path(), fs::read(entry.path()).unwrap()));
+    let witness: Vec<_> = fs::read_dir(witness_path).unwrap().flat_map(read_file).collect();
+    fs::rename(&data_path, &original_path).unwrap();
+    assert!(std::process::Command::new("cp").arg("-R").args([&original_path, &data_path]).status().unwrap().success());
+    start_and_accept_rollback(&cluster);
+    cluster.run(&["call", &account, "credit", "1"]);
+    wait_until(|| has_archived_credit(&cluster, &archive_path, &timeline));
+    // The original's ceiling can be half a second ahead of its stop.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.run(&["cluster", "stop"]);
+    assert!(!cluster.read_node_log(1).contains("the archive has"));
+
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(original_path, data_path).unwrap();
+    witness.into_iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["call", &account, "credit", "2"]);
+    wait_until(|| cluster.read_node_log(1).contains("the archive has another history"));
+    assert_eq!(read_metric(&cluster, "vatline_archive_is_failing"), 1.0);
 }
 
 /// A rename stands for the mount of a volume.
@@ -257,10 +297,47 @@ fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
     cluster.run(&["call", &account, "credit", "1"]);
     let node = cluster.find_leader(&account);
     let spool_path = cluster.path.join(format!("nodes/{node}/data/archive-spool"));
-    wait_until(|| fs::read_dir(&spool_path).unwrap().count() > 0);
+    wait_until(|| !list_files_with_runs(&spool_path).is_empty());
     assert_eq!(cluster.run_json(&["node", "drain", &node.to_string()])["is_spool_empty"], true);
-    assert_eq!(fs::read_dir(&spool_path).unwrap().count(), 0);
+    assert_eq!(list_files_with_runs(&spool_path), Vec::<PathBuf>::new());
     assert!(has_archived_credit(&cluster, &archive_path, &timeline));
+}
+
+/// Only the directory changes between the node's last checkpoint and its drain, and its entries have no turn.
+#[test]
+fn a_drain_returns_when_the_node_has_uploaded_its_entries_without_turns() {
+    let cluster = TestCluster::start(1);
+    cluster.restart_with_setting(
+        1,
+        "archive.location = '../../archive'\narchive.upload_interval = '24h'\nstorage.checkpoint_interval = '1h'",
+    );
+    cluster.run(&["archive", "init"]);
+    cluster.run(&["node", "add", "--port", &reserve_ports(2).to_string()]);
+    let archive_path = fs::read_dir(cluster.path.join("archive")).unwrap().next().unwrap().unwrap().path();
+    let read_archived_index = || {
+        let mut reader =
+            TurnReader::new(&Location::Directory(archive_path.clone()), TimelineId::DIRECTORY, None).unwrap();
+        tokio::runtime::Runtime::new().unwrap().block_on(reader.read_turns(None, |_, _| Ok(()))).unwrap();
+        reader.position().map(|position| position.entry_index)
+    };
+    wait_until(|| read_archived_index().is_some());
+    let previous_index = read_archived_index();
+    cluster.run(&["node", "drain", "1"]);
+    assert!(read_archived_index() > previous_index, "the archive still ends at entry_index={previous_index:?}");
+}
+
+/// A node spools a file before each checkpoint, also without a replica. Such a file has only its index.
+fn list_files_with_runs(spool_path: &Path) -> Vec<PathBuf> {
+    let has_runs = |path: &PathBuf| {
+        let bytes = match fs::read(path) {
+            // A running node renames and deletes its files.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return false,
+            result => result.unwrap(),
+        };
+        let blocks = bytes.get(OBJECT_MAGIC.len()..).unwrap_or_default();
+        get_block_bytes(blocks).is_ok_and(|index_bytes| index_bytes < blocks.len())
+    };
+    fs::read_dir(spool_path).unwrap().map(|entry| entry.unwrap().path()).filter(has_runs).collect()
 }
 
 #[test]

@@ -92,6 +92,7 @@ fn node_with_an_empty_disk_keeps_its_shard_count() {
 #[test]
 fn drain_takes_the_replicas_and_the_record_of_every_shard() {
     let cluster = TestCluster::start(2);
+    cluster.restart_with_setting(2, "storage.checkpoint_interval = '1h'");
     restart_with_shards(&cluster, 2);
     cluster.deploy_bank();
     let accounts: Vec<_> = (0..8).map(|_| cluster.open_account(0)).collect();

@@ -3,8 +3,8 @@
 use super::{Evidence, atomicity, messages};
 use crate::history::{Account, Backup, History, Operation, Time};
 
-/// How far the cut of a recovery may be from the requested time. A restart can advance the hybrid clock by half of this.
-const RECOVERY_PRECISION_MICROSECONDS: Time = 1_000_000;
+/// The nodes' hybrid clocks differ until a message has spread a jump, so a later call can precede an earlier one in the cut.
+const CLOCK_SPREAD_MICROSECONDS: Time = 100_000;
 
 pub fn check_backups(evidence: &Evidence) -> Vec<String> {
     let describe = |(index, backup)| {
@@ -29,10 +29,13 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
     let list_calls = |account: &Account| -> Vec<_> {
         account.log.iter().map(|entry| entry.transaction).filter(|&transaction| transaction > 0).collect()
     };
+    let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
     let (earliest, latest) = if backup.is_recovery {
-        (backup.start.saturating_sub(RECOVERY_PRECISION_MICROSECONDS), backup.start + RECOVERY_PRECISION_MICROSECONDS)
+        // The cut can extend to the commit of a call that was in progress.
+        let exchanges = restored_calls.flat_map(|operation| &operation.exchanges);
+        let ends = exchanges.filter(|exchange| exchange.start <= backup.start).map(|exchange| exchange.end);
+        (backup.start, ends.fold(backup.start, Ord::max) + CLOCK_SPREAD_MICROSECONDS)
     } else {
-        let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
         (restored_calls.map(Operation::get_start).fold(backup.start, Ord::max), Time::MAX)
     };
     for (index, (account, live_account)) in history.accounts.iter().zip(&live.history.accounts).enumerate() {

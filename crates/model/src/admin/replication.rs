@@ -146,7 +146,8 @@ pub struct ReplicationReport {
     pub unsynced_bytes: u64,
     /// Log records that a restart would replay.
     pub uncheckpointed_bytes: u64,
-    /// Committed turns that the record and the archive's spool may not have yet.
+    /// Committed turns that the record and the archive's spool may not have yet. A removed replica's entries without a turn
+    /// count as one.
     #[serde(default)]
     pub uncheckpointed_turn_count: u64,
     /// Checkpointed entries that stay in memory for lagging followers and for readers of turns.

@@ -16,7 +16,7 @@ use vatline_model::{
 };
 
 use super::Replicator;
-use crate::{HistoryRun, entry::get_content_clock, entry_log::AppliedState, replica::Replica};
+use crate::{HistoryRun, Incarnation, entry::get_content_clock, entry_log::AppliedState, replica::Replica};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReplicaRole {
@@ -40,13 +40,20 @@ pub struct ReplicaReport {
     pub voters: SmallVec<[NodeId; 4]>,
 }
 
+impl ReplicaReport {
+    /// A report under this key has no voters, and as its `term` the first vat of which no other disk of the node can have had a
+    /// replica. Without one that is true of all vats. Release 0.4.0 ignores it like any report of an unknown timeline.
+    pub const COVERAGE_KEY: TimelineId = TimelineId(u32::MAX);
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CaptureHeader {
     /// A reading of the node's hybrid clock, above that of every captured entry.
     pub clock: Timestamp,
     /// The wall time of that reading.
     pub time: Timestamp,
-    /// A durable lower bound of the clocks of this node's later writes, and of the leaders for which it votes.
+    /// A durable lower bound of the clocks of this node's later writes, and of the leaders for which it votes. It is 0 if the
+    /// reports omit replicas.
     pub fence: Timestamp,
     pub history: HistoryId,
     /// Whether the reports replace all earlier ones.
@@ -59,12 +66,16 @@ pub struct ArchiveCapture {
     /// The changes since the previous capture. `None` withdraws a report.
     pub reports: Vec<(TimelineId, Option<ReplicaReport>)>,
     pub runs: Vec<(TimelineId, HistoryRun)>,
+    pub incarnation: u64,
+    /// A bound of all fences that this disk had reported before the start. Only the first capture of a trusted disk has it.
+    pub inherited_ceiling: Option<Timestamp>,
 }
 
 /// What the previous captures have had.
 #[derive(Default)]
 pub struct ArchiveCursor {
-    was_trusted: bool,
+    /// `None` while the disk was not trusted.
+    incarnation: Option<Incarnation>,
     unexamined: TimelineSet,
     replicas: FxHashMap<TimelineId, (AppliedState, Option<ReplicaReport>)>,
     /// Each with its last entry index.
@@ -130,29 +141,33 @@ impl Replicator {
         let applied_clocks = self.replicas.values().map(|replica| replica.log().applied.clock);
         let clock = advance_clock(applied_clocks.chain(detached_clocks).max().unwrap_or_default());
         let is_trusted = self.is_ready() && self.get_disk_state() == DiskState::Trusted;
+        let incarnation = is_trusted.then(|| self.get_incarnation());
+        let is_full = std::mem::replace(&mut cursor.incarnation, incarnation) != incarnation || is_full;
         let context = &mut self.context;
         context.fence_ceiling.cover_fence(&mut context.outbox, clock);
         let fence = context.fence_ceiling.durable.min(Timestamp(clock.0 - 1));
         context.archive_fence = fence;
-        let is_full = std::mem::replace(&mut cursor.was_trusted, is_trusted) != is_trusted || is_full;
         let unexamined = &context.idle.unexamined;
 
         for (&timeline, replica) in &mut self.replicas {
             replica.raise_fence(fence);
             let (log, report) = (replica.log(), describe_replica(replica, unexamined).filter(|_| is_trusted));
+            // The archive can still have the report of an unloaded replica.
+            let is_new = !cursor.replicas.contains_key(&timeline);
             let (start, last_report) =
                 cursor.replicas.entry(timeline).or_insert_with(|| (log.get_checkpointed_state().clone(), None));
             if start.get_position() != log.applied.get_position() {
                 let run = log.copy_applied_entries(&std::mem::replace(start, log.applied.clone()));
                 runs.extend((run.last_index() > run.base.index).then(|| (timeline, HistoryRun(run.into()))));
             }
-            if is_full || *last_report != report {
+            if is_full || is_new || *last_report != report {
                 last_report.clone_from(&report);
                 reports.push((timeline, report));
             }
         }
         let mut changed = std::mem::replace(&mut cursor.unexamined, unexamined.clone());
         changed -= unexamined;
+        changed |= &std::mem::take(&mut self.checkpoints.detached_runs.unreported_timelines);
         let departed = cursor.replicas.extract_if(|timeline, _| !self.replicas.contains_key(timeline));
         let unloaded = self.unloaded_replicas.keys().copied().take_while(|_| is_full);
         for timeline in departed.map(|(timeline, _)| timeline).chain(unloaded) {
@@ -170,10 +185,12 @@ impl Replicator {
         let header = CaptureHeader {
             clock,
             time: Timestamp(self.get_wall_time(now).as_nanos() as u64),
-            fence,
+            fence: if is_trusted { fence } else { Timestamp(0) },
             history: self.get_history_id(),
             is_full,
         };
-        ArchiveCapture { header, reports, runs }
+        let is_decided = is_trusted || self.get_disk_state() != DiskState::Trusted;
+        let inherited_ceiling = self.context.fence_ceiling.inherited.take_if(|_| is_decided).filter(|_| is_trusted);
+        ArchiveCapture { header, reports, runs, incarnation: self.get_incarnation().0, inherited_ceiling }
     }
 }

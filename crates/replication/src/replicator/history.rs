@@ -4,7 +4,7 @@
 use std::{mem, sync::Arc};
 
 use vatline_model::{
-    IdleEnds, Key, TimelineId, Timestamp,
+    IdleEnds, Key, TimelineId, TimelineSet, Timestamp,
     admin::record::{EpochEnds, LeaderEnd, PositionCheck, ReplicaProgress, TurnId, Verification},
 };
 
@@ -26,6 +26,8 @@ pub(super) struct DetachedRuns {
     /// The runs of the outstanding job.
     captured: Vec<(TimelineId, Arc<EntryRun>)>,
     pending: Vec<(TimelineId, Arc<EntryRun>)>,
+    /// Those whose replica has been removed or replaced since the last capture for the archive, also without entries.
+    pub unreported_timelines: TimelineSet,
 }
 
 impl DetachedRuns {
@@ -64,6 +66,7 @@ impl Replicator {
     /// Precedes the log record that removes or replaces the replica of `timeline`.
     pub(super) fn retain_history(&mut self, timeline: TimelineId) {
         let Some(replica) = self.replicas.get_mut(&timeline) else { return };
+        self.checkpoints.detached_runs.unreported_timelines.insert(timeline);
         if replica.log().applied.index > replica.log().open_run().base.index {
             // The commit index in the records of entries lags, so a replay would take the last ones for uncommitted.
             replica.log_hard_state(&mut self.context);
@@ -90,7 +93,7 @@ impl Replicator {
 
     /// Iterates over the entries of removed and replaced replicas that the record may not have yet, oldest first.
     pub fn iter_detached_runs(&self) -> impl Iterator<Item = (TimelineId, HistoryRun)> {
-        let DetachedRuns { captured, pending } = &self.checkpoints.detached_runs;
+        let DetachedRuns { captured, pending, .. } = &self.checkpoints.detached_runs;
         captured.iter().chain(pending).map(|(timeline, run)| (*timeline, HistoryRun(run.clone())))
     }
 
@@ -100,14 +103,15 @@ impl Replicator {
         self.iter_detached_runs().filter(|_| !is_abandoned).collect()
     }
 
-    /// Counts the committed turns that no finished checkpoint job has had. It scans the replicas.
+    /// Counts the committed turns that no finished checkpoint job has had. It scans the replicas. A detached run without
+    /// a turn counts as one, since the archive needs its entries too.
     pub(super) fn count_uncheckpointed_turns(&self) -> u64 {
         let count_hosted = |log: &EntryLog| {
             let captured = log.sealed_runs().next_back().filter(|run| run.last_index() > log.checkpointed_index);
             log.applied.turn_count - captured.map_or(log.open_run(), Arc::as_ref).base.turn_count
         };
         let hosted_counts = self.replicas.values().map(|replica| count_hosted(replica.log()));
-        hosted_counts.chain(self.iter_detached_runs().map(|(_, run)| run.count_turns())).sum()
+        hosted_counts.chain(self.iter_detached_runs().map(|(_, run)| run.count_turns().max(1))).sum()
     }
 
     /// Returns `None` unless the node serves `timeline` as its leader. The result has no `prepared_range`.

@@ -1,5 +1,7 @@
 //! The turns of a replica reach its node's record, also if the replica is removed or replaced first.
 
+mod archive;
+
 use crate::*;
 
 /// Returns a cluster without a checkpoint, and the number of turns that nodes 1 to 3 have applied.

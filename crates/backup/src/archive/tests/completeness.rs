@@ -18,7 +18,7 @@ fn find_complete_clock(reports: &[(u32, u64, u64, ReplicaRole)]) -> u64 {
             .add_index(NodeId(node), &Index { header, reports: vec![(TIMELINE, Some(report))], ..Index::default() });
         progress.update_clocks(|_| 5);
     }
-    progress.timelines[&TIMELINE].complete_clock.0
+    progress.timelines[&TIMELINE].complete.clock.0
 }
 
 #[test]

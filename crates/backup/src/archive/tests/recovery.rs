@@ -1,0 +1,400 @@
+//! Plans and replays on the archive of a model cluster, in which each transfer is one turn in each of two vats.
+
+use std::{collections::BTreeMap, fs, ops::Range, path::PathBuf};
+
+use vatline_model::{admin::rollback::HistoryId, encode_turn_time};
+use vatline_replication::{ReplicaReport, ReplicaRole};
+
+use super::*;
+use crate::{
+    Manifest, TimelineRecord,
+    archive::format::{BlockRecord, Index, ObjectId as ArchiveObjectId},
+    format::Origin,
+};
+
+const ORIGIN_MS: u64 = 1_800_000_000_000;
+const HOUR_MS: u64 = 3_600_000;
+const INTERVAL_MS: u64 = 1000;
+/// The directory has no entry. Node 3 leads nothing.
+const LEADERS: [u32; 3] = [1, 1, 2];
+
+fn convert_ms(time_ms: u64) -> Timestamp {
+    Timestamp((ORIGIN_MS + time_ms) * 1_000_000)
+}
+
+struct Random(blake3::OutputReader);
+
+impl Random {
+    fn new(seed: u64) -> Self {
+        Self(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof())
+    }
+
+    fn draw(&mut self, range: Range<u64>) -> u64 {
+        let mut bytes = [0; 8];
+        self.0.fill(&mut bytes);
+        range.start + u64::from_le_bytes(bytes) % (range.end - range.start)
+    }
+}
+
+#[derive(Clone, Default)]
+struct Vat {
+    captured: ChainPosition,
+    turns: Vec<TurnRecord>,
+}
+
+struct Model {
+    directory: TempDir,
+    time_ms: u64,
+    /// That of the hybrid clocks of all nodes.
+    offset_ms: u64,
+    history: HistoryId,
+    vats: [Vat; 3],
+    /// The next object of each running node.
+    next_ids: BTreeMap<u32, ArchiveObjectId>,
+    series_count: u64,
+    paths: Vec<PathBuf>,
+    /// The time of the commit of each transfer.
+    transfer_times_ms: Vec<u64>,
+    manifest: Option<Manifest>,
+}
+
+impl Model {
+    fn start() -> Self {
+        let mut model = Self {
+            directory: TempDir::new().unwrap(),
+            time_ms: 0,
+            offset_ms: 0,
+            history: HistoryId::default(),
+            vats: Default::default(),
+            next_ids: BTreeMap::new(),
+            series_count: 0,
+            paths: Vec::new(),
+            transfer_times_ms: Vec::new(),
+            manifest: None,
+        };
+        (1..=3).for_each(|node| model.start_node(node));
+        model
+    }
+
+    fn start_with_backup() -> Self {
+        let mut model = Self::start();
+        model.run_for(2500);
+        model.take_backup();
+        model
+    }
+
+    fn start_node(&mut self, node: u32) {
+        self.next_ids.insert(node, ArchiveObjectId { node: NodeId(node), series: self.series_count, sequence: 0 });
+        self.series_count += 1;
+    }
+
+    fn get_clock(&self) -> Timestamp {
+        convert_ms(self.time_ms + self.offset_ms)
+    }
+
+    fn build_run(&self, timeline: usize) -> HistoryRun {
+        let Vat { captured, turns } = &self.vats[timeline];
+        HistoryRun::from_turns(*captured, Timestamp(0), None, turns.iter().cloned())
+    }
+
+    fn get_position(&self, timeline: usize) -> ChainPosition {
+        let run = self.build_run(timeline);
+        run.compute_position(run.get_last_entry_index())
+    }
+
+    fn take_backup(&mut self) {
+        let describe = |timeline| TimelineRecord { position: self.get_position(timeline), ..TimelineRecord::default() };
+        self.manifest = Some(Manifest {
+            start_time_ms: ORIGIN_MS + self.time_ms,
+            cut: self.get_clock(),
+            salvaged_timelines: Vec::new(),
+            timelines: (0..3).map(describe).collect(),
+            chunks: Vec::new(),
+            code: None,
+            origin: Some(Origin {
+                cluster_id: CLUSTER_ID.into(),
+                history: self.history,
+                unstarted_timelines: Vec::new(),
+            }),
+        });
+    }
+
+    /// The call has arrived `delay_ms` earlier.
+    fn commit_transfer(&mut self, delay_ms: u64) {
+        let turn = TurnRecord {
+            timestamp: self.get_clock(),
+            root: TimelineId(1),
+            object: ObjectId([0; 12]),
+            method: Key::from(&b"transfer"[..]),
+            error: None,
+            details: encode_turn_time(ORIGIN_MS + self.time_ms - delay_ms)[..].into(),
+        };
+        self.vats[1..].iter_mut().for_each(|vat| vat.turns.push(turn.clone()));
+        self.transfer_times_ms.push(self.time_ms);
+    }
+
+    fn upload_object(&mut self, node: u32, amend: impl FnOnce(&mut Index)) {
+        let (id, clock) = (self.next_ids[&node], self.get_clock());
+        self.next_ids.insert(node, id.with_sequence(id.sequence + 1));
+        let header = CaptureHeader {
+            clock,
+            time: convert_ms(self.time_ms),
+            fence: Timestamp(clock.0 - 1),
+            history: self.history,
+            is_full: id.sequence == 0,
+        };
+        let (mut index, mut blocks) = (Index { header, ..Index::default() }, Vec::new());
+        for (timeline, leader) in LEADERS.into_iter().enumerate() {
+            let (id, run, end) = (TimelineId(timeline as u32), self.build_run(timeline), self.get_position(timeline));
+            let role = match leader == node {
+                true => ReplicaRole::Leader { entry_index: end.entry_index, pending_clock: None },
+                false => ReplicaRole::Follower,
+            };
+            index.reports.push((id, Some(ReplicaReport { term: 1, role, voters: (1..=3).map(NodeId).collect() })));
+            if leader == node && !self.vats[timeline].turns.is_empty() {
+                index.blocks.push(BlockRecord::encode_run(&mut blocks, id, &run, self.history));
+                self.vats[timeline] = Vat { captured: end, turns: Vec::new() };
+            }
+        }
+        amend(&mut index);
+        let path = self.directory.path().join(CLUSTER_ID).join(id.to_path().as_ref());
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(&path, [index.encode(), blocks].concat()).unwrap();
+        self.paths.push(path);
+    }
+
+    /// Commits a transfer each 50 ms. Every tenth has waited for 2 s.
+    fn run_for(&mut self, duration_ms: u64) {
+        self.run_with_reports(duration_ms, |_, _| {});
+    }
+
+    fn run_with_reports(&mut self, duration_ms: u64, amend: impl Fn(u32, &mut Index)) {
+        for _ in 0..duration_ms {
+            self.time_ms += 1;
+            if self.time_ms % 50 == 7 {
+                self.commit_transfer(if self.time_ms % 500 == 7 { 2000 } else { 1 });
+            }
+            let is_due = |node: &u32| self.time_ms % INTERVAL_MS == u64::from(*node) * 300;
+            if let Some(node) = self.next_ids.keys().copied().find(is_due) {
+                self.upload_object(node, |index| amend(node, index));
+            }
+        }
+    }
+
+    fn count_transfers(&self, time: Timestamp) -> u64 {
+        self.transfer_times_ms.iter().filter(|&&time_ms| convert_ms(time_ms) <= time).count() as u64
+    }
+
+    /// Returns the printed time and the number of transfers, which are whole and include those up to that time.
+    fn recover(&self, target: RecoveryTarget) -> Result<(Timestamp, u64), String> {
+        let recover = async {
+            let location = Location::Directory(self.directory.path().into());
+            let recovery = Recovery::plan(&location, self.manifest.as_ref().unwrap(), target).await?;
+            anyhow::Ok((recovery.time, recovery.replay(&|| {}, |_| Ok(())).await?))
+        };
+        let (time, positions) = block_on(recover).map_err(|error| format!("{error:#}"))?;
+        assert_eq!(positions[1].turn_count, positions[2].turn_count, "a transfer is partial for {target:?}");
+        let expected = self.count_transfers(if let RecoveryTarget::Time(time) = target { time } else { time });
+        assert!(
+            positions[1].turn_count >= expected,
+            "{target:?} has {} transfers of {expected}",
+            positions[1].turn_count
+        );
+        Ok((time, positions[1].turn_count))
+    }
+
+    /// Recovers to the time that `error` names, and returns it.
+    fn recover_to_named_time(&self, error: &str) -> Timestamp {
+        let (_, text) = error.split_once("the last restorable time is --until ").expect(error);
+        let time = convert_to_timestamp(humantime::parse_rfc3339(text.split_inclusive('Z').next().unwrap()).unwrap());
+        match self.recover(RecoveryTarget::Time(time)) {
+            Ok(_) => time,
+            // Only a replay reads every block, so a plan for a time after the archive's end does not know their damage.
+            Err(second_error) if error.contains("its uploads of") && second_error.contains("cannot use") => {
+                self.recover_to_named_time(&second_error)
+            }
+            Err(second_error) => panic!("{error}, then {second_error}"),
+        }
+    }
+
+    /// Returns the time that the error of `--until latest` names.
+    fn expect_failure(&self, expected: &str) -> Timestamp {
+        let error = self.recover(RecoveryTarget::Latest).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+        self.recover_to_named_time(&error)
+    }
+}
+
+/// The hybrid clock jumps, and node 3 restarts with an outdated hybrid clock or a wrong wall clock.
+fn run_with_clock_faults(rng: &mut Random) -> Model {
+    let mut model = Model::start();
+    model.offset_ms = rng.draw(0..2) * HOUR_MS;
+    model.run_for(2500);
+    model.take_backup();
+    for _ in 0..6 {
+        model.run_for(rng.draw(0..2000));
+        if rng.draw(0..2) == 0 {
+            model.offset_ms += [25, 500, 5000, HOUR_MS][rng.draw(0..4) as usize];
+            continue;
+        }
+        let last_clock = model.get_clock();
+        model.next_ids.remove(&3);
+        model.run_for(rng.draw(0..3000));
+        model.start_node(3);
+        let time = convert_ms(model.time_ms + rng.draw(0..2) * HOUR_MS);
+        let clock = last_clock.max(time);
+        model.upload_object(3, |index| index.header = CaptureHeader { clock, time, fence: last_clock, ..index.header });
+        model.offset_ms = model.offset_ms.max((time.0 - convert_ms(model.time_ms).0) / 1_000_000);
+    }
+    model.run_for(3000);
+    model
+}
+
+#[test]
+fn an_intact_archive_has_the_transfers_of_every_time_despite_clock_jumps() {
+    for seed in 0..20 {
+        let mut rng = Random::new(seed);
+        let model = run_with_clock_faults(&mut rng);
+        let (last_time, _) = model.recover(RecoveryTarget::Latest).unwrap();
+        assert!(last_time >= convert_ms(model.time_ms - INTERVAL_MS - 1), "seed={seed}");
+        for _ in 0..15 {
+            let time_ms = rng.draw(2500..model.time_ms - INTERVAL_MS);
+            let (time, transfer_count) = model.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
+            // Only a jump lets a call that was in progress move the cut, and only up to its commit.
+            let max_count = model.count_transfers(convert_ms(time_ms + 2000));
+            assert!(time == convert_ms(time_ms) && transfer_count <= max_count, "seed={seed}, time_ms={time_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_waiting_call_does_not_move_the_cut_of_steady_clocks() {
+    let mut model = Model::start_with_backup();
+    model.run_for(5000);
+    for time in (2500..6500).step_by(130).map(convert_ms) {
+        assert_eq!(model.recover(RecoveryTarget::Time(time)), Ok((time, model.count_transfers(time))));
+    }
+}
+
+#[test]
+fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
+    let mut error_count = 0;
+    for seed in 0..60 {
+        let mut rng = Random::new(seed);
+        let model = run_with_clock_faults(&mut rng);
+        let path = &model.paths[rng.draw(0..model.paths.len() as u64) as usize];
+        let mut bytes = fs::read(path).unwrap();
+        let offset = rng.draw(0..bytes.len() as u64) as usize;
+        match rng.draw(0..3) {
+            0 => fs::remove_file(path).unwrap(),
+            1 => fs::write(path, &bytes[..offset]).unwrap(),
+            _ => {
+                bytes[offset] ^= 1;
+                fs::write(path, bytes).unwrap();
+            }
+        }
+        let times = [(); 3].map(|()| RecoveryTarget::Time(convert_ms(rng.draw(2500..model.time_ms))));
+        for target in times.into_iter().chain([RecoveryTarget::Latest]) {
+            if let Err(error) = model.recover(target) {
+                model.recover_to_named_time(&error);
+                error_count += 1;
+            }
+        }
+    }
+    assert!(error_count > 20, "error_count={error_count}");
+}
+
+#[test]
+fn a_missing_object_before_the_backup_is_an_error() {
+    let mut model = Model::start();
+    model.run_for(3500);
+    model.take_backup();
+    model.run_for(5000);
+    fs::remove_file(model.directory.path().join(CLUSTER_ID).join("log/1/0/0/1")).unwrap();
+    assert_eq!(model.expect_failure("log/1/0/0/1 is missing"), convert_ms(3500));
+}
+
+/// Nodes 1 and 3 report vat 2 as idle at `entry_index`. Node 2 reports it with `voters` in the next term.
+fn report_idle_vat(model: &mut Model, entry_index: u64, voters: Option<[u32; 3]>) {
+    model.run_with_reports(4000, |node, index| {
+        let report = &mut index.reports[2].1;
+        if node != 2 {
+            report.as_mut().unwrap().role = ReplicaRole::Idle { entry_index };
+        } else {
+            let build_report = |voters: [u32; 3]| ReplicaReport {
+                term: 2,
+                role: ReplicaRole::Follower,
+                voters: voters.into_iter().map(NodeId).collect(),
+            };
+            *report = voters.map(build_report);
+            index.blocks.retain(|_| voters.is_none());
+        }
+    });
+}
+
+#[test]
+fn former_voters_of_a_moved_vat_prove_nothing() {
+    let mut model = Model::start_with_backup();
+    model.run_for(2100);
+    let entry_index = model.get_position(2).entry_index;
+    model.upload_object(2, |index| {
+        let report = index.reports[2].1.as_mut().unwrap();
+        (report.term, report.role, report.voters) =
+            (2, ReplicaRole::Follower, (2..=6).step_by(2).map(NodeId).collect());
+    });
+    report_idle_vat(&mut model, entry_index, Some([2, 4, 6]));
+    assert!(model.recover(RecoveryTarget::Latest).unwrap().0 <= convert_ms(4600));
+}
+
+#[test]
+fn a_replay_refutes_a_false_proof() {
+    let mut model = Model::start_with_backup();
+    model.run_for(2100);
+    let entry_index = model.get_position(2).entry_index;
+    report_idle_vat(&mut model, entry_index, None);
+    assert!(model.expect_failure("entries of timeline=2 that the reports of its nodes deny") >= convert_ms(4600));
+}
+
+/// All nodes return to their state of `lost_ms` ago, and their next uploads follow `delay_ms` later.
+fn roll_back_cluster(lost_ms: u64, delay_ms: u64) -> Model {
+    let mut model = Model::start_with_backup();
+    model.run_for(2000);
+    let vats = model.vats.clone();
+    model.run_for(lost_ms);
+    (1..=3).for_each(|node| model.upload_object(node, |_| {}));
+    model.vats = vats;
+    model.next_ids.clear();
+    model.run_for(delay_ms);
+    (1..=3).for_each(|node| model.start_node(node));
+    model
+}
+
+#[test]
+fn a_recovery_fails_after_an_undetected_rollback_and_not_before_it() {
+    // The new history is shorter than the abandoned one at its first upload, as long, and longer.
+    for delay_ms in [100, 3000, 5000] {
+        let mut model = roll_back_cluster(3000, delay_ms);
+        model.time_ms += 1;
+        (1..=3).for_each(|node| model.upload_object(node, |_| {}));
+        let time = model.expect_failure("old data directories");
+        assert!((convert_ms(7499)..=convert_ms(7500)).contains(&time), "delay_ms={delay_ms}, time={time:?}");
+    }
+}
+
+#[test]
+fn only_a_later_history_is_an_error() {
+    let mut model = Model::start();
+    (model.history, model.offset_ms) = (HistoryId(5), 0);
+    model.run_for(2000);
+    model.history = HistoryId(6);
+    (1..=3).for_each(|node| model.start_node(node));
+    model.run_for(1500);
+    model.take_backup();
+    for (history, is_later) in [(0, false), (5, false), (7, true)] {
+        model.run_with_reports(2450, |node, index| {
+            index.header.history = if node == 3 { HistoryId(history) } else { index.header.history };
+        });
+        model.upload_object(3, |index| index.header.history = HistoryId(history));
+        assert_eq!(model.recover(RecoveryTarget::Latest).is_err(), is_later, "history={history}");
+    }
+}

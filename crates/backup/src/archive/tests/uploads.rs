@@ -1,0 +1,80 @@
+//! What an uploader puts into an object, and when it starts another series.
+
+use vatline_model::admin::rollback::HistoryId;
+use vatline_replication::{ReplicaReport, ReplicaRole};
+
+use super::*;
+
+/// Returns an archiver that waits for its first capture, and for which no follower's run is ever overdue.
+fn start_archiver(data_directory: &Path) -> (Archiver, JoinHandle<()>) {
+    upload_once(data_directory, CLUSTER_ID);
+    let (archiver, thread) = Archiver::start(data_directory, build_options(data_directory, CLUSTER_ID)).unwrap();
+    wait_until(|| archiver.get_capture_interval() == Some(Duration::ZERO));
+    (archiver, thread)
+}
+
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = std::time::Instant::now() + Duration::from_secs(30);
+    while !is_done() {
+        assert!(std::time::Instant::now() < deadline, "the condition is false after the timeout");
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Returns when the object has been uploaded, or the upload has failed.
+fn upload_capture(archiver: &Archiver, mut capture: ArchiveCapture) {
+    let previous_bytes = archiver.get_report().uploaded_bytes_total;
+    archiver.queue_capture(|is_full| {
+        capture.header.is_full = is_full;
+        capture
+    });
+    archiver.spool_captures().unwrap();
+    wait_until(|| archiver.get_report().uploaded_bytes_total > previous_bytes || archiver.get_report().is_failing);
+}
+
+fn stop_archiver((archiver, thread): (Archiver, JoinHandle<()>)) {
+    archiver.stop();
+    thread.join().unwrap();
+}
+
+#[test]
+fn an_idle_report_is_uploaded_with_the_runs_that_its_proof_needs() {
+    let directory = TempDir::new().unwrap();
+    let running = start_archiver(directory.path());
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["a"])).unwrap();
+    let report = ReplicaReport { term: 1, role: ReplicaRole::Idle { entry_index: 1 }, voters: Default::default() };
+    upload_capture(
+        &running.0,
+        ArchiveCapture { reports: vec![(TIMELINE, Some(report))], ..build_capture(TIMELINE, run) },
+    );
+    stop_archiver(running);
+    assert!(is_archived(directory.path(), TIMELINE.0));
+}
+
+#[test]
+fn an_emptied_archive_gets_a_new_series() {
+    let directory = TempDir::new().unwrap();
+    let (running, log_path) = (start_archiver(directory.path()), directory.path().join("archive/log"));
+    upload_capture(&running.0, ArchiveCapture::default());
+    std::fs::remove_dir_all(&log_path).unwrap();
+    upload_capture(&running.0, ArchiveCapture::default());
+    wait_until(|| running.0.get_report().spooled_bytes == 0);
+    stop_archiver(running);
+    assert!(log_path.join("1/0/0/0").exists());
+}
+
+#[test]
+fn uploads_keep_failing_while_a_divergent_run_is_in_the_spool() {
+    let directory = TempDir::new().unwrap();
+    spool_run(directory.path(), 0, &[], &["a"]);
+    let running = start_archiver(directory.path());
+    let run = HistoryRun::decode(&encode_run(ChainPosition::default(), &["x"])).unwrap();
+    let header = CaptureHeader { history: HistoryId(1), ..CaptureHeader::default() };
+    upload_capture(&running.0, ArchiveCapture { header, ..build_capture(TIMELINE, run) });
+    running.0.request_upload();
+    wait_until(|| running.0.get_report().is_failing);
+    // The next series starts with an object that has only reports, and then asks for a capture.
+    wait_until(|| running.0.get_capture_interval().is_some());
+    assert!(running.0.get_report().is_failing);
+    stop_archiver(running);
+}
