@@ -35,8 +35,8 @@ pub struct Answerer {
     /// The idle vats whose election a [`Question::Leader`] waits for, each with the end of that wait.
     activations: BTreeMap<TimelineId, Duration>,
     install_failure: Option<(DeployNumber, Failure)>,
-    /// The node is still loading the latest deploy, so no installation is confirmed.
-    pub is_installing: bool,
+    /// No installation is confirmed meanwhile.
+    is_installing: bool,
     pub retirement: Retirement,
     pub message_searches: MessageSearches,
     pub backfill: LocalBackfill,
@@ -48,6 +48,11 @@ impl Answerer {
     pub fn add_question(&mut self, sender: NodeId, id: ExchangeId, version: Version, question: Question) -> bool {
         self.questions.len() >= MAX_WAITING_QUESTIONS
             || self.questions.insert((sender, id), (version, question)).is_some()
+    }
+
+    pub fn set_installing(&mut self, is_installing: bool) {
+        self.is_installing = is_installing;
+        self.install_failure.take_if(|_| is_installing);
     }
 
     pub fn set_install_failure(&mut self, deploy: DeployNumber, failure: Failure) {

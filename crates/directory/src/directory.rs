@@ -375,9 +375,15 @@ impl Directory {
         }
     }
 
-    /// Reports whether the node is still loading the code of the last [`Event::InstallDeploy`].
+    /// Asks `peer` for the part of its map that this node lacks.
+    pub fn fetch_map(&mut self, peer: NodeId) {
+        self.context.send(peer, Body::Fetch(self.context.map.version()));
+        self.context.wake_now();
+    }
+
+    /// Reports whether the node cannot confirm the last [`Event::InstallDeploy`] yet. True withdraws an earlier failure.
     pub fn set_installing(&mut self, is_installing: bool) {
-        self.answerer.is_installing = is_installing;
+        self.answerer.set_installing(is_installing);
         self.context.wake_now();
     }
 

@@ -135,7 +135,7 @@ impl Deploys {
 
 impl Node {
     /// Returns true if the node is known to lack the cluster's code, other than for the moment of an ordinary deploy.
-    pub(super) fn is_unready_for_code(&self) -> bool {
+    pub fn is_unready_for_code(&self) -> bool {
         self.is_code_missing() && (self.deploys.is_code_overdue || !self.deploys.has_served)
     }
 
@@ -172,7 +172,7 @@ impl Node {
         if now >= unknown.next_fetch_at && !is_in_map {
             unknown.next_fetch_at = now + unknown.fetch_interval;
             unknown.fetch_interval = MAX_FETCH_INTERVAL.min(2 * unknown.fetch_interval);
-            vatline_model::Placement::request_refresh(&mut self.directory);
+            self.directory.fetch_map(sender);
         }
     }
 

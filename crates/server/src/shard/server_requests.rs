@@ -61,6 +61,9 @@ impl Shard {
         let node = &self.node;
         let unready_reason = match self.phase {
             Phase::Serving if self.secrets.is_lost => Some("the node lacks the cluster's current secrets".to_owned()),
+            Phase::Serving if node.is_unready_for_code() => {
+                Some("the node has not loaded the latest deploy".to_owned())
+            }
             Phase::Serving => node.directory().find_unready_reason(node.replicator()),
             _ => Some("the node is stopping".to_owned()),
         };

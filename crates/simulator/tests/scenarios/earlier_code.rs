@@ -334,6 +334,8 @@ fn node_whose_load_fails_leads_no_vat_until_a_retry_succeeds() -> TestResult {
     assert!(fixture.simulation.cluster.get_report(node).unwrap().is_ready);
     assert_eq!(fixture.commit_call(A)?, 2);
     assert_eq!(fixture.simulation.clients.get_leader_hint(A), Some(node));
+    let repeat = fixture.simulation.submit_admin(Route::Node(node), &get_deploy_request(fixture.deploy_count));
+    assert_eq!(fixture.wait_for_deploy(repeat)?.installation_error, None);
     Ok(())
 }
 
