@@ -523,6 +523,11 @@ impl Node {
         self.directory.set_record_report(report);
     }
 
+    /// See [`Replicator::prepare_capture`].
+    pub fn prepare_capture(&mut self, now: Now) {
+        self.replicator.prepare_capture(self.transactions.advance_clock(now, Timestamp::default()));
+    }
+
     /// See [`Replicator::capture_archive`].
     pub fn capture_archive(&mut self, now: Now, cursor: &mut ArchiveCursor, is_full: bool) -> ArchiveCapture {
         self.replicator.capture_archive(now, cursor, is_full, |clock| self.transactions.advance_clock(now, clock))

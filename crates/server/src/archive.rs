@@ -22,6 +22,8 @@ use crate::{
 };
 
 const CAPTURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// How long before a capture its fence is logged. Without that, an upload would prove only the time of the previous one.
+const PREPARATION_LEAD: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -182,6 +184,7 @@ pub struct CaptureSchedule {
     cursor: ArchiveCursor,
     last_capture_time: Duration,
     next_check_time: Duration,
+    is_prepared: bool,
 }
 
 impl CaptureSchedule {
@@ -194,11 +197,15 @@ impl CaptureSchedule {
         self.next_check_time = now.monotonic + CAPTURE_CHECK_INTERVAL;
         let state = archive.lock_state();
         let Some(RunningArchive { archiver, phase, .. }) = &state.running else { return };
-        let is_due =
-            archiver.get_capture_interval().is_some_and(|interval| now.monotonic >= self.last_capture_time + interval);
-        if *phase != Phase::Flushing && (precedes_checkpoint || (is_due && *phase == Phase::Configured)) {
-            self.last_capture_time = now.monotonic;
+        let due_time = archiver.get_capture_interval().map(|interval| self.last_capture_time + interval);
+        let is_due_within =
+            |lead| *phase == Phase::Configured && due_time.is_some_and(|time| now.monotonic + lead >= time);
+        if *phase != Phase::Flushing && (precedes_checkpoint || is_due_within(Duration::ZERO)) {
+            (self.last_capture_time, self.is_prepared) = (now.monotonic, false);
             archiver.queue_capture(|is_full| node.capture_archive(now, &mut self.cursor, is_full));
+        } else if !self.is_prepared && is_due_within(PREPARATION_LEAD) {
+            self.is_prepared = true;
+            node.prepare_capture(now);
         }
     }
 }

@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use vatline_model::TimelineId;
+use vatline_replication::CaptureHeader;
 
 use super::{
     legacy,
@@ -17,8 +18,11 @@ pub async fn prune_archive(location: &Location, manifest: &Manifest) -> Result<u
     let location = find_cluster_archive(location, manifest)?;
     let store = &*location.open_store()?;
     let mut ranges = Vec::new();
+    // A rollback can lower the hybrid clock, also an undetected one, so the clock alone does not order an object and the backup.
+    let precedes_backup =
+        |header: &CaptureHeader| header.clock <= manifest.cut && header.time.0 / 1_000_000 <= manifest.start_time_ms;
     for series in Series::list_all(store).await? {
-        let first_needed = series.find_first_after(store, manifest.cut).await?.unwrap_or(series.last);
+        let first_needed = series.find_first_after(store, precedes_backup).await?.unwrap_or(series.last);
         ranges.push((series.first, first_needed.get_full_predecessor().sequence));
     }
     ensure!(!ranges.is_empty(), "{location} has no archive");

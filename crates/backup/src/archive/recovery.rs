@@ -53,7 +53,7 @@ pub struct Recovery {
     pub manifest: Manifest,
     /// The cut has every call that was acknowledged by this wall time.
     pub time: Timestamp,
-    /// The wall time of the last object that was read.
+    /// The wall time of the upload before the last one that was read. By then a healthy cluster is restorable, whatever the interval.
     pub archive_time: Timestamp,
     /// The timeline that is the least complete.
     pub limiting_timeline: TimelineId,
@@ -156,7 +156,7 @@ impl<'a> Planner<'a> {
     async fn read_objects(&mut self, store: &dyn ObjectStore) -> Result<()> {
         let mut ids_by_node = BTreeMap::<NodeId, Vec<ObjectId>>::new();
         for series in Series::list_all(store).await? {
-            if let Some(first) = series.find_first_after(store, self.manifest.cut).await? {
+            if let Some(first) = series.find_first_after(store, |header| header.clock <= self.manifest.cut).await? {
                 let sequences = first.get_full_predecessor().sequence..=series.last.sequence;
                 ids_by_node
                     .entry(first.node)
@@ -241,7 +241,7 @@ impl<'a> Planner<'a> {
             *clock = header.clock;
         }
         let interval = self.times.add_header(id.node, header);
-        self.archive_time = header.time;
+        self.archive_time = interval.start.time;
         let is_after_backup = |block: &BlockRecord| {
             index.is_current(block)
                 && block.span.last_entry_index > self.manifest.get_position(block.timeline).entry_index

@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use vatline_model::{NodeId, Timestamp};
+use vatline_model::NodeId;
+use vatline_replication::CaptureHeader;
 
 use super::format::{Index, LOG_DIRECTORY, ObjectId, get_head_bytes};
 use crate::location::convert_error;
@@ -62,13 +63,17 @@ impl Series {
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// Returns the first object whose clock may be above `clock`, by a binary search.
-    pub async fn find_first_after(self, store: &dyn ObjectStore, clock: Timestamp) -> Result<Option<ObjectId>> {
+    /// Returns the first object whose header may not be `is_earlier`, by a binary search.
+    pub async fn find_first_after(
+        self,
+        store: &dyn ObjectStore,
+        is_earlier: impl Fn(&CaptureHeader) -> bool,
+    ) -> Result<Option<ObjectId>> {
         let (mut low, mut high) = (self.first.sequence, self.last.sequence + 1);
         let mut probe = self.last.sequence;
         while low < high {
             match read_index(store, self.first.with_sequence(probe)).await? {
-                Some(Ok(index)) if index.header.clock <= clock => low = probe + 1,
+                Some(Ok(index)) if is_earlier(&index.header) => low = probe + 1,
                 _ => high = probe,
             }
             probe = low.midpoint(high);

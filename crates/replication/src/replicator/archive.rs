@@ -124,6 +124,11 @@ fn describe_replica(replica: &Replica, unexamined: &TimelineSet) -> Option<Repli
 }
 
 impl Replicator {
+    /// Starts to make a ceiling durable, so that a capture within 250 ms of `clock` can report its own clock as the fence.
+    pub fn prepare_capture(&mut self, clock: Timestamp) {
+        self.context.fence_ceiling.cover_fence(&mut self.context.outbox, clock);
+    }
+
     /// Scans the loaded replicas. `advance_clock` returns a reading of the node's hybrid clock above its argument.
     pub fn capture_archive(
         &mut self,

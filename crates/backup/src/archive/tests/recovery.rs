@@ -398,3 +398,18 @@ fn only_a_later_history_is_an_error() {
         assert_eq!(model.recover(RecoveryTarget::Latest).is_err(), is_later, "history={history}");
     }
 }
+
+#[test]
+fn pruning_keeps_the_objects_after_a_rollback_that_has_lowered_the_clock() {
+    let mut model = Model::start();
+    model.offset_ms = HOUR_MS;
+    model.run_for(2500);
+    model.take_backup();
+    (model.offset_ms, model.history) = (0, HistoryId(1));
+    (1..=3).for_each(|node| model.start_node(node));
+    model.run_for(300_000);
+    let location = Location::Directory(model.directory.path().into());
+    assert_eq!(block_on(prune_archive(&location, model.manifest.as_ref().unwrap())).unwrap(), 0);
+    model.take_backup();
+    assert_eq!(block_on(prune_archive(&location, model.manifest.as_ref().unwrap())).unwrap(), 3 * 256);
+}

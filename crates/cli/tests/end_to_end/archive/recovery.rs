@@ -19,9 +19,13 @@ struct Source {
 impl Source {
     /// The backup has an account with a balance of 1. Unused vats become idle.
     fn start(node_count: u16) -> Self {
+        Self::start_with_interval(node_count, "100ms")
+    }
+
+    fn start_with_interval(node_count: u16, upload_interval: &str) -> Self {
         let cluster = TestCluster::start(node_count);
         cluster
-            .restart_with_setting(node_count, "archive.location = '../../archive'\narchive.upload_interval = '100ms'\nreplication.max_active_replica_count = 0");
+            .restart_with_setting(node_count, &format!("archive.location = '../../archive'\narchive.upload_interval = '{upload_interval}'\nreplication.max_active_replica_count = 0"));
         cluster.run(&["archive", "init"]);
         cluster.deploy_bank();
         let (account, path) = (cluster.open_account(1), cluster.path.display());
@@ -129,4 +133,39 @@ fn a_gap_in_the_archive_names_the_last_restorable_time() {
     let message = String::from_utf8(output.stderr).unwrap();
     let (_, time) = message.trim_end().split_once("is missing; the last restorable time is --until ").expect(&message);
     assert_eq!(get_balance(&source.recover(&format!("--until={time}")), &source.account), "3");
+}
+
+#[test]
+fn a_recovery_has_the_replica_count_of_its_time() {
+    let source = Source::start(5);
+    let timeline = source.cluster.run_json(&["locate", &source.account])["timeline"].to_string();
+    source.cluster.run(&["timeline", "move", &timeline, "--to", "1,2,3,4,5"]);
+    let (until_time, recovered) = (humantime::format_rfc3339(SystemTime::now()), TestCluster::new());
+    let until_time = format!("--until={until_time}");
+    wait_until(|| source.cluster.try_run(&source.build_arguments(&[&until_time, "--verify-only"])).status.success());
+    source.cluster.run(&["cluster", "stop"]);
+    recovered.run(&source.build_arguments(&[&until_time, "--nodes=5", &format!("--base-port={}", reserve_ports(10))]));
+    assert_eq!(recovered.run_json(&["locate", &source.account])["replicas"].as_array().unwrap().len(), 5);
+}
+
+/// The fence that a capture logs is 500 ms ahead, so only one that is logged later covers the call.
+#[test]
+fn an_upload_makes_the_calls_of_its_own_interval_restorable() {
+    let source = Source::start_with_interval(1, "2s");
+    let archive_path = source.cluster.path.join("archive");
+    let wait_for_upload = || {
+        let object_count = list_objects(&archive_path).len();
+        wait_until(|| list_objects(&archive_path).len() > object_count);
+    };
+    // A sync that takes longer than the lead of the fence delays the restorable point of one interval.
+    wait_until(|| {
+        wait_for_upload();
+        std::thread::sleep(std::time::Duration::from_millis(700));
+        source.cluster.run(&["call", &source.account, "deposit", "1"]);
+        let (until_time, earlier_objects) = (humantime::format_rfc3339(SystemTime::now()), list_objects(&archive_path));
+        wait_for_upload();
+        let output =
+            source.cluster.try_run(&source.build_arguments(&[&format!("--until={until_time}"), "--verify-only"]));
+        output.status.success() && list_objects(&archive_path).len() == earlier_objects.len() + 1
+    });
 }
