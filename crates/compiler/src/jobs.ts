@@ -3,7 +3,7 @@
 // The job is in the root's vat, and creates a cursor in each vat that has objects of the class. A cursor advances in the
 // transaction that lists a batch, and sends itself one message for each object of that batch, so each is visited exactly once.
 
-import { Persistent, destroy, facet, getRef, getRefStatus, send, type Ref } from "vatline";
+import { Persistent, cancelTimer, destroy, facet, getRef, getRefStatus, send, sendLater, type Ref } from "vatline";
 import { authorizeJob, countObjects, createInVat, listObjects, listVats, resolveObject } from "vatline:jobs";
 
 type JobStatus = "running" | "cancelling" | "cancelled" | "finished";
@@ -13,6 +13,8 @@ const MAX_CURSOR_COUNT = 32;
 /** The application's own messages within a vat wait for at most this many visits. */
 const MAX_BATCH_SIZE = 64;
 const DIRECTORY_POLL_INTERVAL_MS = 20;
+/** 100 years. */
+const RESERVATION_DELAY_MS = 3_155_760_000_000;
 
 class VatlineJob extends Persistent {
   static queries = ["getProgress"];
@@ -27,6 +29,8 @@ class VatlineJob extends Persistent {
   /** The cursors whose batches wait for the rate limit. A timer is pending for the first. */
   private batches: { cursor: Ref<VatlineJobCursor>; size: number }[] = [];
   private nextBatchTimeMs = 0;
+  /** The timer that keeps a deploy from changing the method. A job of release 0.4.0 sets it in its next step. */
+  private reservationTimer?: string;
 
   constructor(
     private call: JobCall,
@@ -35,7 +39,7 @@ class VatlineJob extends Persistent {
     super();
     authorizeJob(call.className, call.method, call.args);
     if (typeof maxPerSecond !== "number" || !(maxPerSecond >= 0.001)) throw new RangeError(`maxPerSecond=${maxPerSecond} must be at least 0.001`);
-    this.advanceJob();
+    this.continueJob();
   }
 
   createFacet() {
@@ -46,11 +50,11 @@ class VatlineJob extends Persistent {
     return { status: this.status, succeededCount: this.succeededCount, failedCount: this.failedCount };
   }
 
-  cancelJob(): void {
+  async cancelJob(): Promise<void> {
     if (this.status !== "running") return;
     this.status = "cancelling";
     for (const { cursor } of this.batches.splice(0)) this.closeCursor(cursor);
-    this.advanceJob();
+    await this.advanceJob();
   }
 
   /** This turn is separate from `openVats`, because only one that stays on the protocol thread can ask for the vats. */
@@ -74,15 +78,15 @@ class VatlineJob extends Persistent {
     }
     this.nextVat = vats.length > 0 ? vats.at(-1)! + 1 : undefined;
     this.isOpeningVats = false;
-    this.advanceJob();
+    await this.advanceJob();
   }
 
   /** `size` is that of the cursor's next batch, or 0 at the end of its vat. */
-  requestBatch(cursor: Ref<VatlineJobCursor>, size: number, succeededCount: number, failedCount: number): void {
+  async requestBatch(cursor: Ref<VatlineJobCursor>, size: number, succeededCount: number, failedCount: number): Promise<void> {
     this.addResults(succeededCount, failedCount);
     if (size === 0 || this.status !== "running") this.closeCursor(cursor);
     else if (this.batches.push({ cursor, size }) === 1) this.releaseBatches();
-    this.advanceJob();
+    await this.advanceJob();
   }
 
   releaseBatches(): void {
@@ -100,10 +104,19 @@ class VatlineJob extends Persistent {
     this.failedCount += failedCount;
   }
 
-  private advanceJob(): void {
-    if (this.status !== "running" || this.nextVat === undefined) {
-      if (this.cursorCount === 0) this.status = this.status === "running" ? "finished" : "cancelled";
-    } else if (!this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
+  /** The engine turns a timer to this method into a reservation. See `reservations.rs` of the crate `bundle`. */
+  reserveVatlineMethod(_className: string, _method: string): void {}
+
+  private async advanceJob(): Promise<void> {
+    if (this.cursorCount > 0 || (this.status === "running" && this.nextVat !== undefined)) return this.continueJob();
+    this.status = this.status === "running" ? "finished" : "cancelled";
+    if (this.reservationTimer !== undefined) await cancelTimer(this.reservationTimer);
+  }
+
+  private continueJob(): void {
+    const { className, method } = this.call;
+    this.reservationTimer ??= sendLater(getRef<VatlineJob>(this), RESERVATION_DELAY_MS).reserveVatlineMethod(className, method);
+    if (this.status === "running" && this.nextVat !== undefined && !this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
       this.isOpeningVats = true;
       // Unlike a message, a timer that needs an unavailable vat does not block its channel.
       this.setTimer(1).selectVats();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use vatline_bundle::compute_class_id;
 use vatline_model::{
     Candidate, ClassId, DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane,
     MemoryBudget, Row, Turn, admin::directory::Class,
@@ -112,6 +113,15 @@ impl ScriptEngine {
     }
 }
 
+/// Returns the class and the method that `invocation` calls for a job, if it is a `visitObject` of the compiler's `jobs.ts`.
+fn find_visited_method(invocation: &Invocation) -> Option<(ClassId, String)> {
+    (invocation.method == "visitObject" && invocation.target.class == compute_class_id("VatlineJobCursor"))
+        .then_some(())?;
+    let arguments = vatline_value::Value::decode(&invocation.arguments).ok()?;
+    let [object, method, ..] = arguments.as_array()? else { return None };
+    Some((compute_class_id(object.as_str()?.split_once('(')?.0), method.as_str()?.to_owned()))
+}
+
 impl Engine for ScriptEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
         self.has_attempted_load = true;
@@ -166,8 +176,12 @@ impl Engine for ScriptEngine {
 
     fn check_message(&self, invocation: &Invocation, deploy: DeployNumber) -> Result<(), Failure> {
         let messages = self.application.as_ref().map(|application| &application.bundle.schema.messages);
-        let misreading =
-            messages.and_then(|messages| messages.find_misreading(invocation.target.class, &invocation.method, deploy));
+        let misreading = messages.and_then(|messages| {
+            messages.find_misreading(invocation.target.class, &invocation.method, deploy).or_else(|| {
+                let (class, method) = find_visited_method(invocation)?;
+                messages.find_misreading(class, &method, deploy)
+            })
+        });
         misreading.map_or(Ok(()), |misreading| {
             let message = format!("deploy={deploy} sent this message, and a later one {misreading}; restore the method, and retry the message");
             Err(Failure::new(ErrorCode::InvalidArgument, message))

@@ -38,6 +38,8 @@ interface Task<Input> extends ClaimedTask<Input> {
   replyTo: Ref | undefined;
   replyMethod: string;
   timeoutTimer: string | undefined;
+  /** The timer that keeps a deploy from changing `replyMethod`. A task of release 0.4.0 has none. */
+  reservationTimer?: string | undefined;
   /** Identifies the only timer that may make the task ready. Absent while it is ready. */
   waitId: number | undefined;
 }
@@ -46,6 +48,8 @@ const MAX_BATCH_SIZE = 64;
 const MAX_LEASE_MS = 3_600_000;
 const MIN_RETRY_DELAY_MS = 100;
 const MAX_RETRY_DELAY_MS = 60_000;
+/** 100 years. */
+const RESERVATION_DELAY_MS = 3_155_760_000_000;
 
 /** Work for programs outside the cluster. Each task runs at least once, until a worker reports a result. */
 export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
@@ -61,7 +65,8 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   enqueueTask(input: Input, options: TaskOptions = {}): string {
     const [id, { replyTo, replyMethod = "handleTaskOutcome", timeoutMs }] = [crypto.randomUUID(), options];
     const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.getSelf(), timeoutMs).reportTimeout(id);
-    this.delayTasks([{ id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, waitId: undefined }], 1);
+    const reservationTimer = replyTo ? sendLater(this.getSelf(), RESERVATION_DELAY_MS).reserveVatlineMethod(replyTo, replyMethod) : undefined;
+    this.delayTasks([{ id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, reservationTimer, waitId: undefined }], 1);
     return id;
   }
 
@@ -116,7 +121,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
       const task = await this.tasks.get(id);
       if (task && outcome.status !== "unknown") {
         await this.deleteTask(task);
-        sendOutcome(task, outcome);
+        this.sendOutcome(task, outcome);
       } else if (task && isLeased(task, attempt)) {
         const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempt, MAX_RETRY_DELAY_MS);
         this.delayTasks([task], (delayMs * (1 + Math.random())) / 2);
@@ -136,7 +141,20 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   /** For the queue's own timers. */
   async reportTimeout(id: string): Promise<void> {
     const task = await this.tasks.get(id);
-    if (task) sendOutcome(task, { status: "unknown" });
+    if (task) this.sendOutcome(task, { status: "unknown" });
+  }
+
+  /** For the queue's own messages. */
+  forwardOutcome(replyTo: Ref, replyMethod: string, id: string, outcome: unknown): void {
+    (send(replyTo) as unknown as Record<string, (...args: unknown[]) => void>)[replyMethod]!(id, outcome);
+  }
+
+  /** For the queue's own timers. The engine turns one to this method into the reservation of `replyMethod`. */
+  reserveVatlineMethod(_replyTo: Ref, _replyMethod: string): void {}
+
+  private sendOutcome({ id, replyTo, replyMethod, reservationTimer }: Task<Input>, outcome: TaskOutcome<unknown>): void {
+    // Without a reservation the method may be gone. That must leave a dead letter, and not make the task run again.
+    if (replyTo) (reservationTimer === undefined ? send(this.getSelf()) : this).forwardOutcome(replyTo, replyMethod, id, outcome);
   }
 
   private getSelf(): Ref<TaskQueue<Input, Output>> {
@@ -156,16 +174,13 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     send(this.getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(ids, waitId);
   }
 
-  private async deleteTask({ id, timeoutTimer }: Task<Input>): Promise<void> {
+  private async deleteTask({ id, timeoutTimer, reservationTimer }: Task<Input>): Promise<void> {
     this.tasks.delete(id);
     if (timeoutTimer !== undefined) await cancelTimer(timeoutTimer);
+    if (reservationTimer !== undefined) await cancelTimer(reservationTimer);
   }
 }
 
 function isLeased(task: Task<unknown>, attempt: number | undefined): boolean {
   return task.attempt === attempt && task.waitId !== undefined;
-}
-
-function sendOutcome({ id, replyTo, replyMethod }: Task<unknown>, outcome: TaskOutcome<unknown>): void {
-  if (replyTo) (send(replyTo) as unknown as Record<string, (...args: unknown[]) => void>)[replyMethod]!(id, outcome);
 }

@@ -12,6 +12,7 @@ use super::{
     Content, Precision, ValueType,
     assignability::{Strictness, is_assignable},
     field_enums::list_changed_enum_members,
+    reservations::IncompatibleChange,
 };
 use crate::{Bundle, Class, DeployRequest, Guard, GuardId, Method, plan::format_acceptance};
 
@@ -107,7 +108,18 @@ impl MessageHistory {
                 }
             }
         }
-        let unreadable_messages = history.close_signatures(candidate, &classes, request);
+        let changes = history.close_signatures(candidate, &classes, request);
+        let mut unreadable_messages = Vec::new();
+        for change @ IncompatibleChange { messages, problem, alternative } in &changes {
+            let conflict = format!(
+                "the deploy {problem}, but messages or timers to it are pending; keep the method and its types as they are \
+                 until those have arrived, and give the changed one another name{alternative}"
+            );
+            unreadable_messages.push(UnreadableMessages { filter: messages.clone(), conflict });
+            unreadable_messages.extend(change.list_reservations(candidate));
+        }
+        unreadable_messages
+            .extend(changes.iter().take(1).flat_map(|change| change.list_unreserved_jobs(active, previous)));
         (history, unreadable_messages)
     }
 
@@ -117,7 +129,7 @@ impl MessageHistory {
         bundle: &Bundle,
         classes: &[ClassId],
         request: &DeployRequest,
-    ) -> Vec<UnreadableMessages> {
+    ) -> Vec<IncompatibleChange> {
         let close_signature = |earlier: &mut EarlierSignature| {
             // A removed class has no objects, so its messages could not be delivered in any case.
             let class = bundle.get_class(earlier.messages.class)?;
@@ -144,12 +156,8 @@ impl MessageHistory {
                     renaming?
                 }
             };
-            let conflict = format!(
-                "the deploy {problem}, but messages or timers to it are pending; keep the method and its types as they are \
-                 until those have arrived, and give the changed one another name{alternative}"
-            );
             let was_drained = std::mem::replace(&mut earlier.is_drained, true);
-            (!was_drained).then(|| UnreadableMessages { filter: earlier.messages.clone(), conflict })
+            (!was_drained).then(|| IncompatibleChange { messages: earlier.messages.clone(), problem, alternative })
         };
         self.signatures.iter_mut().filter_map(close_signature).collect()
     }

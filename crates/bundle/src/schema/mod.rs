@@ -9,6 +9,7 @@ mod enumerations;
 pub(crate) mod field_enums;
 mod generations;
 mod messages;
+mod reservations;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{enumerations::*, generations::*, messages::*};
+pub use self::{enumerations::*, generations::*, messages::*, reservations::*};
 use crate::{Guard, GuardId, describe_guard, legacy};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

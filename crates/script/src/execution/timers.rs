@@ -1,5 +1,6 @@
 //! Cancellable timers. The id of one is meaningful only to the object that has set it, so it is no capability.
 
+use vatline_bundle::{RESERVATION_METHOD, ReservationOwner, compute_class_id};
 use vatline_model::{ErrorCode, FacetId, Message, Reference};
 
 use super::{Runner, Step, races::Access, scheduler::Operation, tables::Delivery};
@@ -20,12 +21,30 @@ impl Runner<'_> {
 
     /// Returns the id of the timer.
     pub(super) fn set_timer(&self, owner: &Reference, message: Message, delay_ms: u64) -> JsResult<Value> {
+        let message = if message.method == RESERVATION_METHOD { self.convert_reservation(message)? } else { message };
         // With the id of a facet, it needs no location of its own in the check for races.
         let id = layout::create_facet_id(self.id_generator.generate_bytes(), true);
         if !self.is_query() {
             self.turn().set_cancellable_timer(&layout::get_timer_handle(owner, id), message, delay_ms);
         }
         self.context.new_string(format!("timer_{:016x}", id.number))
+    }
+
+    /// Returns the message by which a deploy finds the reservation that `request` describes. See [`RESERVATION_METHOD`].
+    fn convert_reservation(&self, request: Message) -> JsResult<Message> {
+        let arguments = self.decode_value(&request.arguments)?;
+        let (receiver, method) = (arguments.get_element(0)?, arguments.get_element(1)?);
+        let (owner, class) = if matches!(receiver.get_kind(), Kind::String) {
+            (ReservationOwner::Job, compute_class_id(&receiver.to_text()?))
+        } else {
+            let class = self.require_target(&receiver, "replyTo")?.class;
+            if let Some(class) = self.application.get_class(class) {
+                self.find_method(class, method.to_atom()?.as_atom())?;
+            }
+            (ReservationOwner::Task, class)
+        };
+        let (target, method) = (Reference { class, ..request.target }, owner.format_timer_method(&method.to_text()?));
+        Ok(Message { target, method, ..request })
     }
 
     /// Implements `cancelTimer(id)`.

@@ -1,8 +1,14 @@
 //! Deploys that change the method of a pending message.
 
-use vatline_model::ErrorCode;
+use vatline_bundle::{DeployMode, DeployPlan, RESERVATION_METHOD, compute_class_id};
+use vatline_model::{DeployNumber, Engine, ErrorCode, Invocation, InvocationKind, Reference};
+use vatline_value::Value;
 
-use crate::{cluster::*, harness::*};
+use crate::{
+    backfills::{build_application, describe_bundle},
+    cluster::*,
+    harness::*,
+};
 
 const SOURCE: &str = "enum Action { Renew, Revoke }
     export class Item extends Persistent {
@@ -97,4 +103,90 @@ fn the_names_in_an_array_pattern_keep_their_order() {
         cluster.expect_refusal(&source.replace("[a, b", "[b, a"), "[a, b].a in the parameters of Item.pay");
         cluster.deploy(&source.replace("[a, b", "[price, b"));
     }
+}
+
+const JOB_SOURCE: &str = "import { startJob } from 'vatline';
+    export class Item extends Persistent { pay(fee: number, bonus: number) { return fee; } }
+    export default class Root extends Persistent {
+      make() { return create(Item, []); }
+      start() { return startJob(this, Item, 'pay', [3, 500]); }
+    }";
+
+fn plan_source(harness: &Harness, source: &str) -> Result<DeployPlan, String> {
+    harness.plan_deploy(&build_application(source), DeployMode::Ordinary, &[])
+}
+
+/// Returns a harness whose bundle has no reservations, as one of release 0.4.0.
+fn start_without_reservations(source: &str) -> Harness {
+    let (mut harness, mut bundle) = (Harness::new(source), compile_source(source));
+    bundle.classes.iter_mut().for_each(|class| class.methods.retain(|method| method.name != RESERVATION_METHOD));
+    for module in &mut bundle.modules {
+        module.code = module.code.replace(".reserveVatlineMethod(", " && ((..._) => undefined)(");
+    }
+    harness.install_application(
+        harness.plan_deploy(&describe_bundle(&bundle), DeployMode::Ordinary, &[]).unwrap().application,
+    );
+    harness
+}
+
+#[test]
+fn a_job_without_a_reservation_refuses_every_incompatible_change_until_its_next_step() {
+    let (mut harness, changed) =
+        (start_without_reservations(JOB_SOURCE), JOB_SOURCE.replace("fee: number, bonus", "bonus: number, fee"));
+    assert!(plan_source(&harness, &changed).is_ok());
+    harness.call("start", &[]).unwrap();
+    assert!(plan_source(&harness, &changed).err().unwrap().contains("first deploy the source without that change"));
+
+    harness.install_application(plan_source(&harness, JOB_SOURCE).unwrap().application);
+    let job = harness.store.messages.remove(0).0.target;
+    harness.call_on(job, "openVats", &[parse_json("[1]")]).unwrap();
+    assert!(plan_source(&harness, &changed).err().unwrap().contains("a running job calls that method"));
+    assert!(plan_source(&harness, &JOB_SOURCE.replace("make()", "makeItem()")).is_ok());
+}
+
+#[test]
+fn the_dead_letter_of_a_visit_fails_after_a_change_that_would_misread_its_arguments() {
+    let mut harness = Harness::new(JOB_SOURCE);
+    let item = harness.call_for_reference("make", &[]);
+    let object = format!("Item({}/{})", item.timeline, item.object);
+    let visit = Invocation {
+        kind: InvocationKind::Call,
+        target: Reference { class: compute_class_id("VatlineJobCursor"), ..item },
+        method: "visitObject".into(),
+        arguments: Value::encode_array(&[object.as_str().into(), "pay".into(), parse_json("0")]).unwrap(),
+        wall_time_ms: 0,
+        seed: [0; 16],
+    };
+    let changed = JOB_SOURCE.replace("fee: number, bonus", "bonus: number, fee");
+    for (source, is_readable) in [(JOB_SOURCE, true), (&changed, false), (JOB_SOURCE, true)] {
+        harness.install_application(plan_source(&harness, source).unwrap().application);
+        assert_eq!(harness.engine.check_message(&visit, DeployNumber(1)).is_ok(), is_readable, "{source}");
+    }
+}
+
+#[test]
+fn a_task_without_a_reservation_finishes_although_its_reply_method_is_gone() {
+    let source = "import { TaskQueue } from 'vatline/tasks';
+        export default class Root extends Persistent {
+          makeQueue() { return create(TaskQueue, []); }
+          enqueue(queue: Ref<TaskQueue>) { return queue.enqueueTask('card', { replyTo: getRef(this) }); }
+          handleTaskOutcome(id: string, outcome: unknown) {}
+        }";
+    let mut harness = start_without_reservations(source);
+    let queue = harness.call_for_reference("makeQueue", &[]);
+    let id = harness.call("enqueue", &[queue.into()]).unwrap();
+    harness.install_application(
+        plan_source(&harness, &source.replace("handleTaskOutcome", "handle")).unwrap().application,
+    );
+    let outcome = r#"{"status": "succeeded", "value": 1}"#;
+    let reports = format!(r#"[{{"id": {:?}, "attempt": 1, "outcome": {outcome}}}]"#, id.as_str().unwrap());
+    harness.call_on(queue, "reportTasks", &[parse_json(&reports)]).unwrap();
+    expect_json(harness.call_on(queue, "getTaskCount", &[]), "0");
+
+    let (message, _) = harness.store.messages.pop().unwrap();
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    expect_failure(cluster.deliver_message(message.clone()), ErrorCode::MethodNotAllowed, "handleTaskOutcome");
+    cluster.install_plan(plan_source(&cluster.harness, source).unwrap());
+    cluster.deliver_message(message).unwrap();
+    assert_eq!(cluster.harness.store.messages.pop().unwrap().0.method, "handleTaskOutcome");
 }
