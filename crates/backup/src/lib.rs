@@ -24,7 +24,7 @@ pub use location::Location;
 pub use partial::PartialTransaction;
 pub use restore::{Backup, RestoredNode};
 pub use salvage::{DescribeRun, SalvageReport};
-pub use take::{BackupOptions, BackupProgress, TakenBackup, take_backup};
+pub use take::{BackupOptions, BackupProgress, TakenBackup, search_partial_transactions, take_backup};
 pub use unreadable::UnreadableObjects;
 
 /// The file in which a backup in a directory keeps the cluster key.

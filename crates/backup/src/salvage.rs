@@ -53,6 +53,18 @@ pub struct SalvageReport {
     /// vats without turns, which are listed unless the whole record was read.
     pub unsearched_timelines: Vec<TimelineId>,
     pub unreadable_objects: Vec<UnreadableObjects>,
+    /// The timelines that would apply a stream branch without its predecessor, had the salvage not removed it.
+    #[serde(skip)]
+    pub unchecked_stream_timelines: BTreeSet<TimelineId>,
+}
+
+impl SalvageReport {
+    /// Returns true if the search was complete, and has found no transaction that can be partial.
+    pub fn are_transactions_whole(&self) -> bool {
+        self.partial_transactions.is_empty()
+            && self.uncertain_transactions.is_empty()
+            && self.unsearched_timelines.is_empty()
+    }
 }
 
 /// The last log entries of each salvaged replica, consecutive and not empty.
@@ -144,7 +156,7 @@ pub(crate) async fn resolve_transactions(
         }
     }
     decide_salvaged_attempts(commit_rows, &result);
-    remove_branches_after_gaps(commit_rows, &salvaged_clocks);
+    let unchecked_stream_timelines = remove_branches_after_gaps(commit_rows, &salvaged_clocks);
     let [partial_transactions, uncertain_transactions] =
         create_classifier(commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
     let unsearched = unread_bounds.into_keys().chain(empty_vats.into_iter().filter(|_| !is_scan_complete));
@@ -156,6 +168,7 @@ pub(crate) async fn resolve_transactions(
         searched_since,
         unsearched_timelines,
         unreadable_objects,
+        unchecked_stream_timelines,
     }
 }
 

@@ -81,7 +81,7 @@ pub async fn take_backup(
     let (TakenBackup { manifest, salvage_report }, pins) = loop {
         attempt_count += 1;
         let mut pins = Pins::new(client.clone());
-        let result = attempt_backup(&mut pins, store, options, report_progress).await;
+        let result = attempt_backup(&mut pins, Some(store), options, report_progress).await;
         pins.release().await;
         match result {
             Ok(backup) => break (backup, pins),
@@ -103,6 +103,21 @@ pub async fn take_backup(
         pins.broadcast::<()>(BackupRequest::RecordSuccess { start_time_ms: file.manifest.start_time_ms }).await;
     }
     Ok(TakenBackup { manifest: file.manifest, salvage_report })
+}
+
+/// Returns the report of a salvage without storing one, or `None` if each timeline has a majority.
+pub async fn search_partial_transactions(client: &Client, describe_run: DescribeRun) -> Result<Option<SalvageReport>> {
+    let options = BackupOptions {
+        cluster_id: String::new(),
+        cluster_key: Default::default(),
+        stored_key_file: None,
+        mode: BackupMode::SalvageAndOmit,
+        describe_run,
+    };
+    let mut pins = Pins::new(client.clone());
+    let result = attempt_backup(&mut pins, None, &options, &|_| {}).await;
+    pins.release().await;
+    Ok(result?.salvage_report)
 }
 
 /// Accepts an empty location, or what an interrupted backup has left.
@@ -144,7 +159,7 @@ fn replace_key_file(path: &std::path::Path, options: &BackupOptions) -> Result<(
 
 async fn attempt_backup(
     pins: &mut Pins,
-    store: &dyn ObjectStore,
+    store: Option<&dyn ObjectStore>,
     options: &BackupOptions,
     report_progress: &dyn Fn(BackupProgress),
 ) -> Result<TakenBackup> {
@@ -290,15 +305,19 @@ impl RowReader<'_> {
 }
 
 struct ChunkWriter<'a> {
-    store: &'a dyn ObjectStore,
+    /// `None` discards the pages.
+    store: Option<&'a dyn ObjectStore>,
     /// Keeps apart the chunks of different attempts.
     name_prefix: String,
     chunks: Vec<ChunkRecord>,
 }
 
 impl ChunkWriter<'_> {
-    async fn write_pages(&mut self, receiver: mpsc::Receiver<Page>) -> Result<()> {
-        let Self { store, ref name_prefix, ref mut chunks } = *self;
+    async fn write_pages(&mut self, mut receiver: mpsc::Receiver<Page>) -> Result<()> {
+        let Self { store: Some(store), ref name_prefix, ref mut chunks } = *self else {
+            while receiver.recv().await.is_some() {}
+            return Ok(());
+        };
         let first_number = chunks.len();
         let write_chunk = |(index, pages): (usize, Vec<Page>)| async move {
             let name = format!("{CHUNK_DIRECTORY}/{name_prefix}-{:06}", first_number + index);
@@ -318,8 +337,9 @@ impl ChunkWriter<'_> {
 
     /// A chunk that remains only wastes space, since no manifest names it.
     async fn delete_chunks(&self) {
+        let Some(store) = self.store else { return };
         for chunk in &self.chunks {
-            if self.store.delete(&chunk.name.as_str().into()).await.is_err() {
+            if store.delete(&chunk.name.as_str().into()).await.is_err() {
                 return;
             }
         }

@@ -37,6 +37,7 @@ mod record;
 mod replica;
 mod replicator;
 mod restore;
+mod rollback_plan;
 mod row_cache;
 mod sync_progress;
 mod turn_epochs;
@@ -54,4 +55,5 @@ pub use replicator::{
     archive::{ArchiveCapture, ArchiveCursor, CaptureHeader, ReplicaReport, ReplicaRole},
 };
 pub use restore::RestoredReplicas;
+pub use rollback_plan::{DiskDescription, RollbackPlan};
 pub use turn_epochs::decode_epoch_ends;

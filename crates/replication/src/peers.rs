@@ -10,13 +10,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
-use vatline_model::{FailureDetector, NodeId, admin::rollback::HistoryId};
+use vatline_model::{FailureDetector, NodeId, TimelineId, admin::rollback::HistoryId};
 
 use crate::{
     GroupMember, Incarnation, Membership,
     degradation::{DegradationDetector, HealthReport},
     identity::{Boot, Witness},
-    message::Heartbeat,
+    message::{Heartbeat, LogPosition},
     record::StoredPeer,
 };
 
@@ -104,6 +104,8 @@ pub(crate) struct Peers {
     pub registered_disks: FxHashMap<NodeId, Incarnation>,
     /// The nodes to which the operator has sent the latest acceptance of a rollback.
     pub accepting_nodes: Vec<NodeId>,
+    /// This node's part of [`vatline_model::admin::rollback::Acceptance::min_log_ends`], until each replica has caught up.
+    pub min_log_ends: BTreeMap<TimelineId, LogPosition>,
     pub detector: FailureDetector,
     pub own_health: DegradationDetector,
     /// Peers that have just become watched, and have not been sent a heartbeat.
@@ -120,6 +122,7 @@ impl Peers {
             peers: stored.into_iter().map(|(node, stored)| (node, Peer { stored, ..Peer::default() })).collect(),
             registered_disks: FxHashMap::default(),
             accepting_nodes: Vec::new(),
+            min_log_ends: BTreeMap::new(),
             detector: FailureDetector::default(),
             own_health: DegradationDetector::default(),
             newly_watched: Vec::new(),

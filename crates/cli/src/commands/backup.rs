@@ -2,7 +2,7 @@
 
 mod key;
 
-use std::time::Instant;
+use std::{ops::RangeInclusive, time::Instant};
 
 use anyhow::Context;
 use indicatif::{HumanBytes, ProgressBar, ProgressStyle};
@@ -11,7 +11,9 @@ use vatline_backup::{
     BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport, UnreadableObjects,
     take_backup,
 };
+use vatline_model::{TimelineId, admin::record::RecordedTurn};
 use vatline_record::{ClassNames, describe_history};
+use vatline_replication::HistoryRun;
 use vatline_server::ClusterDirectory;
 
 use crate::{
@@ -64,9 +66,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         cluster_key: *key_ring.current().secret(),
         stored_key_file,
         mode,
-        describe_run: |timeline, run, indexes| {
-            describe_history(timeline, run, indexes, &ClassNames::default()).collect()
-        },
+        describe_run,
     };
     let result = take_backup(&client, &location, &options, &report_progress).await;
     bar.finish_and_clear();
@@ -83,7 +83,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     print_summary(&cluster, &location, &backup.manifest, backup.salvage_report.as_ref())
 }
 
-fn warn_of_partial_transactions(
+pub fn describe_run(timeline: TimelineId, run: &HistoryRun, indexes: RangeInclusive<u64>) -> Vec<RecordedTurn> {
+    describe_history(timeline, run, indexes, &ClassNames::default()).collect()
+}
+
+pub fn warn_of_partial_transactions(
     SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines, .. }: &SalvageReport,
 ) {
     for partial in partial_transactions {
@@ -104,8 +108,8 @@ fn warn_of_partial_transactions(
     }
     if !uncertain_transactions.is_empty() {
         eprintln!(
-            "warning: {} further transaction(s) may be whole, absent or partial after a restore. --json lists them as \
-             uncertain_transactions; check each in the restored cluster before you repair it.",
+            "warning: {} further transaction(s) may be whole, absent or partial. --json lists them as \
+             uncertain_transactions; check each once the cluster runs again, before you repair it.",
             uncertain_transactions.len()
         );
     }

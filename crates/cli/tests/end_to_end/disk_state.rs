@@ -130,7 +130,7 @@ fn a_change_of_mode_needs_the_operator_only_without_a_trusted_majority() {
             cluster.run(&["node", "accept-rollback", "--without", "3"]);
         }
         assert_balance(&cluster, &account, balance);
-        assert_eq!(cluster.send_http(1, "GET", "/ready", b"").unwrap().0, 200);
+        wait_until(|| cluster.send_http(1, "GET", "/ready", b"").unwrap().0 == 200);
         start_node(&cluster, 3);
         wait_until_trusted(&cluster);
     }
@@ -223,5 +223,85 @@ fn a_rollback_of_the_directory_must_name_every_unreachable_node() {
     // No majority can confirm the secrets of node 1.
     cluster.allow_salvage();
     cluster.run(&["node", "accept-rollback", "--without", "2"]);
+    assert_balance(&cluster, &account, 70);
+}
+
+/// Stops the cluster, and starts it with the copies of `nodes`.
+fn return_to_copies(cluster: &TestCluster, nodes: &[u32]) {
+    cluster.run(&["cluster", "stop"]);
+    nodes.iter().for_each(|&node| exchange_data_and_copy(cluster, node));
+    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+}
+
+#[test]
+fn copies_from_two_stops_are_accepted_only_after_their_partial_transactions_are_listed() {
+    let (cluster, payer) = start_bank(2);
+    let payee = cluster.open_account(0);
+    for (account, node) in [(&payer, "1"), (&payee, "2")] {
+        cluster.run(&["timeline", "move", &parse_token(account).unwrap().reference.timeline.to_string(), "--to", node]);
+    }
+    cluster.run(&["cluster", "stop"]);
+    save_copy(&cluster, 2);
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["call", &payer, "transfer", &payee, "10"]);
+    // A later commit makes the transfer's durable, which is otherwise listed as uncertain.
+    assert_balance(&cluster, &payer, 60);
+    cluster.run(&["call", &payer, "addNote", "paid"]);
+    return_to_copies(&cluster, &[2]);
+    cluster.allow_salvage();
+
+    cluster.assert_failure(&ACCEPT_COMMAND, "Found 1 partial transaction(s)");
+    assert_withheld(&cluster, &payee, 2, "stale");
+    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    let missing_timelines = &report["search"]["partial_transactions"][0]["missing_timelines"];
+    assert_eq!(*missing_timelines, json!([parse_token(&payee).unwrap().reference.timeline]));
+    assert_balance(&cluster, &payer, 60);
+    assert_balance(&cluster, &payee, 0);
+}
+
+#[test]
+fn copies_of_replaced_disks_are_refused_before_any_disk_changes() {
+    let (cluster, account) = start_bank(3);
+    cluster.run(&["cluster", "stop"]);
+    [2, 3].into_iter().for_each(|node| save_copy(&cluster, node));
+    cluster.run(&["cluster", "start"]);
+    for node in [2, 3] {
+        stop_node(&cluster, node);
+        fs::remove_dir_all(get_path(&cluster, node, "data")).unwrap();
+        start_node(&cluster, node);
+        wait_until_trusted(&cluster);
+    }
+    cluster.run(&["call", &account, "deposit", "7"]);
+    return_to_copies(&cluster, &[2, 3]);
+    cluster.assert_failure(&ACCEPT_COMMAND, "would get no leader");
+    assert_withheld(&cluster, &account, 2, "disk is");
+
+    cluster.run(&["cluster", "stop"]);
+    [2, 3].into_iter().for_each(|node| exchange_data_and_copy(&cluster, node));
+    cluster.run(&["cluster", "start"]);
+    assert_balance(&cluster, &account, 77);
+}
+
+#[test]
+fn a_deleted_surplus_shard_does_not_make_its_node_unreachable() {
+    let (cluster, account) = start_bank(1);
+    let restart_with_shards = |shard_count: u8| {
+        cluster.run(&["cluster", "stop"]);
+        cluster.build_command(&["cluster", "start"]).env("VATLINE_SHARDS", shard_count.to_string()).output().unwrap();
+    };
+    for shard_count in [2, 1] {
+        restart_with_shards(shard_count);
+        wait_until(|| {
+            let status = cluster.run_json(&["status"]);
+            status["nodes"][0]["active_shard_count"] == shard_count && status["moving_timeline_count"] == 0
+        });
+    }
+    cluster.run(&["cluster", "stop"]);
+    // The node does that itself at some later start, once the shard has checkpointed the removal of its replicas.
+    fs::remove_dir_all(get_path(&cluster, 1, "data/shards/1")).unwrap();
+    change_mode(&cluster, 1);
+    restart_with_shards(1);
+    assert!(cluster.run(&["status"]).contains("1 of 1 reachable"));
+    cluster.run(&ACCEPT_COMMAND);
     assert_balance(&cluster, &account, 70);
 }

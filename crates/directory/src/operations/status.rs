@@ -21,7 +21,7 @@ use vatline_model::{
 
 use crate::{
     exchanges::Answers,
-    map::{Assignment, ClusterMap, get_majority},
+    map::{Assignment, ClusterMap, ShardCounts, get_majority},
     message::{Answer, StatusAnswer},
 };
 
@@ -96,7 +96,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
     contended_cells.sort_by_key(|cell| Reverse((cell.transactions_per_second, cell.transaction_count)));
     contended_cells.truncate(MAX_CONTENDED_CELLS);
     let nodes = map.members().filter(|membership| membership.state != MemberState::Removed).map(|membership| {
-        let shard_count = map.get_shard_counts(membership.member.id).running;
+        let shard_count = count_running_shards(map, membership.member.id, &answers);
         let shards: Vec<_> = map.iter_shards(membership.member.id).filter_map(|shard| answers.get(&shard)).collect();
         let answer = shards.first().filter(|_| shards.len() == usize::from(shard_count));
         let withheld_timelines = BTreeSet::from_iter(shards.iter().flat_map(|shard| &shard.withheld_timelines));
@@ -140,6 +140,18 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         contended_cells,
         record: RecordReport::combine(&answers.values().map(|answer| answer.record).collect::<Vec<_>>()),
     }
+}
+
+/// A host deletes an empty surplus shard when it starts, and the map follows only while the directory has a majority.
+fn count_running_shards(map: &ClusterMap, host: NodeId, answers: &BTreeMap<NodeId, Box<StatusAnswer>>) -> u8 {
+    let ShardCounts { active, running } = map.get_shard_counts(host);
+    let is_deleted = |shard_index: &u8| {
+        let shard = host.with_shard(*shard_index);
+        answers.contains_key(&host)
+            && !answers.contains_key(&shard)
+            && map.live_assignments().all(|(_, assignment)| !assignment.hosts().contains(&shard))
+    };
+    (active..running).rev().take_while(is_deleted).last().unwrap_or(running)
 }
 
 /// Groups the timelines that have the same assignment, and of which each answer says the same.

@@ -4,7 +4,7 @@ use vatline_directory::Settings;
 use vatline_model::{
     admin::{
         directory::{DirectoryRequest, Progress},
-        rollback::{Acceptance, HistoryId},
+        rollback::HistoryId,
     },
     *,
 };
@@ -54,7 +54,7 @@ fn accept_rollback(cluster: &mut Cluster) {
     let history = HistoryId(cluster.now().wall.as_millis() as u64);
     let nodes = cluster.get_running_nodes();
     let disks = Vec::from_iter(nodes.iter().map(|&node| cluster.get_process(node).replicator.describe_disk()));
-    let acceptance = Acceptance::new(history, &disks).unwrap();
+    let acceptance = vatline_replication::RollbackPlan::new(history, &disks).unwrap().acceptance;
     for &node in &nodes {
         cluster.wait_until(SECOND, |cluster| cluster.get_process(node).replicator.accept_rollback(&acceptance).is_ok());
     }

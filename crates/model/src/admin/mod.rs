@@ -24,7 +24,7 @@ pub enum AdminRequest {
     },
     Directory(directory::DirectoryRequest),
     Replication(replication::ReplicationRequest),
-    /// Answered with a [`rollback::DiskDescription`].
+    /// Answered with a `vatline_replication::DiskDescription`.
     DescribeDisk,
     /// Trusts the node's disk as it is, so that its withheld replicas vote again. Send it to every running node, trusted
     /// or not: all other disks become stale when they return. Answered with `null`.

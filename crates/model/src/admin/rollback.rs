@@ -9,17 +9,12 @@ use crate::{NodeId, TimelineId};
 
 /// Identifies what a cluster has committed since an accepted rollback. It is random, and 0 before the first rollback.
 /// Two histories can have different entries at one log position, and different maps under one version.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct DiskDescription {
-    pub node: NodeId,
-    pub incarnation: u64,
-    pub history: HistoryId,
-    /// The timeline of each hosted or withheld replica with rows, and the history that has last changed its log.
-    pub logs: Vec<(TimelineId, HistoryId)>,
-}
+/// The term and the index of the last entry of a log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogEnd(pub u64, pub u64);
 
 /// The order of the fields is part of the disk format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,20 +33,20 @@ pub struct Acceptance {
     pub nodes: Vec<NodeId>,
     /// The timelines with logs of several histories. Their replicas that have missed a rollback are not reinstated.
     pub diverged_timelines: BTreeSet<TimelineId>,
+    /// For each node, the timelines of which another has a more recent log. It helps to elect no log that ends earlier.
+    pub min_log_ends: BTreeMap<NodeId, Vec<(TimelineId, LogEnd)>>,
 }
 
 impl Acceptance {
-    /// Returns `None` unless `disks` have exactly one history. `history` must be random.
-    pub fn new(history: HistoryId, disks: &[DiskDescription]) -> Option<Self> {
-        let parent_history = disks.first()?.history;
-        let mut first_histories = BTreeMap::new();
-        let diverged_logs = (disks.iter().flat_map(|disk| &disk.logs))
-            .filter(|(timeline, history)| first_histories.entry(*timeline).or_insert(*history) != history);
-        disks.iter().all(|disk| disk.history == parent_history).then(|| Self {
-            rollback: Rollback { history, incarnations: disks.iter().map(|disk| disk.incarnation).collect() },
-            parent_history,
-            nodes: disks.iter().map(|disk| disk.node).collect(),
-            diverged_timelines: diverged_logs.map(|(timeline, _)| *timeline).collect(),
-        })
+    /// Returns the part that `node` needs.
+    #[must_use]
+    pub fn select_for_node(&self, node: NodeId) -> Self {
+        Self {
+            rollback: self.rollback.clone(),
+            parent_history: self.parent_history,
+            nodes: self.nodes.clone(),
+            diverged_timelines: self.diverged_timelines.clone(),
+            min_log_ends: self.min_log_ends.range(node..=node).map(|(&node, ends)| (node, ends.clone())).collect(),
+        }
     }
 }

@@ -6,13 +6,13 @@
 //! that are available or starting. The survey ends when it has caught up with a leader.
 //!
 //! After an accepted rollback it also waits for the voters on all other recipients of that command, even if they are
-//! down or still withheld, so that the most recent copy wins.
+//! down or still withheld, and supports no log that ends before the latest one that the command has found.
 
 use smallvec::SmallVec;
 
 use super::Replica;
 use crate::{
-    GroupMember, ReplicaId,
+    GroupMember, Membership, ReplicaId,
     context::Context,
     message::{LogPosition, ReplicaMessage},
 };
@@ -42,17 +42,26 @@ impl Replica {
         self.survey.as_ref().is_some_and(|survey| survey.follows_rollback)
     }
 
-    /// Returns true if an election after a rollback needs a voter that is down or still withheld.
+    /// Returns true if an election after a rollback needs a voter that is down, still withheld, or unknown to this replica.
     pub fn is_rollback_interrupted(&self, context: &Context) -> bool {
         let is_down = |member: &GroupMember| context.peers.is_suspected(member.id.node);
         let answers = self.surveyed_voters(context).filter_map(|(member, answer)| answer.filter(|_| !is_down(member)));
         let latest = answers.fold(self.get_last_position(), Ord::max);
         self.has_rollback_survey()
             && self.get_live_leader(context).is_none()
-            && self.surveyed_voters(context).any(|(member, answer)| match answer {
-                Some(answer) => answer > latest,
-                None => !context.is_available(member),
-            })
+            && (!self.reaches_min_log_end(context, latest)
+                || self.surveyed_voters(context).any(|(member, answer)| match answer {
+                    Some(answer) => answer > latest,
+                    None => !context.is_available(member),
+                }))
+    }
+
+    fn reaches_min_log_end(&self, context: &Context, last: LogPosition) -> bool {
+        context.peers.min_log_ends.get(&self.timeline).is_none_or(|&min_end| min_end <= last)
+    }
+
+    pub fn find_last_pending_membership(&self) -> Option<Membership> {
+        self.iter_pending_memberships().last().map(|(_, membership)| membership)
     }
 
     /// Iterates over the voters whose answer matters, each with its answer.
@@ -74,7 +83,8 @@ impl Replica {
 
     /// Returns true if this replica may help to elect a log that ends at `last`.
     pub(super) fn can_support_log(&self, context: &Context, last: LogPosition) -> bool {
-        self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
+        self.reaches_min_log_end(context, last)
+            && self.surveyed_voters(context).all(|(_, answer)| answer.is_some_and(|answer| answer <= last))
     }
 
     /// Asks the voters that have not answered, and those that are ahead, because a leader may have truncated their logs.

@@ -12,7 +12,7 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         replication::{DiskState, StaleReason},
-        rollback::{Acceptance, DiskDescription, HistoryId, Rollback},
+        rollback::{Acceptance, HistoryId, Rollback},
     },
 };
 
@@ -40,21 +40,26 @@ impl Replicator {
         self.disk.ancestry.rollbacks.last().map(|rollback| rollback.history).unwrap_or_default()
     }
 
-    pub fn describe_disk(&self) -> DiskDescription {
-        let hosted = self.replicas.values().filter(|replica| replica.has_rows()).map(|replica| replica.timeline);
-        let timelines = hosted.chain(self.unloaded_replicas.keys().copied()).chain(self.list_withheld_timelines());
-        DiskDescription {
-            node: self.context.config.node,
-            incarnation: self.get_incarnation().0,
-            history: self.get_history_id(),
-            logs: timelines.map(|timeline| (timeline, self.get_log_history(timeline))).collect(),
-        }
-    }
-
     /// Returns true if the kept replica of `timeline` can have committed entries that a rollback has abandoned.
     pub(super) fn is_abandoned(&self, timeline: TimelineId) -> bool {
         let member = self.disk.ancestry.abandoned_replicas.get(&timeline).map(|(member, _)| member);
         self.refuted_replicas.get(&timeline).is_some_and(|kept| Some(kept.member()) == member)
+    }
+
+    /// Stops withholding each abandoned replica that is not `is_assigned` to this node in the current history, since no leader
+    /// would ever replace it. Only a salvage can read it from then on.
+    pub fn release_abandoned_replicas(&mut self, is_assigned: impl Fn(TimelineId) -> bool) {
+        let abandoned = self.disk.ancestry.abandoned_replicas.iter();
+        let released: Vec<_> = abandoned
+            .filter(|&(&timeline, _)| {
+                !is_assigned(timeline) && self.is_abandoned(timeline) && self.is_withheld(timeline)
+            })
+            .map(|(&timeline, (member, _))| (timeline, member.id.serial))
+            .collect();
+        if !released.is_empty() {
+            self.disk.removed_serials.extend(released);
+            self.set_disk_state(self.get_disk_state());
+        }
     }
 
     fn get_log_end(&self, timeline: TimelineId) -> Option<LogPosition> {
@@ -62,7 +67,7 @@ impl Replicator {
         kept_end.or_else(|| self.find_last_position(timeline))
     }
 
-    fn get_log_history(&self, timeline: TimelineId) -> HistoryId {
+    pub(super) fn get_log_history(&self, timeline: TimelineId) -> HistoryId {
         match self.disk.ancestry.inherited_logs.get(&timeline) {
             _ if self.is_abandoned(timeline) => self.disk.ancestry.abandoned_replicas[&timeline].1,
             Some(&(end, history)) if self.get_log_end(timeline) == Some(end) => history,

@@ -192,7 +192,9 @@ impl Replicator {
         let own_node = self.context.config.node;
         let Some(own_index) = nodes.iter().position(|node| *node == own_node) else { return };
         let is_founding_disk = founding_disks.as_ref().is_none_or(|disks| self.is_own_incarnation(disks[own_index]));
-        if is_founding_disk && !self.has_hosted(timeline) {
+        // An accepted copy can be from before the creation.
+        let is_known_to_exist = self.context.peers.min_log_ends.contains_key(&timeline);
+        if is_founding_disk && !is_known_to_exist && !self.has_hosted(timeline) {
             self.context.peers.watch_nodes(nodes.iter().copied());
             self.creations.pending.entry(timeline).or_insert_with(|| Creation {
                 nodes: nodes.into(),

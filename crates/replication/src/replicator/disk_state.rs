@@ -10,8 +10,11 @@
 //! - A hosted replica belongs to the current incarnation, or to one that the operator has accepted.
 //! - A state is durable before any heartbeat reflects it.
 
+mod description;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(super) use description::MIN_LOG_ENDS_KEY;
 use serde::{Deserialize, Serialize};
 use vatline_model::{
     ErrorCode, Failure, Key, NodeId, TimelineId,
@@ -59,6 +62,11 @@ impl StoredDiskState {
 
     pub fn accepted_incarnations(&self) -> &[Incarnation] {
         if self.state == DiskState::Trusted { &self.former_incarnations } else { &[] }
+    }
+
+    /// Returns true if a peer has witnessed writes that the withheld replicas lack, or has continued in another history.
+    fn is_refuted(&self) -> bool {
+        self.state != DiskState::Trusted && self.former_history.is_none()
     }
 
     pub fn has_removed(&self, timeline: TimelineId, serial: u32) -> bool {
@@ -170,6 +178,7 @@ impl Replicator {
             self.context.queues.dirty_replicas.push(timeline);
         }
         self.disk.reinstated_timelines.clear();
+        self.store_min_log_ends(BTreeMap::new());
         self.tombstones.clear();
         self.successors.clear();
         self.creations.restart_probes();
@@ -199,6 +208,7 @@ impl Replicator {
         let has_caught_up =
             |timeline: &_| self.replicas.get(timeline).is_none_or(|replica| !replica.has_rollback_survey());
         let caught_up_count = self.disk.reinstated_timelines.extract_if(.., has_caught_up).count();
+        self.prune_min_log_ends();
         if self.prune_ancestry() || caught_up_count > 0 {
             self.set_disk_state(self.disk.state);
         }
@@ -221,6 +231,7 @@ impl Replicator {
         self.liveness.consultation.required_nodes.retain(|node| acceptance.nodes.contains(node));
         self.disk.accepting_nodes.clone_from(&acceptance.nodes);
         self.context.peers.accepting_nodes.clone_from(&acceptance.nodes);
+        self.adopt_min_log_ends(acceptance);
         self.set_disk_state(self.disk.state);
         let (abandoned_timelines, timelines): (Vec<_>, Vec<_>) =
             self.list_withheld_timelines().into_iter().partition(|&timeline| self.is_abandoned(timeline));

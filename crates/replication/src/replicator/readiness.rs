@@ -42,8 +42,10 @@ impl Replicator {
             check.consulted_nodes.extend(mapped_nodes);
             // A member that the map lacks is a sign of an old disk, so silence does not clear it.
             let mapped_nodes = mapped_nodes.iter().filter(|_| !withheld.is_empty());
+            // This host can have deleted a surplus shard that its map still has.
+            let is_on_other_host = |node: &NodeId| node.host() != own_node.host();
             check.required_nodes =
-                unmapped_nodes.iter().chain(mapped_nodes).copied().filter(|node| *node != own_node).collect();
+                unmapped_nodes.iter().chain(mapped_nodes).copied().filter(is_on_other_host).collect();
         }
         self.context.peers.watch_nodes(check.consulted_nodes.iter().copied());
     }

@@ -242,6 +242,9 @@ impl Replicator {
         context.queues.dirty_replicas.extend(discarded);
         let backup_time = all_values.remove(&Key::from(super::backup::BACKUP_TIME_KEY)).unwrap_or_default();
         context.counters.last_backup_time_ms = backup_time.get_value().map_or(Ok(0), postcard::from_bytes)?;
+        let min_log_ends = all_values.remove(&Key::from(super::disk_state::MIN_LOG_ENDS_KEY)).unwrap_or_default();
+        context.peers.min_log_ends =
+            min_log_ends.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         idle.groups.keys().for_each(|membership| context.peers.watch_membership(membership));
         context.idle = idle;
         let mut replicator = Self {

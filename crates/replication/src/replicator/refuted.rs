@@ -53,6 +53,11 @@ impl RefutedReplica {
         self.committed_membership.clone()
     }
 
+    /// Returns the last membership of the log, unless it is known to be committed.
+    pub fn find_pending_membership(&self) -> Option<Membership> {
+        (self.end.membership != self.committed_membership).then(|| (*self.end.membership).clone())
+    }
+
     pub fn to_image(&self) -> ReplicaImage {
         (*self.image).clone()
     }

@@ -6,15 +6,15 @@ use crate::{harness::Disk, *};
 
 const COPIED: DiskState = DiskState::Unverified(UnverifiedReason::Copied);
 
-fn copy_disk(cluster: &mut Cluster, node: NodeId) -> Disk {
+pub fn copy_disk(cluster: &mut Cluster, node: NodeId) -> Disk {
     cluster.get_machine(node).disk.duplicate()
 }
 
-fn get_step_count(cluster: &Cluster) -> u64 {
+pub fn get_step_count(cluster: &Cluster) -> u64 {
     cluster.timelines[&TIMELINE].acknowledged_step_count
 }
 
-fn commit_steps(cluster: &mut Cluster) {
+pub fn commit_steps(cluster: &mut Cluster) {
     cluster.step_probability = 0.05;
     cluster.wait_for_commits(ms(5_000));
     cluster.run_for(ms(300));
@@ -23,7 +23,7 @@ fn commit_steps(cluster: &mut Cluster) {
 }
 
 /// Stops `node`, and gives it `old_disk`, or a current copy of its own.
-fn install_copy(cluster: &mut Cluster, node: NodeId, old_disk: Option<Disk>) {
+pub fn install_copy(cluster: &mut Cluster, node: NodeId, old_disk: Option<Disk>) {
     cluster.kill_node(node);
     let machine = cluster.get_machine(node);
     machine.disk = old_disk.unwrap_or_else(|| machine.disk.duplicate());
@@ -31,14 +31,14 @@ fn install_copy(cluster: &mut Cluster, node: NodeId, old_disk: Option<Disk>) {
 }
 
 #[track_caller]
-fn assert_leaderless(cluster: &mut Cluster) {
+pub fn assert_leaderless(cluster: &mut Cluster) {
     cluster.run_for(ms(5_000));
     assert_eq!(cluster.find_leader(TIMELINE), None);
 }
 
 /// Accepts the rollback, and checks that the next leader has exactly `step_count` steps.
 #[track_caller]
-fn accept_rollback_to(cluster: &mut Cluster, step_count: u64) {
+pub fn accept_rollback_to(cluster: &mut Cluster, step_count: u64) {
     cluster.timelines.get_mut(&TIMELINE).unwrap().roll_back(step_count);
     cluster.accept_rollback();
     cluster.run_until(ms(5_000), |cluster| cluster.find_leader(TIMELINE).is_some());
@@ -46,7 +46,7 @@ fn accept_rollback_to(cluster: &mut Cluster, step_count: u64) {
 }
 
 /// Cuts the power of all nodes, and checks that they recover without an operator.
-fn verify_after_power_loss(mut cluster: Cluster) {
+pub fn verify_after_power_loss(mut cluster: Cluster) {
     cluster.run_for(ms(100));
     Vec::from_iter(cluster.machines.keys().copied()).into_iter().for_each(|node| cluster.crash_node(node));
     cluster.step_probability = 0.05;
@@ -209,7 +209,7 @@ fn original_of_an_accepted_copy_is_stale() {
     verify_after_power_loss(cluster);
 }
 
-fn replace_disk(cluster: &mut Cluster, node: NodeId, seed: u64) {
+pub fn replace_disk(cluster: &mut Cluster, node: NodeId, seed: u64) {
     cluster.kill_node(node);
     cluster.get_machine(node).disk = Disk::new(seed);
     cluster.heal_faults();
@@ -235,20 +235,6 @@ fn abandoned_disk_is_stale_although_the_accepted_copies_have_never_met_it() {
         cluster.wait_until_settled(ms(5_000));
     }
     verify_after_power_loss(cluster);
-}
-
-/// An open bug: the latest membership names no replica that a running node has, except that of node 3.
-#[test]
-#[should_panic(expected = "no leader after the acceptance")]
-fn accepted_copies_of_replaced_replicas_follow_the_latest_replica() {
-    let mut cluster = start_idle_cluster(3, 1, |_| {});
-    let copies = [NODE_1, NODE_2].map(|node| (node, copy_disk(&mut cluster, node)));
-    [(NODE_1, 9), (NODE_2, 10)].into_iter().for_each(|(node, seed)| replace_disk(&mut cluster, node, seed));
-    copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
-    cluster.heal_faults();
-    cluster.accept_rollback();
-    cluster.run_for(ms(10_000));
-    assert!(cluster.find_leader(TIMELINE).is_some(), "no leader after the acceptance");
 }
 
 #[test]

@@ -13,7 +13,9 @@ use vatline_model::{
     admin::rollback::{Acceptance, HistoryId},
     *,
 };
-use vatline_replication::{CheckpointJob, Config, HistoryRun, ReadJob, ReadResult, ReplicaStatus, Replicator};
+use vatline_replication::{
+    CheckpointJob, Config, HistoryRun, ReadJob, ReadResult, ReplicaStatus, Replicator, RollbackPlan,
+};
 use vatline_storage::{
     DiskCondition, LogBatch, LogOptions, LogWriter, MemoryStore, RowReader, SimulatedDisk, StateReader, open_log,
 };
@@ -263,16 +265,20 @@ impl Cluster {
     }
 
     pub fn plan_acceptance(&mut self) -> Acceptance {
+        self.plan_rollback().acceptance
+    }
+
+    pub fn plan_rollback(&mut self) -> RollbackPlan {
         // Later histories get lower ids, so that a test fails if it depends on their order.
         let history = HistoryId(u64::MAX - self.now.as_micros() as u64);
-        let mut acceptance = None;
+        let mut plan = None;
         self.run_until(ms(5_000), |cluster| {
             let disks = Vec::from_iter(cluster.replicators().map(|(_, replicator)| replicator.describe_disk()));
             let is_ready = cluster.replicators().all(|(_, replicator)| replicator.is_ready());
-            acceptance = Acceptance::new(history, &disks).filter(|_| is_ready);
-            acceptance.is_some()
+            plan = RollbackPlan::new(history, &disks).filter(|_| is_ready);
+            plan.is_some()
         });
-        acceptance.unwrap()
+        plan.unwrap()
     }
 
     pub fn send_acceptance(&mut self, acceptance: &Acceptance, nodes: &[NodeId]) {

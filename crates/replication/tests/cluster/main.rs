@@ -15,6 +15,7 @@ mod lost_witness;
 mod membership;
 mod memory;
 mod random_faults;
+mod rollback_plan;
 mod shards;
 mod snapshots;
 mod stale_source;

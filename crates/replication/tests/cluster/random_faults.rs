@@ -107,7 +107,9 @@ fn run_seed_with_acceptances(seed: u64) {
         if step % 20 == 19 {
             cluster.heal_faults();
             cluster.run_for(ms(9_000));
-            cluster.accept_rollback();
+            let plan = cluster.plan_rollback();
+            assert_eq!((plan.leaderless_timelines.len(), plan.incomplete_timelines.len()), (0, 0));
+            cluster.send_acceptance(&plan.acceptance, &plan.acceptance.nodes);
             cluster.wait_for_commits(ms(20_000));
             remove_moved_replicas(&mut cluster);
             cluster.verify_replicas();
@@ -125,7 +127,7 @@ fn acceptance_of_current_copies_loses_nothing_after_random_faults() {
     check_seeds(run_seed_with_acceptances);
 }
 
-fn check_seeds(run_seed: fn(u64)) {
+pub fn check_seeds(run_seed: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..80".into());
     let (start, end) = seeds.split_once("..").expect("SEEDS has the form START..END");
     let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();

@@ -771,9 +771,13 @@ fn a_salvaged_vat_applies_no_commit_of_a_stream_without_its_predecessors() -> Te
         // An accepted rollback removes no branch.
         let (shared_count, own_count) = count_appends(&rows);
         assert_eq!(shared_count, own_count, "delay_us={delay_us}");
-        let (shared_count, own_count) = count_appends(&convert_branches_to_0_3_0(&rows));
+        let mut old_rows = convert_branches_to_0_3_0(&rows);
+        let (shared_count, own_count) = count_appends(&old_rows);
         inconsistent_count += u32::from(shared_count != own_count);
-        remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into());
+        // The command refuses the rollback for these timelines.
+        let unchecked_timelines = remove_branches_after_gaps(&mut old_rows, &[(vat, Timestamp::default())].into());
+        assert!(shared_count == own_count || unchecked_timelines.contains(&vat), "delay_us={delay_us}");
+        assert_eq!(remove_branches_after_gaps(&mut rows, &[(vat, Timestamp::default())].into()), [].into());
         let was_consistent = shared_count == own_count;
         let (expected_count, (shared_count, own_count)) = (own_count, count_appends(&rows));
         let has_branches = !decode_prepared_turns(&rows[vat.0 as usize]).is_empty();

@@ -4,11 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{
     NodeId,
-    admin::{
-        AdminRequest,
-        directory::DirectoryRequest,
-        rollback::{Acceptance, HistoryId},
-    },
+    admin::{AdminRequest, directory::DirectoryRequest, rollback::HistoryId},
 };
 use vatline_simulator::{
     Simulation,
@@ -192,7 +188,9 @@ fn current_copies_of_all_disks_lose_nothing_at_any_step_once_they_are_accepted()
         for node in simulation.cluster.list_nodes() {
             disks.push(simulation.request_admin(Route::Node(node), &AdminRequest::DescribeDisk)?);
         }
-        let request = AdminRequest::AcceptRollback(Acceptance::new(HistoryId(1), &disks).unwrap());
+        let plan = vatline_replication::RollbackPlan::new(HistoryId(1), &disks).unwrap();
+        assert_eq!((plan.leaderless_timelines.len(), plan.incomplete_timelines.len()), (0, 0));
+        let request = AdminRequest::AcceptRollback(plan.acceptance);
         for node in simulation.cluster.list_nodes() {
             assert_eq!(simulation.cluster.get_report(node).unwrap().replication.elections_total, 0);
             simulation.request_admin::<()>(Route::Node(node), &request)?;

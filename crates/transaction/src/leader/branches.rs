@@ -35,7 +35,7 @@ const EXCLUSION_TAG: u8 = 2;
 /// Follows the id of a stream, in [`KeySpace::StreamRecovery`].
 pub(super) const LAST_COMMIT_TAG: u8 = 3;
 /// The row of a [`BranchRecord`] has this empty column if the [`LastCommit`] of its stream has been stored since its vote.
-const TRACKED_COLUMN: &[u8] = b"t";
+pub(super) const TRACKED_COLUMN: &[u8] = b"t";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct BranchRecord {

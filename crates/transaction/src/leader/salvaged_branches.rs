@@ -14,7 +14,9 @@ use vatline_commit::{
 };
 use vatline_model::{Key, KeySpace, Row, TimelineId, Timestamp};
 
-use super::branches::{BRANCH_TAG, BranchRecord, LAST_COMMIT_TAG, PROMISE_TAG, get_branch_key, get_recovery_key};
+use super::branches::{
+    BRANCH_TAG, BranchRecord, LAST_COMMIT_TAG, PROMISE_TAG, TRACKED_COLUMN, get_branch_key, get_recovery_key,
+};
 use crate::{codec::decode_tagged_rows, stream::list_known_batches};
 
 /// Removes each prepared branch whose predecessor its vat is not certain to apply first.
@@ -22,10 +24,13 @@ use crate::{codec::decode_tagged_rows, stream::list_known_batches};
 /// `commit_rows` is indexed by timeline. Each list is sorted, and includes all of [`KeySpace::Prepared`],
 /// [`KeySpace::StreamRecovery`], [`KeySpace::Mirror`] and [`KeySpace::Stream`]. Only rows of the first two are removed.
 /// `salvaged_clocks` has a lower bound of the clock of each salvaged vat's last entry.
+///
+/// Returns the timelines whose participant would not have noticed the gap itself, because release 0.3.0 prepared the branch.
 pub fn remove_branches_after_gaps(
     commit_rows: &mut [Vec<(Key, Row)>],
     salvaged_clocks: &BTreeMap<TimelineId, Timestamp>,
-) {
+) -> BTreeSet<TimelineId> {
+    let mut unchecked_timelines = BTreeSet::new();
     let batches = list_known_batches(commit_rows);
     let commits = batches.iter().flat_map(|batch| &batch.commits).map(|commit| (commit.attempt, commit)).collect();
     for (&timeline, &clock) in salvaged_clocks {
@@ -41,8 +46,16 @@ pub fn remove_branches_after_gaps(
         };
         let [removed_keys, kept_keys] =
             [removed, kept].map(|votes| BTreeSet::from_iter(votes.into_iter().flat_map(list_keys)));
+        let is_unchecked =
+            |(key, row): &(Key, Row)| key.is_in(KeySpace::Prepared) && row.get_column(TRACKED_COLUMN).is_none();
+        if !removed_keys.is_empty()
+            && rows.iter().filter(|(key, _)| removed_keys.contains(key) || kept_keys.contains(key)).any(is_unchecked)
+        {
+            unchecked_timelines.insert(timeline);
+        }
         rows.retain(|(key, _)| kept_keys.contains(key) || !removed_keys.contains(key));
     }
+    unchecked_timelines
 }
 
 /// A branch that is not in `commits` aborts after the restore, and is not returned.

@@ -8,40 +8,49 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
+use vatline_backup::{SalvageReport, search_partial_transactions};
 use vatline_client::Client;
 use vatline_model::{
-    ErrorCode, NodeId, TimelineId,
+    DeployNumber, ErrorCode, NodeId, TimelineId,
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest, MapDescription},
-        rollback::{Acceptance, DiskDescription, HistoryId},
+        rollback::{Acceptance, HistoryId},
     },
 };
+use vatline_replication::{DiskDescription, RollbackPlan};
 
 use crate::{
-    commands::status::format_withheld_votes,
+    commands::{
+        backup::{describe_run, warn_of_partial_transactions},
+        status::format_withheld_votes,
+    },
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
     output::{format_list, print_json, print_line},
 };
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(30);
+const SALVAGE_REMEDY: &str = "put the latest directories back, or run `vatline backup --salvage` and restore it";
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Let copied or rolled-back data directories vote again, when timelines have no trusted majority.
 ///
 /// Each timeline continues from the most recent replica on the running nodes. Acknowledged commits that none of them has
-/// are lost for good, and a transaction across vats can then be incomplete. Nothing is lost if the data directories are
-/// the latest ones, as after a move or a change of owner.
+/// are lost for good. Nothing is lost if the data directories are the latest ones, as after a move or a change of owner.
+/// It changes nothing unless each waiting timeline can get a leader.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Proceed without these unreachable nodes. Commits that only they have are lost, and they catch up when they return.
     #[arg(long = "without", value_name = "NODES", value_delimiter = ',')]
     omitted_node_ids: Vec<u32>,
+    /// Proceed although copies from different times leave transactions across vats partial, or may do so.
+    #[arg(long = "accept-partial")]
+    accepts_partial: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
 
-pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::Result<()> {
+pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Arguments) -> anyhow::Result<()> {
     let client = cluster.create_operator_client()?;
     let status = wait_for_common_map(&client).await?;
     let timelines = list_blocked_timelines(&status);
@@ -56,21 +65,35 @@ pub async fn run(Arguments { omitted_node_ids, cluster }: Arguments) -> anyhow::
          `--without {0}` to abandon any such commits",
         absent_nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(",")
     );
+    let mut search_report = None;
     if !timelines.is_empty() {
+        eprint!("{}", format_withheld_votes(&status));
+        let mut plan = plan_rollback(&client, &status, &timelines).await?;
+        // Only vats take part in transactions, and only after a deploy.
+        plan.incomplete_timelines.retain(|timeline| *timeline != TimelineId::DIRECTORY && timelines.contains(timeline));
+        if !plan.incomplete_timelines.is_empty() && status.deploy != DeployNumber(0) {
+            search_report = check_partial_transactions(&client, &plan.incomplete_timelines, accepts_partial).await?;
+            // The search can take minutes.
+            plan = plan_rollback(&client, &status, &timelines).await?;
+        }
         eprintln!(
-            "{}Accepting these disks for timelines {}. Any acknowledged commit that no running node has is lost, and \
-             a transaction across vats can then be incomplete.",
-            format_withheld_votes(&status),
-            format_list(&Vec::from_iter(&timelines), 12)
+            "Accepting these disks for timelines {}. Any acknowledged commit that no running node has is lost.",
+            format_timelines(&timelines)
         );
-        send_acceptance(&client, plan_acceptance(&client, list_reachable_shards(&status)).await?).await?;
+        send_acceptance(&client, plan.acceptance).await?;
         wait_for_leaders(&client, &timelines).await?;
     }
     match timelines.len() {
-        _ if cluster.is_json => print_json(&json!({"timelines": timelines, "absent_nodes": absent_nodes})),
+        _ if cluster.is_json => {
+            print_json(&json!({"timelines": timelines, "absent_nodes": absent_nodes, "search": search_report}))
+        }
         0 => print_line("No timeline waits for an untrusted disk, so nothing was changed."),
         count => print_line(format_args!("The rollback is accepted, and {count} timeline(s) are available again.")),
     }
+}
+
+fn format_timelines(timelines: &BTreeSet<TimelineId>) -> String {
+    format_list(&Vec::from_iter(timelines), 12)
 }
 
 /// Returns the unavailable timelines in which some node withholds its vote.
@@ -88,9 +111,16 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
     let deadline = Instant::now() + STEP_TIMEOUT;
     loop {
         let nodes = list_reachable_shards(&ask_directory(client, DirectoryRequest::GetStatus).await?);
-        let requests = nodes.into_iter().map(|node| (node, AdminRequest::Directory(DirectoryRequest::DescribeMap)));
-        let replies = ask_nodes::<MapDescription>(client, requests).await;
-        let versions: BTreeSet<_> = replies.into_iter().map(|(_, reply)| reply.ok().map(|map| map.version)).collect();
+        // A node that was added after the copies is missing from the status until its map has reached the others.
+        let seeds = client.list_nodes().await.map_err(explain_error)?.into_iter().map(|seed| seed.id);
+        let requests = BTreeSet::from_iter(seeds.chain(nodes.iter().copied()))
+            .into_iter()
+            .map(|node| (node, AdminRequest::Directory(DirectoryRequest::DescribeMap)));
+        let replies = ask_nodes::<MapDescription>(client, requests).await.into_iter();
+        let node_versions: Vec<_> = replies.map(|(node, reply)| (node, reply.ok().map(|map| map.version))).collect();
+        let latest_version = node_versions.iter().map(|&(_, version)| version).max().flatten();
+        let listed_versions = node_versions.iter().filter(|(node, _)| nodes.contains(node));
+        let versions: BTreeSet<_> = listed_versions.map(|&(_, version)| version).chain([latest_version]).collect();
         if versions.len() == 1 {
             return ask_directory(client, DirectoryRequest::GetStatus).await;
         }
@@ -102,23 +132,78 @@ async fn wait_for_common_map(client: &Client) -> anyhow::Result<ClusterStatus> {
     }
 }
 
-async fn plan_acceptance(client: &Client, nodes: Vec<NodeId>) -> anyhow::Result<Acceptance> {
-    let requests = nodes.into_iter().map(|node| (node, AdminRequest::DescribeDisk));
+/// Fails unless each of `timelines` can get a leader.
+async fn plan_rollback(
+    client: &Client,
+    status: &ClusterStatus,
+    timelines: &BTreeSet<TimelineId>,
+) -> anyhow::Result<RollbackPlan> {
+    let requests = list_reachable_shards(status).into_iter().map(|node| (node, AdminRequest::DescribeDisk));
     let mut disks = Vec::new();
     for (node, reply) in client.send_admin_requests::<DiskDescription>(requests).await {
         let reply = reply.map_err(explain_error);
-        disks.push(reply.with_context(|| format!("node={node} has not described its disk; repeat the command"))?);
+        disks.push(reply.with_context(|| {
+            format!("node={node} has not described its disk; check that it runs this release, and repeat the command")
+        })?);
     }
-    Acceptance::new(HistoryId(RandomState::new().hash_one(())), &disks)
-        .context("the nodes follow different rollbacks; check that they reach each other, and repeat the command")
+    let plan = RollbackPlan::new(HistoryId(RandomState::new().hash_one(())), &disks)
+        .context("the nodes follow different rollbacks; check that they reach each other, and repeat the command")?;
+    let leaderless_timelines = &plan.leaderless_timelines & timelines;
+    ensure!(
+        leaderless_timelines.is_empty(),
+        "nothing was changed, because timelines {} would get no leader: most members that their most recent replica names \
+         are down, empty, or on copies from before they last caught up. Start those nodes, {SALVAGE_REMEDY}",
+        format_timelines(&leaderless_timelines)
+    );
+    Ok(plan)
+}
+
+/// Lists the transactions that the rollback leaves partial, and fails if there can be any, unless `accepts_partial`.
+/// Returns `None` if the search has failed.
+async fn check_partial_transactions(
+    client: &Client,
+    incomplete_timelines: &BTreeSet<TimelineId>,
+    accepts_partial: bool,
+) -> anyhow::Result<Option<SalvageReport>> {
+    eprintln!(
+        "The data directories are from different times, so timelines {} can lack commits that others have. Searching the \
+         record for partial transactions.",
+        format_timelines(incomplete_timelines)
+    );
+    let report = match search_partial_transactions(client, describe_run).await {
+        Ok(None) => return Ok(None),
+        Ok(report) => report,
+        Err(error) => {
+            eprintln!("warning: the search has failed: {error:#}");
+            None
+        }
+    };
+    if let Some(report) = &report {
+        for uncertain in &report.uncertain_transactions {
+            eprintln!("warning: the transaction with tag={} may be partial", uncertain.tag);
+        }
+        warn_of_partial_transactions(report);
+        ensure!(
+            report.unchecked_stream_timelines.is_empty(),
+            "nothing was changed, because timelines {} would apply calls on hot objects without their predecessors, which \
+             release 0.3.0 did not record; {SALVAGE_REMEDY}",
+            format_timelines(&report.unchecked_stream_timelines)
+        );
+    }
+    ensure!(
+        accepts_partial || report.as_ref().is_some_and(SalvageReport::are_transactions_whole),
+        "nothing was changed, because the rollback can leave transactions partial. Add `--accept-partial` and repair them \
+         afterwards, {SALVAGE_REMEDY}"
+    );
+    Ok(report)
 }
 
 async fn send_acceptance(client: &Client, acceptance: Acceptance) -> anyhow::Result<()> {
     let deadline = Instant::now() + STEP_TIMEOUT;
     let mut nodes = acceptance.nodes.clone();
-    let request = AdminRequest::AcceptRollback(acceptance);
+    let build_request = |node| (node, AdminRequest::AcceptRollback(acceptance.select_for_node(node)));
     while !nodes.is_empty() {
-        let requests = std::mem::take(&mut nodes).into_iter().map(|node| (node, request.clone()));
+        let requests = std::mem::take(&mut nodes).into_iter().map(build_request);
         for (node, reply) in client.send_admin_requests::<Value>(requests).await {
             match reply {
                 Err(error) if error.code() == ErrorCode::Overloaded && Instant::now() < deadline => nodes.push(node),
@@ -134,7 +219,7 @@ async fn send_acceptance(client: &Client, acceptance: Acceptance) -> anyhow::Res
 }
 
 async fn wait_for_leaders(client: &Client, timelines: &BTreeSet<TimelineId>) -> anyhow::Result<()> {
-    let deadline = Instant::now() + STEP_TIMEOUT;
+    let (mut deadline, mut min_leaderless_count) = (Instant::now() + STEP_TIMEOUT, u32::MAX);
     loop {
         let mut status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
         let is_electing = status.leaderless_timeline_count as usize > status.unavailable_timelines.len();
@@ -142,11 +227,13 @@ async fn wait_for_leaders(client: &Client, timelines: &BTreeSet<TimelineId>) -> 
         if status.unavailable_timelines.is_empty() && !is_electing {
             return Ok(());
         }
+        if status.leaderless_timeline_count < min_leaderless_count {
+            (deadline, min_leaderless_count) = (Instant::now() + STEP_TIMEOUT, status.leaderless_timeline_count);
+        }
         ensure!(
             Instant::now() < deadline,
-            "the rollback is accepted, but {} timeline(s) still have no leader; see `vatline status`. If most replicas \
-             of one are on empty disks, or on copies from before their last catch-up, put the latest directories back, or run \
-             `vatline backup --salvage` and restore it",
+            "the rollback is accepted, but {} timeline(s) still have no leader; see `vatline status`, and repeat the command \
+             if a node has stopped",
             status.leaderless_timeline_count
         );
         tokio::time::sleep(POLL_INTERVAL).await;
