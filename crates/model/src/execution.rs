@@ -142,8 +142,8 @@ pub enum Execution {
     DeployMissing(DeployNumber),
     /// Only in [`Lane::Inline`]: the execution needs more time or memory than that lane allows.
     OverBudget,
-    /// The query has met outdated objects. It runs again after one [`InvocationKind::Upgrade`] with each of these
-    /// arguments has committed.
+    /// The execution has met outdated objects, and is discarded. It runs again when one [`InvocationKind::Upgrade`] with
+    /// each of these arguments has committed or aborted; see [`Turn::find_upgrade_failure`].
     UpgradesRequired(Vec<Bytes>),
 }
 
@@ -304,6 +304,11 @@ pub trait Turn {
 
     /// See [`crate::Placement::poll_vats`]. Only a turn on the protocol thread of its root gets an answer.
     fn poll_vats(&mut self, _job: crate::ObjectId, _first_vat: TimelineId, _limit: usize) -> Option<Vec<TimelineId>> {
+        None
+    }
+
+    /// Returns the failure of the upgrade with `arguments`, if an earlier execution has required it and it has aborted.
+    fn find_upgrade_failure(&self, _arguments: &[u8]) -> Option<Failure> {
         None
     }
 

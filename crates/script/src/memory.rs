@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use vatline_model::{
-    AddError, Bounds, CellValue, Engine, Execution, Invocation, InvocationKind, Key, KeyRange, Message, NotFetched,
-    Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
+    AddError, Bounds, CellValue, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Key, KeyRange,
+    Message, NotFetched, Row, RowAddress, SavepointEnd, Scan, TimelineId, Turn, decode_counter, encode_counter,
 };
 
 /// How the rows outside the target's timeline become available.
@@ -70,11 +70,12 @@ pub struct MemoryTurn<'a> {
     messages: Vec<(Message, u64)>,
     claimed_count: u32,
     savepoints: Vec<Savepoint>,
+    failed_upgrades: BTreeMap<Bytes, Failure>,
     trace: Trace,
 }
 
 impl MemoryStore {
-    /// Runs one transaction, and commits it if it returns and is not a query. A query first commits its upgrades.
+    /// Runs one transaction, and commits it if it returns and is not a query. The upgrades that it requires run first.
     pub fn run_transaction(&mut self, engine: &mut dyn Engine, invocation: &Invocation) -> (Execution, Trace) {
         self.last_timeline = self.last_timeline.max(invocation.target.timeline);
         let mut turn = MemoryTurn::new(self, invocation.target.timeline);
@@ -96,29 +97,34 @@ impl MemoryStore {
             match execution {
                 Execution::Incomplete => {}
                 Execution::UpgradesRequired(arguments) => {
-                    return self.run_after_upgrades(engine, invocation, arguments);
+                    turn.fetched.clear();
+                    turn.failed_upgrades.extend(turn.store.run_upgrades(engine, invocation, arguments));
                 }
                 execution => return (execution, trace),
             }
         }
     }
 
-    fn run_after_upgrades(
+    /// Returns the failures, by the arguments of their upgrades.
+    fn run_upgrades(
         &mut self,
         engine: &mut dyn Engine,
-        query: &Invocation,
-        arguments: Vec<Bytes>,
-    ) -> (Execution, Trace) {
-        let upgrades = arguments.into_iter().map(|arguments| {
+        cause: &Invocation,
+        upgrades: Vec<Bytes>,
+    ) -> Vec<(Bytes, Failure)> {
+        let run_upgrade = |arguments: Bytes| {
             let mut seed = [0; 16];
-            blake3::Hasher::new().update(&query.seed).update(&arguments).finalize_xof().fill(&mut seed);
-            Invocation { kind: InvocationKind::Upgrade, arguments, seed, ..query.clone() }
-        });
-        let mut results = upgrades.map(|upgrade| self.run_transaction(engine, &upgrade));
-        match results.find(|(execution, _)| !matches!(execution, Execution::Returned(_))) {
-            Some(failure) => failure,
-            None => self.run_transaction(engine, query),
-        }
+            blake3::Hasher::new().update(&cause.seed).update(&arguments).finalize_xof().fill(&mut seed);
+            let upgrade = Invocation { kind: InvocationKind::Upgrade, arguments, seed, ..cause.clone() };
+            match self.run_transaction(engine, &upgrade).0 {
+                Execution::Returned(_) => None,
+                Execution::Failed(failure) | Execution::MethodMissing(failure) => Some((upgrade.arguments, failure)),
+                execution => {
+                    Some((upgrade.arguments, Failure::new(ErrorCode::LimitExceeded, format!("{execution:?}"))))
+                }
+            }
+        };
+        upgrades.into_iter().filter_map(run_upgrade).collect()
     }
 }
 
@@ -135,6 +141,7 @@ impl<'a> MemoryTurn<'a> {
             messages: Vec::new(),
             claimed_count: 0,
             savepoints: Vec::new(),
+            failed_upgrades: BTreeMap::new(),
             trace: Trace::default(),
         }
     }
@@ -284,6 +291,10 @@ impl Turn for MemoryTurn<'_> {
     fn claim_vat(&mut self, _replica_count: Option<u8>) -> Result<TimelineId, NotFetched> {
         self.claimed_count += 1;
         Ok(TimelineId(self.store.last_timeline.0 + self.claimed_count))
+    }
+
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<Failure> {
+        self.failed_upgrades.get(arguments).cloned()
     }
 
     fn restart(&mut self) {

@@ -31,6 +31,11 @@ pub(crate) enum Retention {
     Cancellation,
 }
 
+impl Retention {
+    /// Distinguishes the upgrades that a handler requires from all others.
+    pub const HANDLER_UPGRADE: Self = Self::UntilExpired;
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
     Outcome {
@@ -78,6 +83,12 @@ impl Claim {
     pub fn get_channel(&self) -> Option<ChannelId> {
         let Self::Inbox { source, position, .. } = *self else { return None };
         Some(ChannelId::from_position(source, position))
+    }
+
+    /// Returns false for a handler and for its upgrades, which would wait for ever if it blocked the channel that they send to.
+    fn is_refusable(&self, invocation: &Invocation) -> bool {
+        matches!(*self, Self::Outcome { retention, .. }
+            if (invocation.kind, retention) != (InvocationKind::Upgrade, Retention::HANDLER_UPGRADE))
     }
 
     /// Returns true if `verdict` is stored until the client acknowledges it.
@@ -156,7 +167,7 @@ impl Claim {
                 error: verdict.as_ref().err().map(|failure| failure.code),
                 details: if timeline == root { std::mem::take(&mut root_origin) } else { origin.clone() },
             });
-            footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = matches!(self, Self::Outcome { .. }));
+            footprint.sends.iter_mut().for_each(|sending| sending.is_from_call = self.is_refusable(invocation));
         }
     }
 }
@@ -210,6 +221,10 @@ pub(crate) fn execute_turn(
     let console_lines = engine.take_console_lines();
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
+    }
+    // Its upgrades have limits of their own.
+    if matches!(execution, Execution::UpgradesRequired(_)) {
+        return (execution, workspace);
     }
     if let Some((timeline, byte_count)) = workspace.needs.oversized_scan {
         let message = format!("a scan in timeline {timeline} returned {byte_count} bytes; use a smaller limit");

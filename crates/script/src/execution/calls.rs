@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use vatline_bundle::QueryRefusal;
 use vatline_model::{ErrorCode, Execution, InvocationKind, Message, Reference};
+use vatline_value::MAX_VALUE_BYTES;
 
 use super::{
     Runner, Step,
@@ -77,11 +78,17 @@ impl<'a> Runner<'a> {
         Ok(NativeResult::Operation(Operation::Call { target, method, arguments, is_tried }))
     }
 
+    /// The copies share the objects that `arguments` share, as those of a message do.
     pub(super) fn copy_arguments(
         &self,
         arguments: &[Value],
         describe_callee: &dyn Fn() -> String,
     ) -> JsResult<Arguments> {
+        if arguments.iter().filter(|argument| argument.is_object() && argument.get_host_handle().is_none()).count() > 1
+        {
+            let describe_arguments = || format!("{}: arguments", describe_callee());
+            return self.decode_arguments(&self.encode_arguments(arguments, MAX_VALUE_BYTES, &describe_arguments)?);
+        }
         let mut copies = Arguments::new();
         for (index, argument) in arguments.iter().enumerate() {
             copies.push(self.copy_value(argument, &|| format!("{}: arguments[{index}]", describe_callee()))?);
@@ -96,7 +103,7 @@ impl<'a> Runner<'a> {
         name: Atom,
         arguments: &[Value],
     ) -> Step<(Rc<Instance>, &'a Method)> {
-        let instance = self.load_object(target)?;
+        let instance = self.access_object(target)?;
         let class = self.get_class(&instance);
         if target.get_revision() != Some(instance.header.get().revisions.current) {
             self.check_facet(&instance, target, &[self.describe_key(name)])?;
@@ -104,7 +111,7 @@ impl<'a> Runner<'a> {
         let method = self.find_method(class, name)?;
         self.check_query(class, method)?;
         self.check_arguments(class, &method.signature, arguments)?;
-        if self.upgrade_object(&instance)? {
+        if self.upgrade_receiver(&instance)? {
             // The migration may have destroyed the object or revoked the facet.
             return self.resolve_call(target, name, arguments);
         }

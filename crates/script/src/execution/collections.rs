@@ -10,6 +10,8 @@ use vatline_model::{CellValue, ErrorCode, Key, KeyRange, NotFetched, RowAddress,
 use super::{
     Runner, Step,
     counters::Attachment,
+    entry_copies::CopyOrigin,
+    pinned_reads::PinnedRead,
     races::{Access, Location},
     scheduler::Operation,
 };
@@ -28,12 +30,17 @@ const MAX_PAGE_ROW_COUNT: usize = 8192;
 pub enum CollectionOperation {
     Get(Key),
     Has(Key),
-    /// Sets an entry, or deletes it.
-    Write(Key, Option<CellValue>),
     /// Passes the visible write of an entry to the turn.
     Flush(Key),
     GetSize,
     Scan(Box<ScanProgress>),
+    Pinned(Box<PinnedRead>),
+}
+
+impl CollectionOperation {
+    pub fn get_unpinned(&self) -> &Self {
+        if let Self::Pinned(read) = self { &read.operation } else { self }
+    }
 }
 
 pub struct ScanProgress {
@@ -95,23 +102,22 @@ impl Runner<'_> {
         let key = self.encode_map_key(&collection, key)?;
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
-        self.release_entry_copies(&key, value)?;
+        match value.zip(cell.as_ref()) {
+            Some((value, cell)) => {
+                self.replace_entry_copies(&key, value, cell)?;
+                self.track_entry_copy(&collection, &key, (value, cell), CopyOrigin::Write)?;
+            }
+            None => self.forget_entry_copies(&key),
+        }
         self.as_legacy().report_entry_write(&collection, &key);
         self.as_legacy().record_stale_part(&collection, &key, value.zip(cell.as_deref()))?;
-        if let Some((value, cell)) = value.zip(cell.as_ref()) {
-            self.track_entry_copy(&collection, &key, value, cell)?;
-        }
         let frame = self.get_current_frame()?;
-        let operation = if frame.queue.borrow().has_operation_of(self.races.get_running_strand(&frame)) {
-            CollectionOperation::Write(key, cell)
-        } else {
-            if frame.queue.borrow().has_collection_access() {
-                self.races.start_overtaking(&frame);
-            }
-            self.publish_write(&collection, &key, cell);
-            CollectionOperation::Flush(key)
-        };
-        self.post_operation(Operation::Collection { collection, operation })
+        if frame.queue.borrow().has_collection_access() {
+            self.races.start_overtaking(&frame);
+            self.pin_queued_reads(&frame, &collection, &key);
+        }
+        self.publish_write(&collection, &key, cell);
+        self.post_operation(Operation::Collection { collection, operation: CollectionOperation::Flush(key) })
     }
 
     pub(super) fn prepare_size_read(&self, receiver: &Value) -> JsResult<Operation> {
@@ -159,7 +165,7 @@ impl Runner<'_> {
         let cell = self.encode_entry(&list, value)?;
         let index = self.get_count(&list);
         let key = list.get_index_key(index);
-        self.track_entry_copy(&list, &key, value, &cell)?;
+        self.track_entry_copy(&list, &key, (value, &cell), CopyOrigin::Write)?;
         self.as_legacy().report_entry_write(&list, &key);
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;
         self.set_count(&list, index + 1)?;
@@ -237,7 +243,7 @@ impl Runner<'_> {
         row
     }
 
-    fn read_entry(&self, collection: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
+    pub(super) fn read_entry(&self, collection: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
         let row = self.declare_entry_row(collection, key);
         self.turn().read_cell(&row, VALUE_COLUMN)
     }
@@ -249,14 +255,14 @@ impl Runner<'_> {
         operation: &CollectionOperation,
     ) -> Result<(), NotFetched> {
         match operation {
-            CollectionOperation::Get(key)
-            | CollectionOperation::Has(key)
-            | CollectionOperation::Write(key, _)
-            | CollectionOperation::Flush(key) => self.read_entry(collection, key).map(drop),
+            CollectionOperation::Get(key) | CollectionOperation::Has(key) | CollectionOperation::Flush(key) => {
+                self.read_entry(collection, key).map(drop)
+            }
             CollectionOperation::Scan(progress) => progress
                 .get_next_page()
                 .map_or(Ok(()), |scan| self.turn().scan_rows(collection.owner.row.timeline, &scan).map(drop)),
             CollectionOperation::GetSize => Ok(()),
+            CollectionOperation::Pinned(read) => self.probe_collection(collection, &read.operation),
         }
     }
 
@@ -266,46 +272,54 @@ impl Runner<'_> {
         operation: &mut CollectionOperation,
     ) -> Step<Value> {
         self.charge_heap(0)?;
+        if matches!(collection.descriptor, Descriptor::Map(_)) {
+            self.record_map_read(collection, operation);
+        }
         Ok(match operation {
             CollectionOperation::Get(key) => match self.look_up_entry(collection, key)? {
-                Some(cell) => self.decode_entry(collection, key, &cell)?,
+                Some(cell) => {
+                    let value = self.decode_entry(collection, key, &cell)?;
+                    self.track_entry_copy(collection, key, (&value, &cell), CopyOrigin::Read).map(|()| value)?
+                }
                 None => self.context.new_undefined(),
             },
             CollectionOperation::Has(key) => self.context.new_boolean(self.look_up_entry(collection, key)?.is_some()),
-            CollectionOperation::Write(key, cell) => {
-                self.publish_write(collection, key, cell.take());
-                *operation = CollectionOperation::Flush(key.clone());
-                self.run_collection_operation(collection, operation)?
-            }
+            CollectionOperation::Pinned(read) => self.run_pinned_read(collection, read)?,
             CollectionOperation::Flush(key) => {
                 self.flush_queued_write(collection, key)?;
                 self.context.new_undefined()
             }
             CollectionOperation::GetSize => {
-                self.prepare_whole_map_read(collection)?;
+                self.flush_queued_writes(collection)?;
                 self.new_integer(self.get_count(collection))
             }
             CollectionOperation::Scan(progress) => {
-                if matches!(collection.descriptor, Descriptor::Map(_)) {
-                    self.prepare_whole_map_read(collection)?;
-                }
-                self.continue_scan(collection, progress)?
+                self.flush_queued_writes(collection)?;
+                self.continue_scan(collection, progress, |_| true)?
             }
         })
     }
 
     fn look_up_entry(&self, map: &Attachment, key: &Key) -> Result<Option<CellValue>, NotFetched> {
-        self.record_access(Access::Read, || Location::Entry(map.index, key.clone()));
         self.queued_writes.find_write(map, key).map_or_else(|| self.read_entry(map, key), Ok)
     }
 
-    fn prepare_whole_map_read(&self, map: &Attachment) -> Step<()> {
-        self.record_access(Access::Read, || Location::Attachment(map.index));
-        self.flush_queued_writes(map)
+    /// Records the access of `operation`, if it is a read that takes effect now.
+    pub(super) fn record_map_read(&self, map: &Attachment, operation: &CollectionOperation) {
+        match operation {
+            CollectionOperation::Get(key) | CollectionOperation::Has(key) => {
+                self.record_access(Access::Read, || Location::Entry(map.index, key.clone()));
+            }
+            CollectionOperation::GetSize | CollectionOperation::Scan(_) => {
+                self.record_access(Access::Read, || Location::Attachment(map.index));
+            }
+            CollectionOperation::Flush(_) | CollectionOperation::Pinned(_) => {}
+        }
     }
 
     pub(super) fn write_entry(&self, map: &Attachment, key: &Key, cell: Option<CellValue>) -> Step<()> {
         let stored = self.read_entry(map, key)?;
+        self.write_history.save_stored_value(map, key, &stored);
         if stored.is_some() != cell.is_some() {
             self.add_to_count(map, if cell.is_some() { 1 } else { -1 })?;
         }
@@ -316,13 +330,18 @@ impl Runner<'_> {
         Ok(())
     }
 
-    fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
+    pub(super) fn decode_entry(&self, collection: &Rc<Attachment>, key: &Key, cell: &[u8]) -> JsResult<Value> {
         let value = self.as_legacy().mark_entry(collection, key, self.decode_value(cell)?)?;
-        self.verify_entry(collection, key, &value)?;
-        self.track_entry_copy(collection, key, &value, cell).map(|()| value)
+        self.verify_entry(collection, key, &value).map(|()| value)
     }
 
-    fn continue_scan(&self, collection: &Rc<Attachment>, progress: &mut ScanProgress) -> Step<Value> {
+    /// `is_current` returns false for an entry that has been replaced since the scan, so that no change of its copy is lost.
+    pub(super) fn continue_scan(
+        &self,
+        collection: &Rc<Attachment>,
+        progress: &mut ScanProgress,
+        is_current: impl Fn(&Key) -> bool,
+    ) -> Step<Value> {
         let prefix = collection.get_entry_prefix();
         while let Some(scan) = progress.get_next_page() {
             let rows = self.turn().scan_rows(prefix.timeline, &scan)?;
@@ -334,7 +353,11 @@ impl Runner<'_> {
             }
             for (key, row) in &rows {
                 self.charge_heap(row.get_byte_count())?;
-                let value = self.decode_entry(collection, key, row.get_value().unwrap_or_default())?;
+                let cell = row.get_value().unwrap_or_default();
+                let value = self.decode_entry(collection, key, cell)?;
+                if is_current(key) {
+                    self.track_entry_copy(collection, key, (&value, cell), CopyOrigin::Read)?;
+                }
                 progress.results.push(match collection.descriptor {
                     Descriptor::Map(_) => {
                         self.context.new_array([self.decode_map_key(&key[prefix.key.len()..])?, value])?

@@ -1,7 +1,9 @@
 //! Detects lost writes to collections. The application works on copies of entries, which only `set` and `append` store.
 //!
-//! Each mutable copy that was read or stored is kept with its encoding. A change of a copy is lost, and aborts the
-//! transaction, unless the copy is stored in its collection again or a later value of its entry may derive from it.
+//! Each mutable copy that was read or stored is kept with its encoding, until its entry is deleted. A change of a copy is
+//! lost, and aborts the transaction, unless the copy is stored again or a later value of its entry derives from it. A new
+//! value derives from each copy whose changes it has. It is also presumed to derive from the last copy that was read,
+//! whose properties it may have converted.
 
 use std::{
     cell::RefCell,
@@ -11,33 +13,69 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
-use vatline_model::{CellValue, ErrorCode, Key};
+use vatline_model::{CellValue, ErrorCode, Key, KeyRange, KeySpace};
 use vatline_value::split_annotation;
 
-use super::{Runner, counters::Attachment};
+use super::{Runner, counters::Attachment, entry_changes::ChangeSummary, objects::Instance};
 use crate::{
-    layout::{CollectionId, Descriptor},
-    quickjs::{JsResult, Value},
+    layout::{self, CollectionId, Descriptor},
+    quickjs::{JsResult, Thrown, Value},
 };
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CopyOrigin {
+    Read,
+    Write,
+}
 
 struct EntryCopy {
     collection: Rc<Attachment>,
     value: Value,
-    /// `value`, as it was last read or stored.
-    cell: RefCell<CellValue>,
+    origin: CopyOrigin,
+    baseline: RefCell<Baseline>,
+}
+
+/// The state of a copy when it last had no change that could be lost.
+#[derive(Default)]
+struct Baseline {
+    /// `None` if the value was invalid.
+    cell: Option<CellValue>,
+    /// The length of [`Entry::writes`].
+    write_count: usize,
 }
 
 type Copies = SmallVec<[Rc<EntryCopy>; 1]>;
 
 #[derive(Default)]
+struct Entry {
+    /// The value of the last `set` and the copies that were read since, in that order.
+    current: Copies,
+    /// All others. Only the end of the transaction checks them, so that a loop of updates takes linear time.
+    replaced: Vec<Rc<EntryCopy>>,
+    /// The last of `replaced` that was read.
+    presumed_source: Option<Rc<EntryCopy>>,
+    /// The value of each `set`, or `None` if that was a copy which had been read, and so derives from no other.
+    writes: Vec<Option<CellValue>>,
+}
+
+#[derive(Default)]
 pub struct EntryCopies {
-    /// By the key of the entry's row, in the order of creation.
-    by_entry: BTreeMap<Key, Copies>,
-    /// The copies whose entries have since been set to a value that derives from another copy.
-    replaced: BTreeMap<Key, Vec<Rc<EntryCopy>>>,
-    /// The identities of those that no collection has stored since.
+    /// By the key of the entry's row.
+    entries: BTreeMap<Key, Entry>,
+    /// The identities of the replaced copies that no collection has stored since.
     replaced_identities: FxHashSet<Option<usize>>,
     by_identity: FxHashMap<(Option<CollectionId>, Option<usize>), Weak<EntryCopy>>,
+}
+
+impl EntryCopy {
+    fn is_changed(&self, cell: &Option<CellValue>) -> bool {
+        self.baseline.borrow().cell.as_deref().map(|cell| split_annotation(cell).1) != cell.as_deref()
+    }
+
+    /// `cell` is the current encoding of the copy.
+    fn summarize_changes(&self, cell: &Option<CellValue>, stored: &[u8]) -> ChangeSummary {
+        ChangeSummary::new(self.baseline.borrow().cell.as_deref(), cell.as_deref(), stored)
+    }
 }
 
 impl Runner<'_> {
@@ -46,8 +84,8 @@ impl Runner<'_> {
         &self,
         collection: &Rc<Attachment>,
         key: &Key,
-        value: &Value,
-        cell: &[u8],
+        (value, cell): (&Value, &[u8]),
+        origin: CopyOrigin,
     ) -> JsResult<()> {
         // A query stores nothing, so it is free to change its copies.
         if !value.is_object() || value.get_host_handle().is_some() || self.is_query() || self.is_speculative() {
@@ -55,101 +93,166 @@ impl Runner<'_> {
         }
         self.charge_heap(size_of::<EntryCopy>() + key.len() + cell.len())?;
         let mut copies = self.entry_copies.borrow_mut();
-        let EntryCopies { by_entry, by_identity, replaced_identities, .. } = &mut **copies.get_or_insert_default();
+        let EntryCopies { entries, by_identity, replaced_identities } = &mut **copies.get_or_insert_default();
         replaced_identities.remove(&value.get_identity());
         let known_copy =
             by_identity.entry((collection.descriptor.get_collection_id(), value.get_identity())).or_default();
         let copy = known_copy.upgrade().unwrap_or_else(|| {
-            Rc::new(EntryCopy { collection: collection.clone(), value: value.clone(), cell: RefCell::default() })
+            let (collection, value) = (collection.clone(), value.clone());
+            Rc::new(EntryCopy { collection, value, origin, baseline: RefCell::default() })
         });
-        let previous_cell = copy.cell.replace(CellValue::copy_from_slice(cell));
         *known_copy = Rc::downgrade(&copy);
-        by_entry.entry(key.clone()).or_default().push(copy);
-        self.record_copies_undo(key, || {
-            |copies: &mut Copies| drop(copies.pop().map(|copy| copy.cell.replace(previous_cell)))
-        });
+        let entry = entries.entry(key.clone()).or_default();
+        self.set_baseline(&copy, Some(CellValue::copy_from_slice(cell)), entry.writes.len());
+        if entry.current.last().is_none_or(|last| !Rc::ptr_eq(last, &copy)) {
+            entry.current.push(copy);
+            self.record_entry_undo(key, || |entry: &mut Entry| drop(entry.current.pop()));
+        }
         Ok(())
     }
 
-    fn record_copies_undo<F: FnOnce(&mut Copies) + 'static>(&self, key: &Key, create_undo: impl FnOnce() -> F) {
+    fn set_baseline(&self, copy: &Rc<EntryCopy>, cell: Option<CellValue>, write_count: usize) {
+        let previous = copy.baseline.replace(Baseline { cell, write_count });
+        self.record_undo(|| {
+            let copy = copy.clone();
+            move |_: &Runner| {
+                copy.baseline.replace(previous);
+                Ok(())
+            }
+        });
+    }
+
+    fn record_entry_undo<F: FnOnce(&mut Entry) + 'static>(&self, key: &Key, create_undo: impl FnOnce() -> F) {
         self.record_undo(|| {
             let (key, undo) = (key.clone(), create_undo());
             move |runner: &Runner| {
-                undo(runner.entry_copies.borrow_mut().get_or_insert_default().by_entry.entry(key).or_default());
+                undo(runner.entry_copies.borrow_mut().get_or_insert_default().entries.entry(key).or_default());
                 Ok(())
             }
         });
     }
 
-    /// Forgets the copies of the entry `key`, which is set to `replacement` or deleted. A replacement derives from one
-    /// copy: from itself if it is one, and otherwise from the latest. Changes of the others are lost.
-    pub(super) fn release_entry_copies(&self, key: &Key, replacement: Option<&Value>) -> JsResult<()> {
-        let copies = self.entry_copies.borrow_mut().as_mut().and_then(|copies| copies.by_entry.remove(key));
-        let Some(copies) = copies else { return Ok(()) };
-        self.record_copies_undo(key, || {
-            let released = copies.clone();
-            |copies: &mut Copies| *copies = released
-        });
-        if copies.iter().all(|copy| replacement.is_none_or(|replacement| !copy.value.is_same(replacement))) {
-            self.forget_replaced_copies(key);
+    /// Forgets the copies of the entry `key`.
+    pub(super) fn forget_entry_copies(&self, key: &Key) {
+        if let Some(removed) = self.entry_copies.borrow_mut().as_mut().and_then(|copies| copies.entries.remove(key)) {
+            self.record_entry_undo(key, || |entry: &mut Entry| *entry = removed);
         }
-        let Some(replacement) = replacement else { return Ok(()) };
-        let source = copies.iter().find(|copy| copy.value.is_same(replacement)).or(copies.last());
-        let mut others = copies.iter().filter(|copy| source.is_none_or(|source| !Rc::ptr_eq(copy, source)));
-        others.try_for_each(|copy| self.check_entry_copy(key, copy).map(|()| self.keep_replaced_copy(key, copy)))
     }
 
-    fn keep_replaced_copy(&self, key: &Key, copy: &Rc<EntryCopy>) {
+    /// Must precede a `set` of the entry `key` to `value`, whose encoding is `stored`. Fails if that loses a change.
+    pub(super) fn replace_entry_copies(&self, key: &Key, value: &Value, stored: &CellValue) -> JsResult<()> {
+        // Encoding runs no application code, so nothing else can borrow the copies meanwhile.
         let mut copies = self.entry_copies.borrow_mut();
-        let copies = copies.get_or_insert_default();
-        copies.replaced_identities.insert(copy.value.get_identity());
-        copies.replaced.entry(key.clone()).or_default().push(copy.clone());
-        self.record_undo(|| {
-            let key = key.clone();
-            move |runner: &Runner| {
-                runner.entry_copies.borrow_mut().get_or_insert_default().replaced.entry(key).or_default().pop();
-                Ok(())
+        let Some(EntryCopies { entries, replaced_identities, .. }) = copies.as_deref_mut() else { return Ok(()) };
+        let Some(entry) = entries.get_mut(key) else { return Ok(()) };
+        self.record_entry_undo(key, || {
+            let (current, presumed_source) = (entry.current.clone(), entry.presumed_source.clone());
+            let (replaced_count, write_count) = (entry.replaced.len(), entry.writes.len());
+            move |entry: &mut Entry| {
+                (entry.current, entry.presumed_source) = (current, presumed_source);
+                entry.replaced.truncate(replaced_count);
+                entry.writes.truncate(write_count);
             }
         });
-    }
-
-    fn forget_replaced_copies(&self, key: &Key) {
-        let Some((key, copies)) = self.entry_copies.borrow_mut().get_or_insert_default().replaced.remove_entry(key)
-        else {
-            return;
-        };
-        self.record_undo(|| {
-            move |runner: &Runner| {
-                runner.entry_copies.borrow_mut().get_or_insert_default().replaced.insert(key, copies);
-                Ok(())
+        let (same, others): (Copies, Copies) = entry.current.drain(..).partition(|copy| copy.value.is_same(value));
+        let is_read = |copy: &Rc<EntryCopy>| copy.origin == CopyOrigin::Read;
+        let (is_new, may_derive) = (same.is_empty(), !same.iter().any(is_read));
+        entry.current.extend(same.into_iter().take(1));
+        entry.writes.push(may_derive.then(|| stored.clone()));
+        let (last_read_index, read_count) =
+            (others.iter().rposition(is_read), others.iter().filter(|copy| is_read(copy)).count());
+        let mut has_other_source = false;
+        for (index, copy) in others.iter().enumerate() {
+            let mut cell = self.encode_copy(copy)?;
+            if copy.is_changed(&cell) {
+                let is_presumed = is_new && Some(index) >= last_read_index;
+                if !(is_presumed && read_count < 2) {
+                    let changes = copy.summarize_changes(&cell, stored);
+                    if !((may_derive && changes.is_stored())
+                        || (is_presumed && !has_other_source && !changes.is_reverted()))
+                    {
+                        return Err(self.fail_on_lost_change(key, copy));
+                    }
+                }
+                has_other_source |= is_read(copy);
+            } else {
+                cell = copy.baseline.borrow().cell.clone();
             }
-        });
+            self.set_baseline(copy, cell, entry.writes.len());
+            replaced_identities.insert(copy.value.get_identity());
+            entry.replaced.push(copy.clone());
+        }
+        match (last_read_index, &entry.presumed_source) {
+            _ if !may_derive => entry.presumed_source = None,
+            (Some(index), _) => entry.presumed_source = Some(others[index].clone()),
+            (None, Some(source)) if is_new => self.set_baseline(source, self.encode_copy(source)?, entry.writes.len()),
+            (None, _) => {}
+        }
+        Ok(())
     }
 
-    /// Fails if a copy of an entry that still exists has changed.
+    /// Fails if a copy of an entry that still exists has a lost change.
     pub(super) fn check_entry_copies(&self) -> JsResult<()> {
         let Some(copies) = self.entry_copies.take() else { return Ok(()) };
-        let current = copies.by_entry.iter().flat_map(|(key, copies)| copies.iter().map(move |copy| (key, copy)));
-        let replaced = copies.replaced.iter().flat_map(|(key, copies)| copies.iter().map(move |copy| (key, copy)));
-        current
-            .chain(replaced.filter(|(_, copy)| copies.replaced_identities.contains(&copy.value.get_identity())))
-            .filter(|(_, copy)| copy.collection.is_bound() && !copy.collection.owner.is_destroyed.get())
-            .try_for_each(|(key, copy)| self.check_entry_copy(key, copy))
+        copies.entries.iter().try_for_each(|(key, entry)| self.check_entry(&copies, key, entry))
     }
 
-    fn check_entry_copy(&self, key: &Key, EntryCopy { collection, value, cell }: &EntryCopy) -> JsResult<()> {
-        self.context.budget().check_clock();
-        if self.encode_if_valid(value).as_deref() == Some(split_annotation(&cell.borrow()).1) {
-            return self.context.check_interrupt();
+    /// Like [`Self::check_entry_copies`], for the collections of `owner`, whose copies it then forgets.
+    pub(super) fn release_entry_copies(&self, owner: &Instance) -> JsResult<()> {
+        let KeyRange { start, end } =
+            KeyRange::from_prefix(&layout::get_owned_rows(&owner.reference, KeySpace::Entry).key);
+        let mut keys = Vec::new();
+        if let Some(copies) = &*self.entry_copies.borrow() {
+            for (key, entry) in copies.entries.range(start..end) {
+                self.check_entry(copies, key, entry)?;
+                keys.push(key.clone());
+            }
         }
+        keys.iter().for_each(|key| self.forget_entry_copies(key));
+        Ok(())
+    }
+
+    fn check_entry(&self, copies: &EntryCopies, key: &Key, entry: &Entry) -> JsResult<()> {
+        let replaced =
+            entry.replaced.iter().filter(|copy| copies.replaced_identities.contains(&copy.value.get_identity()));
+        for copy in entry.current.iter().chain(replaced) {
+            if !copy.collection.is_bound() || copy.collection.owner.is_destroyed.get() {
+                continue;
+            }
+            let cell = self.encode_copy(copy)?;
+            if !copy.is_changed(&cell) {
+                continue;
+            }
+            // The last writes usually have a change, or else the first one.
+            let mut writes = entry.writes.iter().skip(copy.baseline.borrow().write_count);
+            let mut writes = writes.next().into_iter().chain(writes.rev()).flatten();
+            let is_stored = |stored: &CellValue| {
+                self.context.budget().check_clock();
+                self.context.budget().is_interrupted() || copy.summarize_changes(&cell, stored).is_stored()
+            };
+            if !writes.any(is_stored) {
+                return Err(self.fail_on_lost_change(key, copy));
+            }
+        }
+        self.context.check_interrupt()
+    }
+
+    fn encode_copy(&self, copy: &EntryCopy) -> JsResult<Option<CellValue>> {
+        self.context.budget().check_clock();
+        let cell = self.encode_if_valid(&copy.value);
+        self.context.check_interrupt().map(|()| cell)
+    }
+
+    #[cold]
+    fn fail_on_lost_change(&self, key: &Key, EntryCopy { collection, .. }: &EntryCopy) -> Thrown {
         let remedy = match collection.descriptor {
             Descriptor::Map(_) => "call set after the change",
             _ => "make the change before append",
         };
+        let Ok(entry) = self.describe_entry(collection, key) else { return Thrown };
         let message = format!(
-            "{}: a copy of this entry was changed and not stored: {remedy}, or change a structuredClone of it",
-            self.describe_entry(collection, key)?
+            "{entry}: a copy of this entry was changed and not stored: {remedy}, or change a structuredClone of it"
         );
-        Err(self.fail(ErrorCode::InvalidValue, message))
+        self.fail(ErrorCode::InvalidValue, message)
     }
 }

@@ -7,7 +7,7 @@ use vatline_model::{ErrorCode, Reference, Revision};
 
 use super::{Runner, Step, objects::Instance, races::Access, scheduler::Operation};
 use crate::{
-    layout::{self, FacetRecord, HEADER_COLUMN, Revisions, VALUE_COLUMN},
+    layout::{self, FacetRecord, HEADER_COLUMN, Header, Revisions, VALUE_COLUMN},
     limits::MAX_FACET_DEPTH,
     quickjs::{JsResult, Kind, Thrown, Value},
 };
@@ -24,22 +24,29 @@ impl Runner<'_> {
 
     /// Implements `getRefStatus(target)`.
     pub(super) fn get_reference_status(&self, target: &Reference) -> Step<&'static str> {
-        let revisions = self.read_revisions(target)?;
+        let mut header = self.read_header(target)?;
+        if header.is_some_and(|header| self.is_outdated(&header)) && self.request_upgrade(&self.load_object(target)?)? {
+            header = self.read_header(target)?;
+        }
         self.charge_heap(0)?;
-        let Some(revisions) = revisions else { return Ok("destroyed") };
+        let Some(Header { revisions, .. }) = header else { return Ok("destroyed") };
         Ok(self.visit_facets(target, revisions, |_| {})?.map_or("revoked", |_| "active"))
     }
 
     /// Returns `None` if the object does not exist.
     pub(super) fn read_revisions(&self, target: &Reference) -> Step<Option<Revisions>> {
+        Ok(self.read_header(target)?.map(|header| header.revisions))
+    }
+
+    fn read_header(&self, target: &Reference) -> Step<Option<Header>> {
         self.record_status_access(Access::Read, target, None);
         if let Some(instance) = self.tables.find_instance(target) {
-            return Ok((!instance.is_destroyed.get()).then(|| instance.header.get().revisions));
+            return Ok((!instance.is_destroyed.get()).then(|| instance.header.get()));
         }
         let Some(cell) = self.turn().read_cell(&layout::get_object_row(target), HEADER_COLUMN)? else {
             return Ok(None);
         };
-        Ok(Some(self.decode_header(target, Some(&cell))?.revisions))
+        Ok(Some(self.decode_header(target, Some(&cell))?))
     }
 
     /// Visits the facet of `target` and its ancestors. Returns their number, or `None` if one has been revoked.
@@ -102,7 +109,7 @@ impl Runner<'_> {
     }
 
     pub(super) fn create_facet(&self, target: &Reference, methods: &[String]) -> Step<Value> {
-        let instance = self.load_object(target)?;
+        let instance = self.access_object(target)?;
         if self.check_facet(&instance, target, methods)? >= MAX_FACET_DEPTH {
             let message = format!("the chain of facets exceeds max_facet_depth={MAX_FACET_DEPTH}");
             return Err(self.fail(ErrorCode::LimitExceeded, message).into());

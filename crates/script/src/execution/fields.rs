@@ -12,6 +12,7 @@ use super::{
     objects::Instance,
     races::{Access, Location},
     speculation::FieldSource,
+    upgrades::UseKind,
 };
 use crate::{
     application::{ClassMember, FieldName},
@@ -45,6 +46,10 @@ enum Content {
     Clean(Value),
     /// A value that may differ from `stored`, or `None` if the property has been deleted.
     Dirty(Option<Value>),
+}
+
+fn is_mutable(value: &Value) -> bool {
+    value.is_object() && value.get_host_handle().is_none()
 }
 
 impl Field {
@@ -83,11 +88,22 @@ impl Instance {
 
     /// Returns whether a variable may hold a mutable object of a field.
     pub fn has_changeable_object(&self) -> bool {
-        let is_mutable = |value: &Value| value.is_object() && value.get_host_handle().is_none();
         self.fields
             .borrow()
             .iter()
             .any(|field| matches!(&field.content, Content::Dirty(Some(value)) if is_mutable(value)))
+    }
+
+    /// Makes the next access decode each changed field again, and returns their values. The fields must be flushed.
+    pub fn take_flushed_values(&self) -> Vec<Value> {
+        let mut values = Vec::new();
+        for field in self.fields.borrow_mut().iter_mut().filter(|field| !field.is_replaced_by_member()) {
+            if matches!(&field.content, Content::Dirty(value) if value.as_ref().is_none_or(is_mutable)) {
+                values.extend(field.get_changeable_value());
+                field.content = Content::Undecoded;
+            }
+        }
+        values
     }
 
     pub fn has_decoded_field(&self, column: &[u8]) -> bool {
@@ -240,7 +256,12 @@ impl Runner<'_> {
         let Some(index) = self.find_field(instance, key)? else { return Ok(None) };
         self.report_use(instance, index)?;
         self.record_access(Access::Read, || Location::Field(instance.reference.object, key.get_id()));
-        self.load_field(instance, index)
+        let value = self.load_field(instance, index)?;
+        if self.undo_log.get_scope().is_some() && self.is_within_upgrade() && value.as_ref().is_some_and(is_mutable) {
+            let name = instance.fields.borrow()[index].name.clone();
+            self.observe_use(instance, &name, UseKind::Alias)?;
+        }
+        Ok(value)
     }
 
     /// Decodes the group of fields that share objects with the undecoded field at `index`.
@@ -400,7 +421,7 @@ impl Runner<'_> {
                         may_be_large |= self.write_field(instance, index, Some(&attachment.descriptor.encode()))?;
                     }
                 }
-                None if value.is_object() && value.get_host_handle().is_none() => objects.push((index, value)),
+                None if is_mutable(&value) => objects.push((index, value)),
                 None => {
                     let write = |encoded: &[u8]| self.write_field(instance, index, Some(encoded));
                     may_be_large |=

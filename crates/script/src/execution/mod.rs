@@ -12,6 +12,7 @@ mod codec;
 mod collections;
 mod constants;
 mod counters;
+mod entry_changes;
 mod entry_copies;
 mod facets;
 mod fields;
@@ -24,6 +25,7 @@ mod jobs;
 mod map_keys;
 mod objects;
 mod opaque;
+mod pinned_reads;
 mod prefetch;
 mod queue;
 mod queued_writes;
@@ -53,8 +55,8 @@ use vatline_model::{
 };
 
 use self::{
-    entry_copies::EntryCopies, objects::Instance, queued_writes::QueuedWrites, races::RaceDetector, scheduler::Frame,
-    speculation::FieldSource, try_call::UndoLog, upgrades::Upgrades,
+    entry_copies::EntryCopies, objects::Instance, pinned_reads::WriteHistory, queued_writes::QueuedWrites,
+    races::RaceDetector, scheduler::Frame, speculation::FieldSource, try_call::UndoLog, upgrades::Upgrades,
 };
 pub use self::{tables::Tables, upgrades::ClassUpgrades};
 use crate::{
@@ -96,6 +98,7 @@ pub struct Runner<'a> {
     entry_copies: RefCell<Option<Box<EntryCopies>>>,
     undo_log: UndoLog,
     queued_writes: QueuedWrites,
+    write_history: WriteHistory,
     races: RaceDetector<'a>,
     /// The new object that the next call of `Persistent`'s constructor returns.
     unconstructed: Cell<Option<Rc<Instance>>>,
@@ -155,6 +158,7 @@ impl<'a> Runner<'a> {
             parent: None,
             undo_log: UndoLog::default(),
             queued_writes: QueuedWrites::default(),
+            write_history: WriteHistory::default(),
             races: RaceDetector::new(&application.context, tables),
             entry_copies: RefCell::new(None),
             abandoned_count: Cell::new(0),

@@ -156,7 +156,10 @@ impl Runner<'_> {
             }
         };
         // An object that exists only in memory needs no vat.
-        let is_discarded = self.is_query() || self.is_speculative() || self.invocation.kind == InvocationKind::DryRun;
+        let is_discarded = self.is_query()
+            || self.requires_upgrades()
+            || self.is_speculative()
+            || self.invocation.kind == InvocationKind::DryRun;
         Ok(if is_discarded { Placement::Timeline(own_timeline) } else { placement })
     }
 

@@ -3,6 +3,8 @@
 use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use vatline_model::Key;
 
 use super::{collections::CollectionOperation, races::Position, scheduler::Operation};
 use crate::quickjs::Value;
@@ -40,12 +42,12 @@ pub struct TaskQueue {
     first_unprobed: usize,
     /// The first task that has not run speculatively to its end.
     first_unspeculated: usize,
-    /// The task after the last one that has yet to read or write a collection.
+    /// The task after the last one that reads a collection.
     collection_accesses_end: usize,
-    /// The task after the last one of strand 0 that has yet to take effect.
-    root_end: usize,
-    /// The same for the other strands.
-    strand_ends: FxHashMap<u32, usize>,
+    /// The first task that `reads` has not seen.
+    first_unindexed: usize,
+    /// The tasks that read a collection, by strand, index of the attachment, and key. `None` stands for any key.
+    reads: FxHashMap<(u32, usize, Option<Key>), SmallVec<[usize; 2]>>,
     /// The task after the last scan.
     scans_end: usize,
 }
@@ -55,9 +57,7 @@ impl TaskQueue {
     pub fn push(&mut self, task: Task) {
         let end = self.popped_count + self.tasks.len() + 1;
         match &task.operation {
-            Operation::Collection { operation: CollectionOperation::Flush(_), .. } => {
-                return self.tasks.push_back(task);
-            }
+            Operation::Collection { operation: CollectionOperation::Flush(_), .. } => {}
             Operation::Collection { operation: CollectionOperation::Scan(_), .. } => {
                 (self.collection_accesses_end, self.scans_end) = (end, end);
             }
@@ -65,26 +65,32 @@ impl TaskQueue {
             operation if operation.is_call() => self.calls_end = end,
             _ => {}
         }
-        match task.position.strand {
-            0 => self.root_end = end,
-            strand => drop(self.strand_ends.insert(strand, end)),
-        }
         self.tasks.push_back(task);
     }
 
     pub fn pop(&mut self) -> Option<Task> {
         let task = self.tasks.pop_front()?;
         self.popped_count += 1;
-        if task.position.strand != 0 && !self.has_operation_of(task.position.strand) {
-            self.strand_ends.remove(&task.position.strand);
-        }
         Some(task)
     }
 
-    /// Returns whether `strand` has submitted an operation that has yet to take effect.
-    pub fn has_operation_of(&self, strand: u32) -> bool {
-        let end = if strand == 0 { Some(&self.root_end) } else { self.strand_ends.get(&strand) };
-        Some(&self.popped_count) < end
+    /// Returns the index of each read of `strand` that depends on the entry `key` of the attachment `map_index`, once.
+    pub fn take_read_indexes(&mut self, strand: u32, map_index: usize, key: &Key) -> Vec<usize> {
+        for index in self.get_index(self.first_unindexed)..self.tasks.len() {
+            let Task { operation: Operation::Collection { collection, operation }, position, .. } = &self.tasks[index]
+            else {
+                continue;
+            };
+            let key = match operation {
+                CollectionOperation::Get(key) | CollectionOperation::Has(key) => Some(key.clone()),
+                CollectionOperation::GetSize | CollectionOperation::Scan(_) => None,
+                CollectionOperation::Flush(_) | CollectionOperation::Pinned(_) => continue,
+            };
+            self.reads.entry((position.strand, collection.index, key)).or_default().push(self.popped_count + index);
+        }
+        self.first_unindexed = self.popped_count + self.tasks.len();
+        let numbers = [Some(key.clone()), None].map(|key| self.reads.remove(&(strand, map_index, key)));
+        numbers.into_iter().flatten().flatten().filter_map(|number| number.checked_sub(self.popped_count)).collect()
     }
 
     /// Iterates over the tasks that something may wait for.

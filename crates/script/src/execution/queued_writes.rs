@@ -1,6 +1,6 @@
 //! Makes a map's `set` and `delete` visible at once, although the turn gets them only when their rows have been fetched.
 //!
-//! A write never overtakes an operation of its own strand, so `const old = map.get(key); map.delete(key)` reads the entry.
+//! So writes have the order of execution. `pinned_reads.rs` hides each from the earlier reads of its own strand.
 //!
 //! # Invariants
 //! - Each entry here has a queued [`CollectionOperation::Flush`](super::collections::CollectionOperation::Flush), so its
@@ -17,9 +17,9 @@ use super::{
 };
 
 /// The index of a map's attachment, and the key of an entry's row.
-type EntryId = (usize, Key);
+pub type EntryId = (usize, Key);
 /// `None` deletes the entry.
-type Write = Option<CellValue>;
+pub type Write = Option<CellValue>;
 
 /// The last write of each entry, unless the turn has it.
 #[derive(Default)]
@@ -49,6 +49,7 @@ impl Runner<'_> {
     pub(super) fn publish_write(&self, map: &Attachment, key: &Key, write: Write) {
         self.record_access(Access::Write, || Location::Entry(map.index, key.clone()));
         self.record_access(Access::Addition, || Location::Attachment(map.index));
+        self.write_history.save_previous_value(map, key, || self.queued_writes.find_write(map, key));
         self.set_queued_write(map, key, Some(write));
     }
 

@@ -29,14 +29,16 @@ impl Runner<'_> {
             Operation::Facet { .. } => "facet",
             Operation::CancelTimer { .. } => "cancelTimer",
             Operation::GetStatus { .. } => "getRefStatus",
-            Operation::Collection { collection, operation } => match (operation, collection.descriptor) {
-                (CollectionOperation::Get(_), _) => "PersistentMap.get",
-                (CollectionOperation::Has(_), _) => "PersistentMap.has",
-                (CollectionOperation::GetSize, _) => "PersistentMap.getSize",
-                (CollectionOperation::Scan(_), Descriptor::Map(_)) => "PersistentMap.scan",
-                (CollectionOperation::Scan(_), _) => "PersistentList.slice",
-                (CollectionOperation::Write(..) | CollectionOperation::Flush(_), _) => return None,
-            },
+            Operation::Collection { collection, operation } => {
+                match (operation.get_unpinned(), collection.descriptor) {
+                    (CollectionOperation::Get(_), _) => "PersistentMap.get",
+                    (CollectionOperation::Has(_), _) => "PersistentMap.has",
+                    (CollectionOperation::GetSize, _) => "PersistentMap.getSize",
+                    (CollectionOperation::Scan(_), Descriptor::Map(_)) => "PersistentMap.scan",
+                    (CollectionOperation::Scan(_), _) => "PersistentList.slice",
+                    (CollectionOperation::Flush(_) | CollectionOperation::Pinned(_), _) => return None,
+                }
+            }
             Operation::Revoke { .. }
             | Operation::Job(_)
             | Operation::Inspect { .. }

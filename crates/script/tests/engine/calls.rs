@@ -159,3 +159,28 @@ fn guards_check_arguments() {
     }
     expect_failure(harness.call("increment", &[1.into()]), ErrorCode::InvalidArgument, "at most 0 arguments");
 }
+
+#[test]
+fn the_arguments_of_a_call_are_one_value() {
+    let mut harness = Harness::new(
+        "class Order extends Persistent {
+           constructor(private lines: any[], private linesById: Map<number, any>) { super(); }
+           replace(lines: any[], _note: string, linesById: Map<number, any>) { Object.assign(this, { lines, linesById }); }
+           update() { this.linesById.get(1).count += 4; return this.lines[0].count; }
+         }
+         export default class Root extends Persistent {
+           async run() {
+             const lines = [{ count: 1 }], linesById = new Map([[1, lines[0]]]);
+             const order = await create(Order, [lines, linesById]), counts = [await order.update()];
+             for (const target of [order, tryCall(order)]) {
+               await target.replace(lines, '', linesById);
+               counts.push(await order.update());
+             }
+             return [...counts, lines[0].count];
+           }
+           passFunction() { return create(Order, [[], new Map([[1, () => 0]])]); }
+         }",
+    );
+    harness.expect_result("run", "[5, 5, 5, 1]");
+    harness.expect_failure("passFunction", ErrorCode::InvalidValue, "Order.constructor: arguments[1]");
+}

@@ -17,12 +17,16 @@ pub fn run_node(arguments: &[impl AsRef<OsStr>]) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-#[test]
-fn random_programs_behave_as_in_node() {
+pub fn get_seeds() -> std::ops::Range<u32> {
     let seeds = std::env::var("VATLINE_DIFFERENTIAL_SEEDS").unwrap_or("0..16".into());
     let (first_seed, end_seed) = seeds.split_once("..").expect("expected a range such as 0..4");
+    first_seed.parse().unwrap()..end_seed.parse().unwrap()
+}
+
+#[test]
+fn random_programs_behave_as_in_node() {
     let mut differences = Vec::new();
-    for seed in first_seed.parse::<u32>().unwrap()..end_seed.parse().unwrap() {
+    for seed in get_seeds() {
         let output = run_node(&["tests/differential/generate.js", &seed.to_string(), CASES_PER_SEED]);
         let (source, cases): (String, Vec<(String, String)>) = serde_json::from_str(&output).unwrap();
         // The compiler generates no blocking variants in a module that has such a name.

@@ -6,13 +6,14 @@ use bytes::Bytes;
 use serde::Deserialize;
 use vatline_bundle::{Bundle, DeployMode, DeployPlan};
 use vatline_model::{
-    ClassId, DeployNumber, Engine, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row, RowAddress,
-    TimelineId, admin::directory::Application,
+    ClassId, DeployNumber, Engine, Execution, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row,
+    RowAddress, TimelineId, admin::directory::Application,
 };
 use vatline_script::{
     layout::{HEADER_COLUMN, get_object_row},
-    memory::MemoryStore,
+    memory::{MemoryStore, MemoryTurn},
 };
+use vatline_value::Value;
 
 use crate::{backfills::describe_bundle, cluster::Cluster, harness::*};
 
@@ -40,6 +41,7 @@ struct Recording {
 }
 
 impl Recording {
+    /// Also undoes the upgrades of a call that aborts, which were a part of that call in the release.
     fn replay_call(&self, harness: &mut Harness) -> Outcome {
         let (timeline, object, class) = self.target;
         let invocation = Invocation {
@@ -55,7 +57,21 @@ impl Recording {
             wall_time_ms: WALL_TIME_MS,
             seed: self.seed,
         };
-        let result = decode_execution(harness.store.run_transaction(&mut harness.engine, &invocation).0);
+        let Harness { engine, store, .. } = harness;
+        let mut upgraded_store = store.clone();
+        // The upgrades get the seed of the call, from which the recorded ids derive.
+        let execution =
+            engine.execute(&invocation, &mut MemoryTurn::new(&mut store.clone(), invocation.target.timeline));
+        if let Execution::UpgradesRequired(upgrades) = execution {
+            for arguments in upgrades {
+                let upgrade = Invocation { kind: InvocationKind::Upgrade, arguments, ..invocation.clone() };
+                upgraded_store.run_transaction(engine, &upgrade);
+            }
+        }
+        let result = decode_execution(upgraded_store.run_transaction(engine, &invocation).0);
+        if result.is_ok() {
+            *store = upgraded_store;
+        }
         result.map(|value| value.encode().unwrap()).map_err(|failure| (failure.code.to_string(), failure.message))
     }
 }
@@ -224,7 +240,7 @@ fn a_stale_value_of_format_1_does_not_return_in_an_optional_field() {
         assert!(failure.message.contains("Item.notes is new, but the object has a stored value"), "{failure:?}");
         let members = "notes?: string[]; static version = 2; migrate() { delete this.notes; }";
         harness.install_application(plan_added_members(&harness, members).application);
-        assert_eq!(harness.call_on(item, "read", &[]).unwrap().to_json().get("notes"), None);
+        assert_eq!(harness.call_on(item, "read", &[]).unwrap().get("notes"), Some(&Value::Undefined));
     }
 }
 

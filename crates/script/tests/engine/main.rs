@@ -1,5 +1,6 @@
 //! Tests of the application API, from TypeScript source to rows.
 
+mod access_upgrades;
 mod backfills;
 mod blocking;
 mod calls;
@@ -11,6 +12,7 @@ mod deploy_histories;
 mod deploys;
 mod differential;
 mod dry_runs;
+mod entry_copies;
 mod execution_order;
 mod facets;
 mod fetches;
@@ -31,6 +33,7 @@ mod pending_messages;
 mod queries;
 mod queued_writes;
 mod races;
+mod random_applications;
 mod revisions;
 mod sandbox;
 mod stored_types;

@@ -15,6 +15,7 @@ fn create_harness(elements: &str) -> Harness {
            async sellByScan(key: number) {{ if ((await this.map.scan()).length === 0) this.map.set(key, 0); }}
            async setLater() {{ await null; this.map.set(1, 7); }}
            async swapLater() {{ await this.map.has(2); const old = this.map.get(1); this.map.set(1, 7); return await old; }}
+           touch() {{}}
            reset() {{ this.map.set(1, 5); }}
            async resetLater() {{ await this.map.has(2); await getRef(this).reset(); }}
            async run() {{
@@ -37,6 +38,7 @@ fn an_operation_sees_the_writes_that_precede_it_in_serial_order() {
         ("this.credit(700), tryCall(self).creditAndFail(), 0", "[[[1, 700]], 0]"),
         ("this.sellBySize(1), self.sellBySize(2)", "[[[1, 0]], null]"),
         ("this.sellByScan(1), self.sellByScan(2)", "[[[1, 0]], null]"),
+        ("this.swapLater(), self.credit(1)", "[[[1, 8]], null]"),
         ("this.setLater(), self.credit(1)", "[[[1, 8]], null]"),
         ("this.setLater(), this.map.get(1)", "[[[1, 7]], 7]"),
         ("...[1, 2].map(async (n) => this.map.set(1, n + await (n === 1 ? 5 : this.map.get(1))))", "[[[1, 8]], null]"),
@@ -48,12 +50,27 @@ fn an_operation_sees_the_writes_that_precede_it_in_serial_order() {
 }
 
 #[test]
-fn a_write_that_no_order_of_the_queue_can_serve_is_a_race() {
-    create_harness("this.swapLater(), self.credit(1)").expect_failure(
-        "run",
-        ErrorCode::UnawaitedCall,
-        "race on Root.map[1]",
-    );
+fn a_write_takes_effect_at_once_and_no_earlier_read_of_its_function_sees_it() {
+    let format_jobs = |body: &str| format!("Promise.all([900, 10, 5].map(async (n) => {{ {body} }}))");
+    for (elements, expected) in [
+        (format_jobs("const call = n > 10 && self.touch(); this.map.set(1, n); await call; return 0;"), "[[[1, 5]], [0, 0, 0]]"),
+        (format_jobs("const call = n > 10 && self.touch(); n > 10 ? this.map.delete(1) : this.map.set(1, n); await call; return 0;"), "[[[1, 5]], [0, 0, 0]]"),
+        (format_jobs("const other = n > 10 && this.map.has(2); this.map.set(1, n); return await other;"), "[[[1, 5]], [false, false, false]]"),
+        (format_jobs("const old = n > 5 && this.map.get(1); this.map.set(1, n); return await old ?? null;"), "[[[1, 5]], [null, 900, false]]"),
+        (format_jobs("const size = this.map.getSize(); this.map.set(n, 0); return await size;"), "[[[5, 0], [10, 0], [900, 0]], [0, 1, 2]]"),
+        (format_jobs("const first = this.map.scan({ limit: 1 }); this.map.delete(900); this.map.set(n, 0); return await first;"), "[[[5, 0], [10, 0]], [[], [[900, 0]], [[10, 0]]]]"),
+        (format_jobs("const total = (await this.map.get(1) ?? 0) + n, call = self.touch(); this.map.set(1, total); await call; return total;"), "[[[1, 915]], [900, 910, 915]]"),
+        ("(this.map.set(1, 1), 0), Promise.all([this.map.get(1), this.map.has(1), this.map.set(1, 2) ?? 0, this.map.get(1), this.map.delete(1) ?? 0])".into(), "[[], [1, true, 0, 2, 0]]"),
+    ] {
+        println!("elements={elements}");
+        create_harness(&elements).expect_result("run", expected);
+    }
+}
+
+#[test]
+fn a_callback_that_uses_an_entry_which_its_caller_has_set_since_is_a_race() {
+    let mut harness = create_harness("self.credit(1), this.map.set(1, 7)");
+    harness.expect_failure("run", ErrorCode::UnawaitedCall, "race on Root.map[1]");
 }
 
 #[test]

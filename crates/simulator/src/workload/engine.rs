@@ -63,6 +63,7 @@ impl Engine for ProgramEngine {
             Err(Stop::Incomplete) => Execution::Incomplete,
             Err(Stop::OverBudget) => Execution::OverBudget,
             Err(Stop::UpgradesRequired(arguments)) => Execution::UpgradesRequired(arguments),
+            Err(Stop::UpgradeFailed(failure)) => Execution::Failed(failure),
             Err(Stop::Failed(code)) => {
                 let message = serde_json::to_string(&interpreter.observations).expect("observations are serializable");
                 let failure = Failure::new(code, message);
@@ -90,6 +91,7 @@ enum Stop {
     Incomplete,
     OverBudget,
     UpgradesRequired(Vec<Bytes>),
+    UpgradeFailed(Failure),
     Failed(ErrorCode),
 }
 
@@ -276,7 +278,9 @@ impl Interpreter<'_> {
             }
             Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
             Step::RequireUpgrades(ref upgrades) => {
-                return Err(Stop::UpgradesRequired(upgrades.iter().map(encode_payload).collect()));
+                let arguments: Vec<_> = upgrades.iter().map(encode_payload).collect();
+                let failure = arguments.iter().find_map(|arguments| self.turn.find_upgrade_failure(arguments));
+                return Err(failure.map_or(Stop::UpgradesRequired(arguments), Stop::UpgradeFailed));
             }
             Step::Throw => return Err(Stop::Failed(ErrorCode::ApplicationError)),
         }

@@ -161,7 +161,7 @@ pub enum Step {
     ScanUntilNow(TimelineId),
     /// Prefetches an object without using it.
     Prefetch(Field),
-    /// Ends the execution of a query, which must first commit these programs as upgrades.
+    /// Ends the execution, which must first commit these programs as upgrades, or fails as one of them has.
     RequireUpgrades(Vec<Program>),
 }
 

@@ -8,9 +8,10 @@ use vatline_model::{
 };
 use vatline_simulator::{
     Simulation,
+    checker::Violation,
     clients::Route,
     get_deploy_request,
-    workload::{METHOD, Program, Step, decode_failure, encode_payload, get_target},
+    workload::{Field, METHOD, Program, Step, decode_failure, encode_payload, get_target},
 };
 
 use crate::support::*;
@@ -123,5 +124,90 @@ fn late_upgrade_of_a_failed_round_does_not_end_the_next_round() -> TestResult {
     }
     assert!(result_count > 0);
     assert_eq!(sum_reports(&simulation, None, |report| report.running_transaction_count), 0);
+    Ok(())
+}
+
+/// Makes `object` outdated. Returns the step that requires its upgrade, which ends with `last_steps`.
+fn create_outdated_object(
+    simulation: &mut Simulation,
+    object: Field,
+    last_steps: Vec<Step>,
+) -> Result<Step, Violation> {
+    let fields = [1, 2].map(|index| Field { index, ..object });
+    let task = simulation.submit_call(object.object.timeline, vec![Step::Append(fields[0])]).1;
+    expect_commit(simulation, task)?;
+    let steps = [vec![Step::Append(fields[1])], last_steps].concat();
+    let upgrade = simulation.generator.create_program(vec![Step::IfUnequal { fields, steps }]);
+    Ok(Step::IfUnequal { fields, steps: vec![Step::RequireUpgrades(vec![upgrade])] })
+}
+
+fn send_to_self(simulation: &mut Simulation, steps: Vec<Step>) -> Step {
+    let handler = simulation.generator.create_program(steps);
+    Step::Send { sender: get_field(A, 0).object, destination: A, delay_ms: 0, handler }
+}
+
+#[test]
+fn call_runs_after_its_upgrade_and_gets_its_failure_in_each_lane() -> TestResult {
+    let mut simulation = start_cluster()?;
+    for (index, first_step) in [(1, read(C, 0)), (2, Step::ExceedBudget)] {
+        let access = create_outdated_object(&mut simulation, get_field(B, index), vec![append(C, index)])?;
+        let broken_access = create_outdated_object(&mut simulation, get_field(B, 10 + index), vec![Step::Throw])?;
+        let tasks = [access, broken_access]
+            .map(|access| simulation.submit_call(A, vec![first_step.clone(), append(A, index), access]).1);
+        assert_eq!(wait_for_errors(&mut simulation, &tasks)?, [None, Some(ErrorCode::ApplicationError)]);
+        assert_eq!([get_length(&mut simulation, A, index)?, get_length(&mut simulation, C, index)?], [1, 1]);
+    }
+    Ok(())
+}
+
+#[test]
+fn upgrade_of_a_handler_can_send_to_the_full_channel_of_that_handler() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| settings.transaction.max_outbox_messages = 2)?;
+    let send = send_to_self(&mut simulation, vec![append(A, 3)]);
+    let access = create_outdated_object(&mut simulation, get_field(A, 1), vec![send])?;
+    let sends = (0..3).map(|_| send_to_self(&mut simulation, vec![access.clone(), append(A, 2)])).collect();
+    let task = simulation.submit_call(A, sends).1;
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert_eq!([get_length(&mut simulation, A, 2)?, get_length(&mut simulation, A, 3)?], [3, 1]);
+    Ok(())
+}
+
+#[test]
+fn handler_waits_while_its_upgrade_needs_a_lost_timeline() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let placement = simulation.clients.placement.clone();
+    let [own_hosts, lost_hosts] = [A, C].map(|timeline| &placement[timeline.0 as usize]);
+    assert!(own_hosts.iter().filter(|node| lost_hosts.contains(node)).count() < 2, "placement={placement:?}");
+    let access = create_outdated_object(&mut simulation, get_field(A, 1), vec![append(C, 1)])?;
+    lost_hosts.iter().filter(|node| !own_hosts.contains(node)).for_each(|&node| simulation.cluster.isolate_node(node));
+    let send = send_to_self(&mut simulation, vec![access, append(A, 2)]);
+    let task = simulation.submit_call(A, vec![send]).1;
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(2 * TIMEOUT)?;
+    assert_eq!(get_length(&mut simulation, A, 2)?, 0);
+    simulation.cluster.network.heal();
+    simulation.run_for(2 * TIMEOUT)?;
+    assert_eq!([get_length(&mut simulation, A, 2)?, get_length(&mut simulation, C, 1)?], [1, 1]);
+    Ok(())
+}
+
+/// The roots have copies of the hot row, in which it is outdated.
+#[test]
+fn streamed_calls_continue_after_the_upgrade_of_their_hot_object() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let access = create_outdated_object(&mut simulation, get_field(A, 0), vec![append(A, 1)])?;
+    let mut execution_counts = Vec::new();
+    for first_step in [read(A, 0), access] {
+        let mut tasks = Vec::new();
+        for (index, root) in (0..40).zip([B, C].into_iter().cycle()) {
+            tasks.push(simulation.submit_call(root, vec![first_step.clone(), append(A, 0), append(root, index)]).1);
+            simulation.run_for(Duration::from_micros(200))?;
+        }
+        tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
+        execution_counts.push(sum_reports(&simulation, None, |report| report.executions_total));
+    }
+    assert_eq!([get_length(&mut simulation, A, 0)?, get_length(&mut simulation, A, 1)?], [80, 1]);
+    assert!(execution_counts[1] < 10 * execution_counts[0], "execution_counts={execution_counts:?}");
     Ok(())
 }

@@ -1,9 +1,10 @@
 //! The data that a transaction has obtained from leaders, and the data that it lacks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Key, Row, RowAddress, Scan, TimelineId};
+use vatline_model::{Failure, Key, Row, RowAddress, Scan, TimelineId};
 
 use super::{Footprints, RowSource, limits::FetchAccount};
 
@@ -17,6 +18,9 @@ pub struct Fetched {
     pub(crate) scans: BTreeMap<(TimelineId, Scan), Vec<(Key, Row)>>,
     /// Spare vats, each with the replica count that was asked for.
     pub(crate) vats: Vec<(Option<u8>, TimelineId)>,
+    /// The upgrades that the transaction has required and that have aborted, by their arguments.
+    #[serde(skip)]
+    pub(crate) failed_upgrades: Arc<BTreeMap<Bytes, Failure>>,
     #[serde(skip)]
     pub(crate) account: FetchAccount,
 }
@@ -24,7 +28,8 @@ pub struct Fetched {
 impl Fetched {
     /// Moves the contents out, for a background job. They still count toward `account`.
     pub(crate) fn take_contents(&mut self) -> Self {
-        std::mem::replace(self, Self { account: self.account.clone(), ..Self::default() })
+        let (account, failed_upgrades) = (self.account.clone(), self.failed_upgrades.clone());
+        std::mem::replace(self, Self { account, failed_upgrades, ..Self::default() })
     }
 
     pub(crate) fn insert_scan(&mut self, timeline: TimelineId, scan: Scan, rows: Vec<(Key, Row)>) {
@@ -38,6 +43,9 @@ impl Fetched {
         self.rows.extend(newer.rows);
         self.scans.extend(newer.scans);
         self.vats.extend(newer.vats);
+        if !newer.failed_upgrades.is_empty() {
+            self.failed_upgrades = newer.failed_upgrades;
+        }
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -69,7 +77,7 @@ impl Fetched {
         });
     }
 
-    /// Discards the rows and keeps the spare vats.
+    /// Discards the rows and keeps the spare vats and the failed upgrades.
     pub(crate) fn invalidate(&mut self) {
         let contents = (std::mem::take(&mut self.rows), std::mem::take(&mut self.scans));
         if contents.0.len() > MAX_FETCH_COST {
@@ -80,6 +88,10 @@ impl Fetched {
 }
 
 impl RowSource for Fetched {
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
+        self.failed_upgrades.get(arguments)
+    }
+
     fn get_row(&mut self, address: &RowAddress) -> Option<Row> {
         self.rows.get(address).cloned()
     }

@@ -47,6 +47,11 @@ pub(crate) trait RowSource {
         None
     }
 
+    /// See [`Turn::find_upgrade_failure`].
+    fn find_upgrade_failure(&self, _arguments: &[u8]) -> Option<&Failure> {
+        None
+    }
+
     /// Blocks until `needs` are fetched, if this source can block.
     fn fetch(&mut self, _needs: &Needs) -> bool {
         false
@@ -519,6 +524,10 @@ impl Turn for WorkspaceTurn<'_> {
 
     fn poll_vats(&mut self, job: ObjectId, first_vat: TimelineId, limit: usize) -> Option<Vec<TimelineId>> {
         self.source.poll_vats(job, first_vat, limit)
+    }
+
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<Failure> {
+        self.source.find_upgrade_failure(arguments).cloned()
     }
 
     fn restart(&mut self) {

@@ -147,8 +147,8 @@ impl Executor {
                     );
                 }
             },
-            Kind::Call(Call { origin: Origin::Upgrade { query, round }, .. }) => {
-                self.finish_upgrade(context, query, round, body)
+            Kind::Call(Call { origin: Origin::Upgrade { requester, round }, .. }) => {
+                self.finish_upgrade(context, (requester, round), transaction.invocation.arguments, body)
             }
             Kind::Call(Call { origin: Origin::Scan, .. }) | Kind::ScanQuery => {
                 self.scan_results.push((transaction.id, body))

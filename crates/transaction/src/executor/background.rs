@@ -112,6 +112,10 @@ impl RowSource for BlockingSource<'_> {
         self.cache.get_scan(timeline, scan)
     }
 
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
+        self.cache.find_upgrade_failure(arguments)
+    }
+
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {
         &self.cache.vats
     }

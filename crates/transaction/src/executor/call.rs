@@ -23,9 +23,9 @@ pub(super) enum Origin {
     Outcome(Requester),
     /// The handler of a message or a timer.
     Delivery,
-    /// The upgrade of an object that `query` needs.
+    /// The upgrade of an object that `requester` needs.
     Upgrade {
-        query: TaskId,
+        requester: TaskId,
         /// Identifies one round of its upgrades.
         round: u32,
     },

@@ -139,7 +139,8 @@ impl Executor {
         let can_drain = services.channel_memory.inboxes.must_drain(&services.settings.memory)
             && self.draining_handler.is_none_or(|task| !self.waiting.contains_key(&task));
         let is_paused = |FlowId { timeline, class }| {
-            if class == WorkClass::Message && can_drain {
+            // The handler that frees memory may wait for an upgrade.
+            if class == WorkClass::Internal || (class == WorkClass::Message && can_drain) {
                 host.timelines.is_log_backlogged(timeline)
             } else {
                 host.timelines.is_backlogged(timeline)
@@ -147,7 +148,7 @@ impl Executor {
         };
         let can_start = |flow: FlowId, turn: &QueuedTurn| match turn {
             QueuedTurn::Resumed(_) => true,
-            // An upgrade runs in the slot of the query that waits for it.
+            // An upgrade runs in the slot of the transaction that waits for it.
             QueuedTurn::New(new) if !(has_room || matches!(new.get_origin(), Some(Origin::Upgrade { .. }))) => false,
             QueuedTurn::New(new) => {
                 !is_paused(flow)
@@ -167,6 +168,7 @@ impl Executor {
         }
         if let QueuedTurn::New(handler) = &turn
             && can_drain
+            && flow.class != WorkClass::Internal
         {
             self.draining_handler = Some(handler.id);
         }

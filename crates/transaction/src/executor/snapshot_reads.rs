@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatline_model::{Execution, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{Execution, Failure, Key, Lane, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use super::{Executor, Guessing, Transaction, reads::Reads};
 use crate::{
@@ -144,6 +144,10 @@ impl RowSource for GuessingSource<'_> {
 
     fn is_over_budget(&self) -> bool {
         self.read_bytes > MAX_INLINE_READ_BYTES
+    }
+
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
+        self.fetched.find_upgrade_failure(arguments)
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vatline_model::{ClassId, Key, Now, ObjectId, Placement, Row, RowAddress, Scan, TimelineId, Timelines};
+use vatline_model::{ClassId, Failure, Key, Now, ObjectId, Placement, Row, RowAddress, Scan, TimelineId, Timelines};
 
 use super::guesses::Guesses;
 use crate::{
@@ -65,6 +65,10 @@ impl RowSource for LocalSource<'_> {
 
     fn poll_vats(&mut self, job: ObjectId, first_vat: TimelineId, limit: usize) -> Option<Vec<TimelineId>> {
         self.placement.poll_vats(job, first_vat, limit)
+    }
+
+    fn find_upgrade_failure(&self, arguments: &[u8]) -> Option<&Failure> {
+        self.fetched.find_upgrade_failure(arguments)
     }
 
     fn get_vats(&self) -> &[(Option<u8>, TimelineId)] {

@@ -28,7 +28,9 @@ impl Transaction {
 
 impl Executor {
     /// Runs a transaction again after its sleep. A handler can sleep without end, so it yields if others need its room.
-    pub(super) fn end_sleep(&mut self, context: &mut Context, transaction: Box<Transaction>) {
+    pub(super) fn end_sleep(&mut self, context: &mut Context, mut transaction: Box<Transaction>) {
+        // A deploy or a call may have repaired the objects meanwhile.
+        transaction.reads.cache.failed_upgrades = Default::default();
         let settings = &context.services.settings;
         let is_room_needed = context.services.channel_memory.must_evict_inboxes(settings)
             || self.waiting.len() >= settings.max_running_transactions / 2;

@@ -58,7 +58,7 @@ pub(super) enum Phase {
     Repeating,
     /// A query waits until this timeline is no longer suspected.
     AwaitingTimeline(TimelineId),
-    /// A query waits for the upgrades of outdated objects.
+    /// It waits for the upgrades of outdated objects.
     Upgrading(Box<Upgrades>),
 }
 

@@ -1,23 +1,27 @@
-//! Commits the upgrades of the objects that a query has found outdated, and then starts the query again.
+//! Commits the upgrades of the objects that a transaction has found outdated, and then executes it again.
 //!
-//! Each upgrade is a transaction of its own with the query's root, so that a large query exceeds no limit of a
-//! transaction, and one that times out has still made progress.
+//! Each upgrade is a transaction of its own with the requester's root, so that no migration sees an unfinished method, a
+//! large requester exceeds no limit, and one that times out has still made progress. The failure of an upgrade goes to the
+//! next execution, which throws it only if it calls that object.
 
-use std::io::Read;
+use std::{io::Read, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatline_model::{InvocationKind, SessionId, client::ResponseBody};
+use vatline_model::{ErrorCode, InvocationKind, SessionId, client::ResponseBody};
 
 use super::{Call, Executor, Kind, Origin, Phase, Target, Transaction};
 use crate::{
+    cells::Workspace,
     claim::{Claim, Retention},
     context::Context,
     outcomes::OutcomeId,
     wire::TaskId,
 };
 
-/// The number of upgrades that one query runs at a time.
+/// The number of upgrades that one transaction runs at a time.
 const MAX_RUNNING_UPGRADES: usize = 64;
+/// The execution that finds a slow migration can use up the timeout of its request, and so would each repeat.
+const MIN_UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct Upgrades {
@@ -30,60 +34,91 @@ pub(super) struct Upgrades {
 }
 
 impl Executor {
+    /// `workspace` is that of the execution which has required the upgrades.
     pub(super) fn commit_upgrades(
         &mut self,
         context: &mut Context,
-        mut query: Box<Transaction>,
+        mut requester: Box<Transaction>,
+        workspace: &Workspace,
         arguments: Vec<Bytes>,
     ) {
-        query.invalidate_reads();
-        query.reads.round += 1;
-        self.release_reservations(context, &mut query);
+        // No commit corrects the copy of a hot row that shows an upgraded object as outdated.
+        for (address, _) in workspace.iter_row_footprints() {
+            if self.hot_hints.get_copy(context.host.now, address).is_some() {
+                self.hot_hints.remove_hint(address);
+            }
+        }
+        requester.invalidate_reads();
+        requester.reads.round += 1;
+        self.release_reservations(context, &mut requester);
         let mut session = SessionId([0; 16]);
         self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
         let upgrades = Upgrades { pending: arguments.into_iter(), session, started_count: 0, running_count: 0 };
-        self.continue_upgrades(context, query, Box::new(upgrades));
+        self.continue_upgrades(context, requester, Box::new(upgrades));
     }
 
-    /// Passes the answer of an upgrade to its query, unless that has left `round`.
-    pub(super) fn finish_upgrade(&mut self, context: &mut Context, query: TaskId, round: u32, answer: ResponseBody) {
-        let Some(mut query) = self.waiting.remove(&query) else { return };
-        let mut upgrades = match std::mem::replace(&mut query.phase, Phase::Ready) {
-            Phase::Upgrading(upgrades) if query.reads.round == round => upgrades,
-            // An earlier upgrade has failed, and the query may be validating, repeating its reads or in a later round.
+    /// Passes the answer of the upgrade with `arguments` to its requester, unless that has left `round`.
+    pub(super) fn finish_upgrade(
+        &mut self,
+        context: &mut Context,
+        (requester, round): (TaskId, u32),
+        arguments: Bytes,
+        answer: ResponseBody,
+    ) {
+        let Some(mut requester) = self.waiting.remove(&requester) else { return };
+        let mut upgrades = match std::mem::replace(&mut requester.phase, Phase::Ready) {
+            Phase::Upgrading(upgrades) if requester.reads.round == round => upgrades,
+            // Another upgrade has ended the round, and the requester may be sleeping, repeating its reads or in a later round.
             phase => {
-                query.phase = phase;
-                return drop(self.waiting.insert(query.id, query));
+                requester.phase = phase;
+                return drop(self.waiting.insert(requester.id, requester));
             }
         };
         upgrades.running_count -= 1;
         match answer {
-            ResponseBody::Committed { .. } => self.continue_upgrades(context, query, upgrades),
-            ResponseBody::Refused(failure) => self.refuse(context, query, failure),
-            ResponseBody::Aborted { failure, .. } => self.fail(context, query, failure),
-            _ => self.interrupt(context, query),
+            ResponseBody::Committed { .. } => {}
+            ResponseBody::Refused(failure) => return self.refuse(context, requester, failure),
+            // It is no verdict on the object, so a message must wait.
+            ResponseBody::Aborted { failure, .. } if failure.code == ErrorCode::TimelineUnavailable => {
+                return self.fail(context, requester, failure);
+            }
+            ResponseBody::Aborted { failure, .. } => {
+                Arc::make_mut(&mut requester.reads.cache.failed_upgrades).insert(arguments, failure);
+            }
+            _ => return self.interrupt(context, requester),
+        }
+        match requester.check_deadline(context.host) {
+            Ok(()) => self.continue_upgrades(context, requester, upgrades),
+            Err(failure) => self.refuse(context, requester, failure),
         }
     }
 
-    fn continue_upgrades(&mut self, context: &mut Context, mut query: Box<Transaction>, mut upgrades: Box<Upgrades>) {
-        let timeout = query.deadline.saturating_sub(context.host.now.monotonic);
+    fn continue_upgrades(
+        &mut self,
+        context: &mut Context,
+        mut requester: Box<Transaction>,
+        mut upgrades: Box<Upgrades>,
+    ) {
+        let timeout = requester.deadline.saturating_sub(context.host.now.monotonic).max(MIN_UPGRADE_TIMEOUT);
+        let retention = if requester.is_delivery() { Retention::HANDLER_UPGRADE } else { Retention::UntilAcknowledged };
         let mut transactions = Vec::new();
         for arguments in upgrades.pending.by_ref().take(MAX_RUNNING_UPGRADES - upgrades.running_count) {
             upgrades.started_count += 1;
             let id = OutcomeId::Numbered { session: upgrades.session, number: upgrades.started_count };
-            let claim = Claim::Outcome { id, retention: Retention::UntilAcknowledged };
-            let (kind, reference) = (InvocationKind::Upgrade, query.invocation.target);
+            let (kind, reference) = (InvocationKind::Upgrade, requester.invocation.target);
             let target = Target { kind, reference, method: "migrate".into(), arguments };
-            let call = Call::new(Origin::Upgrade { query: query.id, round: query.reads.round }, claim);
-            transactions.push(self.create_transaction(context, query.epoch, target, Kind::Call(call), timeout));
+            let origin = Origin::Upgrade { requester: requester.id, round: requester.reads.round };
+            let call = Call::new(origin, Claim::Outcome { id, retention });
+            transactions.push(self.create_transaction(context, requester.epoch, target, Kind::Call(call), timeout));
         }
         upgrades.running_count += transactions.len();
         if upgrades.running_count == 0 {
-            query.reads.snapshot_read = Some(Box::default());
-            return self.resume(context, query);
+            // A call has a snapshot only while it confirms a failure.
+            requester.reads.snapshot_read.iter_mut().for_each(|read| **read = Default::default());
+            return self.resume(context, requester);
         }
-        // The query waits first, because an upgrade can be refused at once.
-        self.suspend(context, query, Phase::Upgrading(upgrades));
+        // The requester waits first and releases its permit, because an upgrade can be refused at once.
+        self.suspend(context, requester, Phase::Upgrading(upgrades));
         for transaction in transactions {
             self.admit_transaction(context, transaction);
         }

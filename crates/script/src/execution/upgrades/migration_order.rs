@@ -2,13 +2,14 @@
 //!
 //! A migration can call another outdated object, whose migration calls back. The inner one then sees an object that has
 //! not finished migrating. That is harmless unless the outer one later changes a field that the inner one has used. In
-//! that case both are undone, and the inner object is upgraded first.
+//! that case both are undone, and the inner object is upgraded first. `shared_fields.rs` does the same for the fields of
+//! other objects.
 
 use std::rc::Rc;
 
 use vatline_model::{CellValue, ErrorCode, Reference, Row};
 
-use super::{Progress, UpgradeState};
+use super::{Progress, UpgradeState, UseKind};
 use crate::{
     application::FieldName,
     execution::{Runner, Step, objects::Instance, scheduler::Frame},
@@ -57,6 +58,7 @@ impl Runner<'_> {
     /// Must precede each access to the field `name` during [`Self::upgrade_in_order`].
     #[cold]
     pub(in crate::execution) fn observe_field(&self, instance: &Instance, name: &Rc<FieldName>) -> JsResult<()> {
+        self.observe_use(instance, name, UseKind::Access)?;
         let frame = self.get_current_frame()?;
         let Some(((observer, _), state)) = frame.iter_upgrades().next().zip(frame.find_upgrade(instance)) else {
             return Ok(());
@@ -71,6 +73,19 @@ impl Runner<'_> {
         let field = ObservedField { name: name.clone(), observer: observer.reference, cell: None };
         let previous = state.observed_fields.borrow_mut().insert(name.column.clone(), field);
         previous.map_or(Ok(()), |previous| self.verify_observed_field(instance, &previous))
+    }
+
+    /// Attributes a use of the field `name` to the innermost upgrade.
+    #[cold]
+    pub(in crate::execution) fn observe_use(
+        &self,
+        instance: &Instance,
+        name: &Rc<FieldName>,
+        kind: UseKind,
+    ) -> JsResult<()> {
+        let frame = self.get_current_frame()?;
+        let state = frame.iter_upgrades().next().map(|(_, state)| state);
+        state.map_or(Ok(()), |state| self.record_field_use(state, instance, name, kind))
     }
 
     /// Must accompany each enumeration of the fields of `instance`, whose stored cells are `row`.
@@ -88,13 +103,15 @@ impl Runner<'_> {
     /// Verifies the observed fields of `instance`, whose migration has ended, and saves those that it has observed.
     pub(super) fn finish_observations(&self, instance: &Instance, state: &UpgradeState) -> JsResult<()> {
         state.observed_fields.take().values().try_for_each(|field| self.verify_observed_field(instance, field))?;
+        self.verify_final_fields(state)?;
         let frame = self.current_frame.borrow().clone();
-        for (outer, state) in frame.iter().flat_map(|frame| frame.iter_upgrades()) {
-            let mut fields = state.observed_fields.take();
+        for (outer, outer_state) in frame.iter().flat_map(|frame| frame.iter_upgrades()) {
+            let mut fields = outer_state.observed_fields.take();
             for field in fields.values_mut().filter(|field| field.cell.is_none()) {
                 field.cell = Some(self.encode_touched_field(outer, field.name.atom.as_atom()));
             }
-            state.observed_fields.replace(fields);
+            outer_state.observed_fields.replace(fields);
+            self.compare_upgrades((instance, state), (outer, outer_state))?;
         }
         Ok(())
     }
@@ -104,8 +121,9 @@ impl Runner<'_> {
     pub(in crate::execution) fn check_observed_attachment(
         &self,
         instance: &Instance,
-        name: &FieldName,
+        name: &Rc<FieldName>,
     ) -> JsResult<()> {
+        self.observe_use(instance, name, UseKind::AttachmentChange)?;
         let frame = self.get_current_frame()?;
         let own_upgrade = frame.iter_upgrades().next().filter(|(other, _)| other.reference == instance.reference);
         let field = own_upgrade.and_then(|(_, state)| state.observed_fields.borrow_mut().remove(&name.column));
@@ -122,12 +140,17 @@ impl Runner<'_> {
     }
 
     fn fail_on_early_use(&self, instance: &Instance, field: &ObservedField) -> Thrown {
-        self.upgrades.early_observer.set(Some(field.observer));
+        let cause = format!("uses {} before its migration has changed it", self.describe_field(instance, &field.name));
+        self.reverse_order(field.observer, &cause, "change the fields before the call")
+    }
+
+    /// Fails in a way that makes [`Self::upgrade_in_order`] upgrade `inner` first, unless it has tried that.
+    pub(super) fn reverse_order(&self, inner: Reference, cause: &str, remedy: &str) -> Thrown {
+        self.upgrades.early_observer.set(Some(inner));
         let message = format!(
-            "the migration of {} uses {} before its migration has changed it, and the reverse order fails too; in one \
-             `migrate`, change the fields before the call, or make the call with `send`",
-            self.describe_reference(&field.observer),
-            self.describe_field(instance, &field.name)
+            "the migration of {} {cause}, and the reverse order fails too; in one `migrate`, {remedy}, or make the call \
+             with `send`",
+            self.describe_reference(&inner)
         );
         self.fail(ErrorCode::InvalidValue, message)
     }

@@ -1,14 +1,13 @@
-//! Upgrades an object of a source generation, within the transaction that uses it or that a backfill starts for it.
-//!
-//! A query upgrades objects in memory only to find all that it needs. Its result is discarded, because an upgrade can
-//! depend on the time, on random numbers and on other objects. It runs again when the upgrades have committed.
+//! Upgrades an object of a source generation, in a transaction that a backfill or an access starts for it.
 
+mod access;
 mod conversion;
 mod dry_run;
 mod hidden_fields;
 mod legacy;
 mod migration_order;
 mod plan;
+mod shared_fields;
 mod stored_types;
 
 use std::{
@@ -17,17 +16,18 @@ use std::{
     rc::Rc,
 };
 
-use bytes::Bytes;
-use vatline_model::{ErrorCode, Execution, InvocationKind, Key, Reference};
+use vatline_model::{ErrorCode, InvocationKind, Key, Reference};
 
-pub use self::plan::ClassUpgrades;
 use self::{
+    access::RequiredUpgrades,
     conversion::{ConversionState, Converter},
     dry_run::DryRun,
     legacy::LegacyState,
     migration_order::ObservedField,
     plan::{Procedure, UpgradePlan},
+    shared_fields::SharedFields,
 };
+pub use self::{plan::ClassUpgrades, shared_fields::UseKind};
 use super::{Runner, Step, objects::Instance, scheduler::Purpose};
 use crate::{
     layout::{self, HEADER_COLUMN},
@@ -37,8 +37,9 @@ use crate::{
 /// What the upgrades of one execution share.
 #[derive(Default)]
 pub struct Upgrades {
-    /// The objects that a query has upgraded for its own calls, including calls that were undone.
-    queried_objects: RefCell<Vec<Reference>>,
+    required: RequiredUpgrades,
+    /// The values that upgrades have flushed, whose identities [`Runner::changed_value_owners`] may have.
+    flushed_values: RefCell<Vec<Value>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
     legacy_marks: legacy::Marks,
@@ -48,6 +49,7 @@ pub struct Upgrades {
 pub struct UpgradeState {
     /// By column.
     observed_fields: RefCell<BTreeMap<Key, ObservedField>>,
+    shared_fields: SharedFields,
     progress: Progress,
 }
 
@@ -57,16 +59,14 @@ enum Progress {
 }
 
 impl<'a> Runner<'a> {
-    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
-    /// Returns whether the upgrade ran.
     #[inline]
-    pub(super) fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
-        let is_current = self.get_class(instance).upgrades.is_current(&instance.header.get());
-        if is_current { Ok(false) } else { self.upgrade_outdated_object(instance) }
+    fn is_current(&self, instance: &Instance) -> bool {
+        self.get_class(instance).upgrades.is_current(&instance.header.get())
     }
 
-    #[cold]
-    fn upgrade_outdated_object(&self, instance: &Rc<Instance>) -> Step<bool> {
+    /// Upgrades an outdated object, unless that has begun already: a migration can cause calls of its own object.
+    /// Returns whether the upgrade ran.
+    fn upgrade_object(&self, instance: &Rc<Instance>) -> Step<bool> {
         match self.plan_upgrade(instance)? {
             Some(plan) if plan.has_migration() && !self.is_within_upgrade() => self.upgrade_in_order(instance)?,
             Some(_) => self.run_upgrade(instance)?,
@@ -100,13 +100,16 @@ impl<'a> Runner<'a> {
             Procedure::Legacy(upgrade) => self.as_legacy().run_upgrade(instance, &stored, &upgrade)?,
         }
         self.update_indexes(instance)?;
+        // A method that follows in this execution must see the stored values, as it does after a separate upgrade.
+        if !instance.is_destroyed.get() {
+            self.release_entry_copies(instance)?;
+            self.flush_fields(instance)?;
+            self.upgrades.flushed_values.borrow_mut().extend(instance.take_flushed_values());
+        }
         if self.races.needs_accesses() {
             for (name, value) in instance.list_touched_fields() {
                 value.map_or(Ok(()), |value| self.watch_loaded_value(instance, &name, &value))?;
             }
-        }
-        if self.is_query() && !self.is_within_upgrade() {
-            self.upgrades.queried_objects.borrow_mut().push(instance.reference);
         }
         Ok(())
     }
@@ -118,7 +121,11 @@ impl<'a> Runner<'a> {
         progress: Progress,
         start: impl FnOnce() -> JsResult<Value>,
     ) -> Step<()> {
-        let state = Rc::new(UpgradeState { observed_fields: RefCell::default(), progress });
+        let state = Rc::new(UpgradeState {
+            observed_fields: RefCell::default(),
+            shared_fields: SharedFields::default(),
+            progress,
+        });
         self.run_frame(instance.clone(), Purpose::Upgrade(state.clone()), |_| start())?;
         Ok(self.finish_observations(instance, &state)?)
     }
@@ -145,22 +152,5 @@ impl<'a> Runner<'a> {
             self.upgrade_object(&instance)?;
         }
         Ok(self.context.new_undefined())
-    }
-
-    /// Replaces the result of a query that has upgraded objects.
-    pub(super) fn require_committed_upgrades(&self, execution: Execution) -> Execution {
-        if !self.is_query()
-            || !matches!(execution, Execution::Returned(_) | Execution::Failed(_) | Execution::MethodMissing(_))
-        {
-            return execution;
-        }
-        let encode_reference = |reference: Reference| {
-            vatline_value::Value::encode_array(&[reference.into()]).expect("a reference is a valid value")
-        };
-        let mut arguments: Vec<Bytes> =
-            self.upgrades.queried_objects.take().into_iter().map(encode_reference).collect();
-        arguments.sort_unstable();
-        arguments.dedup();
-        if arguments.is_empty() { execution } else { Execution::UpgradesRequired(arguments) }
     }
 }

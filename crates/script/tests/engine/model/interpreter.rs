@@ -16,6 +16,8 @@ struct Object {
     total: i64,
     counter: i64,
     entries: BTreeMap<i64, i64>,
+    /// How often `entries` has been replaced.
+    map_count: i64,
     log: Vec<i64>,
     /// The count of every item that was ever created. The last is `latest`.
     item_counts: Vec<i64>,
@@ -61,6 +63,9 @@ pub struct Model<'a> {
     pub messages: VecDeque<ModelCall>,
     pub upgrades: Vec<Upgrade>,
     pub early_observer: Option<usize>,
+    /// `None` in the transaction of an upgrade. Otherwise the outdated objects that the execution has met.
+    pub required_upgrades: Option<Vec<usize>>,
+    pub failed_upgrades: BTreeMap<usize, ErrorCode>,
 }
 
 fn mix(state: i64, values: impl IntoIterator<Item = i64>) -> i64 {
@@ -79,20 +84,38 @@ impl<'a> Model<'a> {
             messages: VecDeque::new(),
             upgrades: Vec::new(),
             early_observer: None,
+            required_upgrades: None,
+            failed_upgrades: BTreeMap::new(),
         }
     }
 
-    pub fn run_transaction<T>(
-        &mut self,
-        action: impl FnOnce(&mut Self) -> Result<T, ErrorCode>,
-    ) -> Result<T, ErrorCode> {
-        let mut changed = self.clone();
-        let result = action(&mut changed)?;
-        if changed.objects.iter().any(|object| object.has_lost_write && !object.is_destroyed) {
-            return Err(ErrorCode::InvalidValue);
+    /// Runs `action`, after the upgrades of the outdated objects that it meets.
+    pub fn run_transaction<T>(&mut self, action: impl Fn(&mut Self) -> Result<T, ErrorCode>) -> Result<T, ErrorCode> {
+        let mut failed_upgrades = BTreeMap::new();
+        loop {
+            let mut changed = Self { required_upgrades: Some(Vec::new()), failed_upgrades, ..self.clone() };
+            let result = action(&mut changed);
+            let required_upgrades = changed.required_upgrades.take().unwrap();
+            failed_upgrades = std::mem::take(&mut changed.failed_upgrades);
+            if required_upgrades.is_empty() {
+                return result.and_then(|result| self.commit_changes(changed).map(|()| result));
+            }
+            for object in required_upgrades {
+                failed_upgrades.extend(self.commit_upgrade(object).err().map(|code| (object, code)));
+            }
         }
+    }
+
+    pub fn commit_upgrade(&mut self, object: usize) -> Result<(), ErrorCode> {
+        let mut changed = self.clone();
+        changed.upgrade_object(object)?;
+        self.commit_changes(changed)
+    }
+
+    fn commit_changes(&mut self, changed: Self) -> Result<(), ErrorCode> {
+        (0..OBJECT_COUNT).try_for_each(|index| changed.check_lost_write(index))?;
         *self = changed;
-        Ok(result)
+        Ok(())
     }
 
     pub fn run_call(&mut self, call: ModelCall) -> Result<i64, ErrorCode> {
@@ -128,9 +151,31 @@ impl<'a> Model<'a> {
     }
 
     fn prepare_object(&mut self, target: ModelReference, method_count: usize) -> Result<(), ErrorCode> {
+        self.access_object(target.object)?;
         self.check_reference(target, method_count)?;
-        self.upgrade_object(target.object)?;
+        if self.objects[target.object].version < self.version {
+            self.failed_upgrades.get(&target.object).map_or(Ok(()), |&code| Err(code))?;
+            self.upgrade_object(target.object)?;
+        }
         self.check_reference(target, method_count)
+    }
+
+    fn access_object(&mut self, index: usize) -> Result<(), ErrorCode> {
+        if self.objects[index].version == self.version || self.objects[index].is_destroyed {
+            return Ok(());
+        }
+        match self.required_upgrades.as_mut().filter(|_| self.upgrades.is_empty()) {
+            Some(objects) if objects.contains(&index) || self.failed_upgrades.contains_key(&index) => {}
+            Some(objects) => objects.push(index),
+            None => self.upgrade_object(index)?,
+        }
+        Ok(())
+    }
+
+    /// An upgrade checks the copies of its object's entries when it ends.
+    pub fn check_lost_write(&self, index: usize) -> Result<(), ErrorCode> {
+        let Object { has_lost_write, is_destroyed, .. } = self.objects[index];
+        if has_lost_write && !is_destroyed { Err(ErrorCode::InvalidValue) } else { Ok(()) }
     }
 
     /// Returns the stored version, if the object is outdated.
@@ -141,11 +186,12 @@ impl<'a> Model<'a> {
         (stored_version < self.version).then_some(stored_version as i64)
     }
 
-    /// The value of a counter or a collection is empty.
+    /// The value of a counter or a collection does not show its contents.
     pub fn get_field(&self, index: usize, field: &str) -> Vec<i64> {
         let object = &self.objects[index];
         match field {
             "total" => vec![object.total],
+            "entries" => vec![object.map_count],
             "grant" => Vec::from_iter(object.grant.map(|facet| facet as i64)),
             "items" => object.items.iter().map(|&item| object.item_counts[item]).collect(),
             "latest" => Vec::from_iter(object.item_counts.last().copied()),
@@ -204,13 +250,17 @@ impl<'a> Model<'a> {
                 self.objects[index].total = state;
             }
             Statement::TryCalls(calls) => {
-                self.use_field(index, "items")?;
+                self.use_alias(index, "items")?;
                 for call in Vec::from_iter(calls.iter().map(|call| resolve_call(self, call))) {
                     let earlier = self.clone();
                     let result = self.run_call(call);
                     match result {
                         Err(ErrorCode::InvalidValue) => return result,
-                        Err(_) => *self = Self { upgrades: std::mem::take(&mut self.upgrades), ..earlier },
+                        Err(_) => {
+                            let (upgrades, required_upgrades) =
+                                (std::mem::take(&mut self.upgrades), self.required_upgrades.take());
+                            *self = Self { upgrades, required_upgrades, ..earlier };
+                        }
                         Ok(_) => {}
                     }
                     state = mix(state, [result.unwrap_or_else(|code| code.to_string().as_bytes()[0].into())]);
@@ -219,7 +269,9 @@ impl<'a> Model<'a> {
                 self.objects[index].push_item(state);
             }
             &Statement::GetStatus(target) => {
-                let status = match self.check_reference(self.resolve_target(index, target), 0) {
+                let target = self.resolve_target(index, target);
+                self.access_object(target.object)?;
+                let status = match self.check_reference(target, 0) {
                     Ok(()) => "active",
                     Err(ErrorCode::ObjectDestroyed) => "destroyed",
                     Err(_) => "revoked",
@@ -229,7 +281,9 @@ impl<'a> Model<'a> {
             Statement::Send(call) => self.messages.push_back(resolve_call(self, call)),
             &Statement::Grant(target, method_count) => {
                 let parent = self.resolve_target(index, target);
+                self.access_object(parent.object)?;
                 self.check_reference(parent, method_count)?;
+                self.use_field(index, "grant")?;
                 self.objects[index].grant = Some(self.facets.len());
                 self.facets.push(Facet { parent, method_count, is_revoked: false });
             }
@@ -260,7 +314,7 @@ impl<'a> Model<'a> {
                 state = mix(state, entries.into_iter().take(2).flat_map(|(&key, &count)| [key, count]));
             }
             Statement::GetSize => state = mix(state, [object.entries.len() as i64]),
-            Statement::ReplaceMap => object.entries.clear(),
+            Statement::ReplaceMap => (object.entries, object.map_count) = (BTreeMap::new(), object.map_count + 1),
             Statement::Append => object.log.push(state),
             Statement::Slice => state = mix(state, object.log[object.log.len().saturating_sub(2)..].to_vec()),
             Statement::PushItem => object.push_item(state),

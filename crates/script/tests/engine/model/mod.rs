@@ -79,7 +79,7 @@ fn compare_steps(program: &Program, steps: &[Step], fetch_mode: FetchMode) -> Ve
             Step::Deploy(ref program) => {
                 for (index, &peer) in peers.iter().enumerate() {
                     if harness.list_source_objects().contains(&peer) {
-                        let expected = model.run_transaction(|model| model.upgrade_object(index));
+                        let expected = model.commit_upgrade(index);
                         assert_eq!(harness.upgrade_object(peer).map_err(|failure| failure.code), expected);
                     }
                 }

@@ -7,11 +7,25 @@ use vatline_model::ErrorCode;
 use super::{interpreter::Model, program::*};
 
 /// A migration in progress.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Upgrade {
     object: usize,
     /// By field: the object whose migration has used it, and its value when that migration ended.
     observations: BTreeMap<&'static str, (usize, Option<Vec<i64>>)>,
+    /// The fields of any object that it has used itself, each with its first value.
+    uses: BTreeMap<FieldId, FieldUse>,
+    /// The fields that the migrations which follow it have used, each with its last value and the index of its user.
+    final_fields: BTreeMap<FieldId, (FieldUse, usize)>,
+    followers: Vec<usize>,
+}
+
+type FieldId = (usize, &'static str);
+
+#[derive(Clone)]
+struct FieldUse {
+    value: Vec<i64>,
+    has_alias: bool,
+    is_changed: bool,
 }
 
 impl Model<'_> {
@@ -35,19 +49,70 @@ impl Model<'_> {
 
     fn run_upgrade(&mut self, object: usize) -> Result<(), ErrorCode> {
         let Some(stored_version) = self.start_upgrade(object) else { return Ok(()) };
-        self.upgrades.push(Upgrade { object, observations: BTreeMap::new() });
+        self.upgrades.push(Upgrade { object, ..Upgrade::default() });
         let result = self.run_body(object, 0, &self.program.migration, stored_version);
-        let observations = self.upgrades.pop().unwrap().observations;
+        let Upgrade { observations, uses, final_fields, followers, .. } = self.upgrades.pop().unwrap();
         result?;
         observations.into_iter().try_for_each(|(field, observation)| self.verify_field(object, field, observation))?;
+        let changed =
+            final_fields.iter().filter(|((owner, field), (last, _))| self.get_field(*owner, field) != last.value);
+        changed.map(|(_, &(_, index))| index).min().map_or(Ok(()), |index| self.fail_for(followers[index]))?;
         let mut upgrades = std::mem::take(&mut self.upgrades);
-        for Upgrade { object, observations } in &mut upgrades {
-            for (field, (_, value)) in observations {
-                value.get_or_insert_with(|| self.get_field(*object, field));
+        let result = upgrades.iter_mut().rev().try_for_each(|outer| {
+            for (field, (_, value)) in &mut outer.observations {
+                value.get_or_insert_with(|| self.get_field(outer.object, field));
             }
-        }
+            self.compare_upgrades(object, &uses, outer)
+        });
         self.upgrades = upgrades;
+        result.and_then(|()| self.check_lost_write(object))
+    }
+
+    fn compare_upgrades(
+        &mut self,
+        inner: usize,
+        uses: &BTreeMap<FieldId, FieldUse>,
+        outer: &mut Upgrade,
+    ) -> Result<(), ErrorCode> {
+        let (mut is_follower, mut fields) = (false, Vec::new());
+        for (id @ &(owner, field), first) in uses.iter().filter(|((owner, _), _)| *owner != inner) {
+            let (value, earlier, last) = (self.get_field(owner, field), outer.uses.get(id), outer.final_fields.get(id));
+            let is_changed = first.is_changed || value != first.value;
+            if earlier.is_some_and(|earlier| earlier.has_alias && is_changed)
+                || last.is_some_and(|(last, _)| last.value != first.value)
+            {
+                return self.fail_for(inner);
+            }
+            is_follower |=
+                earlier.is_some_and(|earlier| is_changed || earlier.is_changed || earlier.value != first.value);
+            let is_changed = is_changed || last.is_some_and(|(last, _)| last.is_changed);
+            is_follower |= last.is_some() && is_changed;
+            let field = (FieldUse { value, has_alias: false, is_changed }, outer.followers.len());
+            fields.extend((owner != outer.object).then_some((*id, field)));
+        }
+        if is_follower {
+            outer.followers.push(inner);
+            outer.final_fields.extend(fields);
+        }
         Ok(())
+    }
+
+    fn record_use(&mut self, id: FieldId, has_alias: bool, is_changed: bool) -> Result<(), ErrorCode> {
+        let value = self.get_field(id.0, id.1);
+        let Some(upgrade) = self.upgrades.last_mut() else { return Ok(()) };
+        if let Some(&(_, index)) = upgrade.final_fields.get(&id).filter(|(last, _)| last.is_changed || is_changed) {
+            let follower = upgrade.followers[index];
+            return self.fail_for(follower);
+        }
+        let field = upgrade.uses.entry(id).or_insert(FieldUse { value, has_alias, is_changed });
+        (field.has_alias, field.is_changed) = (field.has_alias || has_alias, field.is_changed || is_changed);
+        Ok(())
+    }
+
+    /// Reads a field whose value is mutable.
+    pub fn use_alias(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
+        self.use_field(object, field)?;
+        self.record_use((object, field), true, false)
     }
 
     fn verify_field(
@@ -66,6 +131,7 @@ impl Model<'_> {
     }
 
     pub fn use_field(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
+        self.record_use((object, field), false, false)?;
         let Some((inner, outer)) = self.upgrades.split_last_mut() else { return Ok(()) };
         let upgrade = outer.iter_mut().find(|upgrade| upgrade.object == object);
         let previous = upgrade.and_then(|upgrade| upgrade.observations.insert(field, (inner.object, None)));
@@ -74,6 +140,7 @@ impl Model<'_> {
 
     fn change_attachment(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
         self.use_field(object, field)?;
+        self.record_use((object, field), false, true)?;
         let upgrade = self.upgrades.last().filter(|upgrade| upgrade.object == object);
         let observer = upgrade.and_then(|upgrade| Some(upgrade.observations.get(field)?.0));
         observer.map_or(Ok(()), |observer| self.fail_for(observer))
@@ -94,9 +161,9 @@ impl Model<'_> {
             GetCounter => &["counter"],
             Scan { .. } | GetSize => &["entries"],
             Slice => &["log"],
-            PushItem => &["items", "latest"],
-            ShiftItem | SumItems => &["items"],
-            ChangeLatestItem => &["latest"],
+            PushItem => return self.use_alias(object, "items").and_then(|()| self.use_field(object, "latest")),
+            ShiftItem | SumItems => return self.use_alias(object, "items"),
+            ChangeLatestItem => return self.use_alias(object, "latest"),
             GetStatus(_) | Grant(..) | Send(_) | LoseWrite | Throw | Destroy => &[],
         };
         fields.iter().try_for_each(|field| self.use_field(object, field))

@@ -79,7 +79,8 @@ impl FormingBatch {
             Execution::Failed(_) if workspace.has_lost_reads => return Err(Refusal::TooLarge.into()),
             Execution::Failed(failure) => Err(failure),
             Execution::Incomplete => return Err(Refusal::Uncovered(inputs).into()),
-            Execution::OverBudget => return Err(Refusal::TooLarge.into()),
+            // The call then commits alone: only its executor can run its upgrades, and knows which have failed.
+            Execution::OverBudget | Execution::UpgradesRequired(_) => return Err(Refusal::TooLarge.into()),
             _ => {
                 host.placement.request_refresh();
                 return Err(Refusal::Unready.into());

@@ -1,0 +1,59 @@
+//! A changed copy of an entry is stored, or the call aborts.
+
+use vatline_model::ErrorCode;
+
+use crate::harness::*;
+
+/// Runs `body`, in which `copy` is a copy of the entry 1.
+fn run_body(body: &str) -> Result<vatline_value::Value, vatline_model::Failure> {
+    let mut harness = Harness::new(&format!(
+        "export default class Root extends Persistent {{
+           map = new PersistentMap<number, any>();
+           constructor() {{ super(); this.map.set(1, {{ count: 0, ratio: NaN, tags: [], sale: {{ isPaid: false }} }}); }}
+           async increment() {{ const entry = await this.map.get(1); this.map.set(1, {{ ...entry, count: entry.count + 1 }}); }}
+           async incrementAndFail() {{ await this.increment(); this.map.delete(1); throw new Error(); }}
+           async run() {{ const {{ map }} = this, copy = await map.get(1); {body} }}
+         }}"
+    ));
+    println!("body={body}");
+    harness.call("run", &[])
+}
+
+#[test]
+fn a_change_that_no_stored_value_has_aborts() {
+    for body in [
+        "await this.increment(); await this.increment(); copy.sale.isPaid = true;",
+        "await this.increment(); await this.increment(); copy.count += 5;",
+        "await this.increment(); copy.count++;",
+        "await this.increment(); copy.sale.isPaid = true; await this.increment(); await this.increment();",
+        "map.set(1, { ...copy, rank: 1 }); copy.count++;",
+        "const stored = { ...copy }; map.set(1, stored); await this.increment(); await this.increment(); stored.count--;",
+        "(await map.scan())[0][1].count++; map.set(1, { ...copy });",
+        "(await map.scan())[0][1].sale.isPaid = true; map.set(1, { ...copy, sale: { ...copy.sale, rank: 1 } });",
+        "const other = await map.get(1); other.count += 2; copy.count++; map.set(1, { ...copy });",
+        "const other = await map.get(1); other.count += 2; copy.count++; map.set(1, { ...other });",
+        "await tryCall(getRef(this)).incrementAndFail(); copy.count++;",
+    ] {
+        expect_failure(run_body(body), ErrorCode::InvalidValue, "Root.map[1]: a copy of this entry was changed");
+    }
+}
+
+#[test]
+fn a_change_that_a_later_value_derives_from_commits() {
+    for body in [
+        "copy.count += 3; map.set(1, { ...copy, rank: (await map.scan()).length });",
+        "copy.sale.isPaid = true; await map.get(1); map.set(1, { ...copy, sale: { ...copy.sale, rank: 1 } });",
+        "const other = await map.get(1); other.tags.push(1); copy.count++; map.set(1, { ...copy, tags: other.tags });",
+        "for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { total: 2 * copy.count }); }",
+        "await this.increment(); for (let index = 0; index < 3; index++) { const entry = await map.get(1); entry.count++; map.set(1, { ...entry, count: 0 }); }",
+        "for (let index = 0; index < 300; index++) { copy.tags.push(index); map.set(1, { ...copy }); } map.set(1, 0);",
+        "await this.increment(); await this.increment(); copy.sale.isPaid = true; map.set(1, { ...copy }); map.set(1, 0);",
+        "const stored = { ...copy }; map.set(1, stored); stored.tags.push(1); map.set(1, stored);",
+        "const old = map.get(1); map.delete(1); (await old).count++;",
+        "const old = map.scan(); map.set(1, 0); (await old)[0][1].count++;",
+        "await this.increment(); map.delete(1); copy.count++;",
+        "for (let index = 0; index < 20_000; index++) await this.increment();",
+    ] {
+        run_body(body).unwrap();
+    }
+}
