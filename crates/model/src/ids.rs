@@ -155,6 +155,10 @@ impl fmt::Debug for Token {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
 
+/// An idempotency key with this prefix has one scope for all revisions of an object's own reference. Commands use it to
+/// notice that their earlier keys belong to a replaced reference.
+pub const OBJECT_SCOPED_KEY_PREFIX: &str = "vatline-object-scope/";
+
 /// Names a transaction at its root timeline.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TransactionId {

@@ -8,7 +8,7 @@ use serde_json::json;
 use vatline_client::{CallKind, CallOptions, Client, ErrorCode, Value, format_token, parse_transaction_id};
 use vatline_model::Token;
 
-use super::request::parse_arguments;
+use super::{keyed_calls::KeyedCalls, request::parse_arguments};
 use crate::{
     options::{ClusterOptions, explain_error},
     output::{print_json, print_line},
@@ -75,6 +75,17 @@ impl std::fmt::Display for Progress {
     }
 }
 
+/// A key is scoped to its reference, so after a replacement of the root's it would start the job again.
+async fn check_key_scope(client: &Client, root: Token, id: &str) -> anyhow::Result<()> {
+    let key_prefix = format!("job/{:.32}", blake3::hash(id.as_bytes()).to_hex().as_str());
+    let calls = KeyedCalls { client: client.clone(), target: root, key_prefix, marker_method: "_job" };
+    ensure!(
+        calls.bind_to_reference().await?,
+        "a job with id={id:?} was started before the root's reference was replaced; pass a new --id to start another"
+    );
+    Ok(())
+}
+
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let (client, job, options) = match &command {
         Command::Run { class_name, method, arguments, max_per_second, id, options } => {
@@ -86,6 +97,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             ];
             let call = Value::Object(call.into_iter().map(|(name, value)| (name.into(), value)).collect());
             let arguments = [call, max_per_second.map_or(Value::Undefined, Value::from)];
+            if let Some(id) = id {
+                check_key_scope(&client, root, id).await?;
+            }
             let id = id.as_deref().map(parse_transaction_id).transpose()?;
             let call_options = CallOptions { id, kind: CallKind::StartJob, timeout: None };
             let result = client.prepare_call(root, "startJob", &arguments, call_options)?.send_encoded().await;

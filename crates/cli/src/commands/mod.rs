@@ -12,6 +12,7 @@ pub mod import;
 pub mod init;
 pub mod inspect;
 pub mod job;
+mod keyed_calls;
 pub mod locate;
 pub mod logs;
 pub mod migration;

@@ -7,7 +7,8 @@ use serde_json::{Value as Json, json};
 
 use crate::harness::{TestCluster, wait_until};
 
-const SOURCE: &str = "import { Counter, Persistent, PersistentMap } from 'vatline';
+const SOURCE: &str = "import { Counter, Persistent, PersistentMap, create } from 'vatline';
+    export class Owner extends Persistent { visit() {} }
     export default class Catalog extends Persistent {
       titles = new PersistentMap<string, string>();
       rowCount = new Counter();
@@ -19,6 +20,8 @@ const SOURCE: &str = "import { Counter, Persistent, PersistentMap } from 'vatlin
           this.rowCount.add(1);
         }
       }
+      addRows(rows: unknown[]) { this.rowCount.add(rows.length); }
+      createOwner() { return create(Owner, []); }
       allowEmptyTitles() { this.isStrict = false; }
       async getCounts() { return [await this.rowCount.get(), await this.titles.getSize()]; }
       listTitles() { return this.titles.scan(); }
@@ -64,6 +67,12 @@ fn bad_rows_are_named_and_a_changed_file_is_refused() {
         ("rounded.jsonl", "9007199254740993", "line 1"),
         ("ragged.csv", "id,title\na,b\nc\n", "nothing was imported"),
         ("columns.csv", "id,id\na,b\n", "same name"),
+        ("quote.csv", "id,title\na,b\nc,\"d\ne,f\n", "line 3: the opening quote"),
+        ("quotes.csv", "id,title\nc,\"d\ne,\"f\"\n", "line 2: text follows the closing quote"),
+        ("title.csv", "Tracks,\nid,title\na,b\n", "if that line is a title"),
+        ("short-title.csv", "Tracks\nid;title\na;b\n", "remove a title"),
+        ("separators.csv", "id;title;price, EUR\na;b;1,50\n", "put quotes around each name"),
+        ("utf16.csv", "i\0d\0\n\0a\0", "UTF-8"),
         ("tracks.txt", "", "--format"),
     ] {
         cluster.assert_failure(&["import", "root", "addTracks", &write_file(&cluster, name, text)], expected);
@@ -73,7 +82,7 @@ fn bad_rows_are_named_and_a_changed_file_is_refused() {
     let text = "\u{feff}id,title\r\n1,\"Café, \"\"live\"\"\"\r\n2,\r\n3,Amen\r\n";
     let path = write_file(&cluster, "my tracks.CSV", text);
     let arguments = ["import", "root", "addTracks", &path];
-    cluster.assert_failure(&arguments, "row 3 is rejected: application_error: empty title");
+    cluster.assert_failure(&arguments, "line 3 is rejected: application_error: empty title");
     assert_eq!(query_root(&cluster, "listTitles"), json!([["1", "Café, \"live\""], ["3", "Amen"]]));
     cluster.assert_failure(&[&arguments[..], &["--batch-size=2"]].concat(), "pass a new --id");
     fs::write(&path, text.replace("2,\r\n", "")).unwrap();
@@ -83,4 +92,62 @@ fn bad_rows_are_named_and_a_changed_file_is_refused() {
     cluster.run(&["call", "root", "allowEmptyTitles"]);
     assert_eq!(cluster.run_json(&arguments), json!({"id": "my tracks.CSV", "imported_count": 3, "rejected_count": 0}));
     assert_eq!(query_root(&cluster, "getCounts"), json!([3, 3]));
+}
+
+#[test]
+fn files_of_spreadsheets_give_the_rows_of_a_clean_one() {
+    let cluster = start_catalog(1);
+    for (index, text) in [
+        "id;title\r\na;1,50\r\n",
+        "id\ttitle\n  \na\t1,50\n",
+        ",,,\nid,title,,\n,,,\na,\"1,50\",,\n,,,\n",
+        "id;title;\"price, EUR\"\na;1,50;2,50\n",
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let path = write_file(&cluster, &format!("{index}.csv"), text);
+        assert_eq!(cluster.run_json(&["import", "root", "addTracks", &path])["imported_count"], 1, "text={text:?}");
+        assert_eq!(query_root(&cluster, "listTitles"), json!([["a", "1,50"]]), "text={text:?}");
+    }
+    let path = write_file(&cluster, "blank.csv", "id,title\n\n\nb,\n");
+    cluster.assert_failure(&["import", "root", "addTracks", &path], "line 4 is rejected");
+}
+
+#[test]
+fn row_with_a_replaced_token_is_rejected_alone_and_converted_rows_continue_the_import() {
+    let cluster = start_catalog(1);
+    let [owner, replaced] = [(); 2].map(|()| cluster.run(&["call", "root", "createOwner"]));
+    cluster.run(&["rotate", "token", &replaced]);
+    let text = [&owner, &owner, &replaced, &owner].map(|token| format!("{}\n", json!({"$ref": token}))).concat();
+    let path = write_file(&cluster, "owners.jsonl", &text);
+    let arguments = ["import", "root", "addRows", &path];
+    cluster.assert_failure(&arguments, "line 3 is rejected: invalid_reference");
+    assert_eq!(query_root(&cluster, "getCounts")[0], 3);
+
+    cluster.run(&["rotate", "cluster-key"]);
+    let owner_path = write_file(&cluster, "owner.txt", &owner);
+    let mut command = cluster.build_command(&["rotate", "convert-tokens"]);
+    let converted = String::from_utf8(command.stdin(fs::File::open(owner_path).unwrap()).output().unwrap().stdout);
+    assert_ne!(converted.as_ref().unwrap().trim(), owner);
+    fs::write(&path, text.replace(&owner, converted.unwrap().trim())).unwrap();
+    cluster.assert_failure(&arguments, "rejected_count=1");
+    assert_eq!(query_root(&cluster, "getCounts")[0], 3);
+}
+
+#[test]
+fn import_and_job_are_not_repeated_through_a_replaced_reference() {
+    let cluster = start_catalog(1);
+    let path = write_file(&cluster, "rows.jsonl", "1\n2\n");
+    let (import, job) = (["import", "root", "addRows", &path], ["job", "run", "Owner", "visit", "--id=first"]);
+    for _ in 0..2 {
+        _ = [cluster.run(&import), cluster.run(&job)];
+    }
+    cluster.run(&["rotate", "token", "root", "--revoke-stored"]);
+    cluster.assert_failure(&import, "reference of its target was replaced");
+    cluster.assert_failure(&job, "root's reference was replaced");
+    assert_eq!(query_root(&cluster, "getCounts")[0], 2);
+    cluster.run(&["job", "run", "Owner", "visit", "--id=second"]);
+    cluster.run(&["import", "root", "addRows", &write_file(&cluster, "rows.jsonl", "3\n"), "--id=rest"]);
+    assert_eq!(query_root(&cluster, "getCounts")[0], 3);
 }

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::{
-    Failure, Key, KeyRange, KeySpace, Reference, Row, Scan, SessionId, TimelineId, Timelines, TransactionId,
+    Failure, Key, KeyRange, KeySpace, OBJECT_SCOPED_KEY_PREFIX, Reference, Row, Scan, SessionId, TimelineId, Timelines,
+    TransactionId,
 };
 
 use crate::{
@@ -47,7 +48,8 @@ impl OutcomeId {
         match *id {
             TransactionId::Numbered { session, number } => Self::Numbered { session, number },
             TransactionId::Keyed(ref key) => {
-                let facet = target.encode_facet();
+                let is_object_scoped = key.starts_with(OBJECT_SCOPED_KEY_PREFIX) && target.get_facet().is_none();
+                let facet = Reference { facet: target.facet.filter(|_| !is_object_scoped), ..*target }.encode_facet();
                 Self::Keyed(Digest::compute([&target.object.0[..], &facet, key.as_bytes()].map(Some)))
             }
         }

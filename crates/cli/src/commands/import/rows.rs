@@ -11,6 +11,8 @@ use anyhow::{Context, bail, ensure};
 use vatline_client::Value;
 use vatline_value::{check_number_literals, encode_json};
 
+use super::csv_records::{Record, RecordReader};
+
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Format {
     /// One value on each line, in the JSON of the HTTP API.
@@ -30,16 +32,16 @@ impl Format {
 }
 
 pub struct Row {
-    /// As an editor or a spreadsheet counts it: from 1, with the header.
+    /// Identifies the row in the keys of its calls. That of a CSV file counts the records, with the header.
     pub row_number: u64,
+    /// The line on which the row begins, from 1.
+    pub line_number: u64,
     pub value: Value,
 }
 
 pub type Rows = Box<dyn Iterator<Item = anyhow::Result<Row>>>;
 
-pub fn read_rows(path: &Path, format: Format) -> anyhow::Result<Rows> {
-    let file = File::open(path)?;
-    ensure!(file.metadata()?.is_file(), "expected a regular file, because it is read twice");
+pub fn read_rows(file: File, format: Format) -> anyhow::Result<Rows> {
     match format {
         Format::Jsonl => Ok(read_json_lines(file)),
         Format::Csv => read_csv(file),
@@ -59,16 +61,47 @@ fn read_json_lines(file: File) -> Rows {
     };
     Box::new((1..).zip(BufReader::new(file).lines()).filter_map(move |(row_number, line)| {
         let value = parse_line(line).with_context(|| format!("line {row_number}")).transpose()?;
-        Some(value.map(|value| Row { row_number, value }))
+        Some(value.map(|value| Row { row_number, line_number: row_number, value }))
     }))
 }
 
+/// Skips the rows without any text, which a spreadsheet writes for formatted cells.
 fn read_csv(file: File) -> anyhow::Result<Rows> {
-    let mut reader = csv::Reader::from_reader(file);
-    let names = reader.headers()?.clone();
-    ensure!(BTreeSet::from_iter(&names).len() == names.len(), "two columns of the header have the same name");
-    Ok(Box::new((2..).zip(reader.into_records()).map(move |(row_number, record)| {
-        let value = Value::from_object(names.iter().zip(record?.iter().map(Value::from)));
-        Ok(Row { row_number, value })
+    let mut reader = RecordReader::new(BufReader::new(file))?;
+    let mut records = (1..).zip(std::iter::from_fn(move || reader.read_record().transpose())).filter(|(_, record)| {
+        !record.as_ref().is_ok_and(|record| record.fields.iter().all(|field| field.trim().is_empty()))
+    });
+    let Some(header) = records.next().map(|(_, record)| record).transpose()? else {
+        return Ok(Box::new(std::iter::empty()));
+    };
+    let names = Vec::from_iter(header.fields.iter().filter(|name| !name.is_empty()));
+    ensure!(
+        BTreeSet::from_iter(&names).len() == names.len(),
+        "line {}: two columns of the header have the same name",
+        header.line_number
+    );
+    Ok(Box::new(records.map(move |(row_number, record)| {
+        let record = record?;
+        let value = create_object(&header, &record).with_context(|| format!("line {}", record.line_number))?;
+        Ok(Row { row_number, line_number: record.line_number, value })
     })))
+}
+
+/// A column without a name must be empty, and is omitted. Only the first may have values, as a data frame's index does.
+fn create_object(header: &Record, record: &Record) -> anyhow::Result<Value> {
+    let (header_line, remedy) = (header.line_number, "if that line is a title, remove it");
+    let [name_count, field_count] = [header, record].map(|record| record.fields.len());
+    ensure!(
+        field_count == name_count,
+        "it has {field_count} fields, and the header on line {header_line} has {name_count}; {remedy}"
+    );
+    let mut entries = Vec::with_capacity(field_count);
+    for (column_number, (name, field)) in (1..).zip(header.fields.iter().zip(&record.fields)) {
+        if !name.is_empty() || (column_number == 1 && !field.is_empty()) {
+            entries.push((name.as_str(), Value::from(field.as_str())));
+        } else if !field.is_empty() {
+            bail!("column {column_number} has a value, but no name in the header on line {header_line}; {remedy}");
+        }
+    }
+    Ok(Value::from_object(entries))
 }
