@@ -12,4 +12,5 @@ fi
 
 cargo build --workspace --locked --bin vatline --bin vatline-faults
 export VATLINE_BINARY=$target_directory/debug/vatline
+python3 -B reproductions/harness_cuts_links.py
 reproductions/run --known-issues --timeout 240 --jobs $((($(nproc) + 1) / 2))

@@ -1,5 +1,7 @@
 # The data types of `vatline` refused every argument
 
+**Found by** a program that used them, on the [unreleased work](../../decisions/testing/unreleased-work.md). The test is `data_types_of_the_runtime_have_guards`, and there is no script.
+
 ## Symptom
 
 A method with a parameter of the type `ScanOptions<Key>` compiled, and each call failed with `expected never`. So did `CallFailure`, `CallOutcome`, `ErrorCode`, `Placement` and `JobProgress`.

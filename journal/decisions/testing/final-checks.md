@@ -1,5 +1,7 @@
 # Checks after the last fixes
 
+**Correction.** In these runs, the partitions of the Python loads [cut no link between nodes](../../bugs/testing/partitions-dropped-no-packets.md) if the kernel had loaded `br_netfilter`, which was not recorded. They say nothing about partitions.
+
 These ran on a release build of 49a757f, on one shared machine with 32 cores. Only the wait of `node drain` for a silent node changed afterwards.
 
 | Check | Result |

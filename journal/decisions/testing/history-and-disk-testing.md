@@ -1,5 +1,7 @@
 # Independent test of disks, cursors and restores
 
+**Correction.** In these runs, the partitions of the Python loads [cut no link between nodes](../../bugs/testing/partitions-dropped-no-packets.md) if the kernel had loaded `br_netfilter`, which was not recorded. They say nothing about partitions.
+
 A model that wrote none of this code recorded clients' requests on real processes, and checked them against these promises:
 
 - No acknowledged commit is lost and no old state is served, unless the operator accepts a rollback of a majority.

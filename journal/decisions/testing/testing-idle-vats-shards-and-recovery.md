@@ -1,5 +1,7 @@
 # Testing idle vats, shards, rolling upgrades and point-in-time recovery
 
+**Correction.** In these runs, the partitions of the Python loads [cut no link between nodes](../../bugs/testing/partitions-dropped-no-packets.md) if the kernel had loaded `br_netfilter`, which was not recorded. They say nothing about partitions.
+
 A model that wrote none of this code ran debug builds on four cores of a busy machine. `max_active_replica_count = 0` makes a vat idle after 2 s.
 
 ## Promises
