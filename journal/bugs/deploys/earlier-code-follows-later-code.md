@@ -34,7 +34,8 @@ A node executed with the code that it had, while it loaded a deploy or had not h
 
 ## Tests
 
-`simulator/tests/scenarios/earlier_code.rs` checks both rules for seeded random calls and queries. Its four random tests failed without the fix.
+`simulator/tests/scenarios/earlier_code.rs` checks both rules for seeded random calls and queries. Its four random tests failed without the fix. They pass for 150 seeds.
+The random tests did not notice the removal of step 4, or of the abort in step 3, so each has a scripted test that does.
 
 ## Costs
 

@@ -43,13 +43,15 @@ thread_local! {
     static LOAD_MODES: RefCell<Vec<Rc<Cell<LoadMode>>>> = RefCell::default();
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Access {
     /// The first is the root.
     vats: Vec<TimelineId>,
     object_index: u8,
     is_query: bool,
     is_background: bool,
+    /// It reads nothing, so its first contact with another vat is its prepare.
+    is_write_only: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -95,7 +97,7 @@ impl Engine for RecordingEngine {
         for timeline in access.vats {
             let row = RowAddress { timeline, key: Key::from_object(ObjectId([access.object_index; 12])) };
             let cell = loop {
-                match turn.read_cell(&row, COLUMN) {
+                match if access.is_write_only { Ok(None) } else { turn.read_cell(&row, COLUMN) } {
                     Ok(cell) => break cell,
                     Err(_) if turn.wait_for_fetches() => {}
                     Err(_) => return Execution::Incomplete,
@@ -128,7 +130,11 @@ struct Fixture {
 
 impl Fixture {
     fn start(seed: u64) -> Result<Self, Violation> {
-        let mut simulation = Simulation::with_engine(seed, ClusterOptions::new(NODE_COUNT), create_engine);
+        Self::start_nodes(seed, NODE_COUNT)
+    }
+
+    fn start_nodes(seed: u64, node_count: u32) -> Result<Self, Violation> {
+        let mut simulation = Simulation::with_engine(seed, ClusterOptions::new(node_count), create_engine);
         let load_modes = LOAD_MODES.take();
         simulation.deploy(3)?;
         simulation.run_for(Duration::from_secs(1))?;
@@ -188,7 +194,7 @@ impl Fixture {
 
     /// Commits a call in `vat` alone, and returns the deploy that has executed it.
     fn commit_call(&mut self, vat: TimelineId) -> Result<u32, Violation> {
-        let access = Access { vats: vec![vat], object_index: 0, is_query: false, is_background: false };
+        let access = Access { vats: vec![vat], ..Access::default() };
         let task = self.submit_access(Duration::ZERO, &access);
         Ok(self.wait_for_observation(task)?.unwrap().executing_deploy)
     }
@@ -242,7 +248,13 @@ fn check_deploy_during_fault(fixture: &mut Fixture, rng: &mut SmallRng, fault: F
         let submit_access = |_| {
             let (vat_count, object_index) = (rng.random_range(1..=2), rng.random_range(0..3));
             let vats = VATS.choose_multiple(rng, vat_count).copied().collect();
-            let access = Access { vats, object_index, is_query: rng.random(), is_background: rng.random() };
+            let access = Access {
+                vats,
+                object_index,
+                is_query: rng.random(),
+                is_background: rng.random(),
+                is_write_only: false,
+            };
             let max_delay_ms = *[20, 2000].choose(rng).unwrap();
             (fixture.submit_access(Duration::from_millis(rng.random_range(0..max_delay_ms)), &access), access)
         };
@@ -347,5 +359,50 @@ fn vat_that_a_deploy_cannot_reach_keeps_committing() -> TestResult {
     let deploy = fixture.submit_deploy(fixture.find_other_node(&nodes));
     assert_eq!(fixture.wait_for_deploy(deploy)?.unreachable_nodes.len(), 2);
     assert_eq!(fixture.commit_call(vat)?, 1);
+    Ok(())
+}
+
+#[test]
+fn attempt_of_earlier_code_does_not_commit_in_a_vat_that_the_deploy_has_reached() -> TestResult {
+    let mut fixture = Fixture::start_nodes(1, 24)?;
+    let (vat, nodes) = fixture.find_separable_majority();
+    // The separated nodes suspect only their peers, so they send this vat a prepare without a probe.
+    let placement = &fixture.simulation.clients.placement;
+    let copysets = placement.iter().filter(|hosts| hosts.iter().any(|node| nodes.contains(node)));
+    let peers = Vec::from_iter(copysets.flatten());
+    let index = placement.iter().rposition(|hosts| hosts.iter().all(|node| !peers.contains(&node))).unwrap();
+    let reached_vat = TimelineId(index as u32);
+    fixture.separate_nodes(&nodes);
+    let deploy = fixture.submit_deploy(fixture.find_other_node(&nodes));
+    fixture.wait_for_deploy(deploy)?;
+    assert_eq!(fixture.commit_call(vat)?, 1);
+
+    fixture.simulation.cluster.network.heal();
+    let access = Access { vats: vec![vat, reached_vat], is_write_only: true, ..Access::default() };
+    let task = fixture.submit_access(Duration::ZERO, &access);
+    assert_eq!(fixture.wait_for_observation(task)?.unwrap().executing_deploy, 2);
+    Ok(())
+}
+
+/// One node has long suspected the leader, so the deploy gives up on it before its followers do.
+#[test]
+fn leader_that_hears_nothing_during_a_deploy_commits_no_later_call_with_earlier_code() -> TestResult {
+    let mut fixture = Fixture::start(1)?;
+    let hosts = fixture.get_hosts(A);
+    let (leader, coordinator) = (hosts[0], hosts[1]);
+    let peers = fixture.simulation.clients.placement.iter().filter(|replicas| replicas.contains(&leader)).flatten();
+    let suspecting_node = peers.copied().find(|node| !hosts.contains(node)).unwrap();
+    fixture.simulation.cluster.network.block_link(leader, suspecting_node);
+    fixture.simulation.run_for(Duration::from_secs(3))?;
+    fixture.commit_call(A)?;
+    assert_eq!(fixture.simulation.clients.get_leader_hint(A), Some(leader));
+
+    for node in fixture.simulation.cluster.list_nodes() {
+        fixture.simulation.cluster.network.block_link(node, leader);
+    }
+    let deploy = fixture.submit_deploy(coordinator);
+    assert_eq!(fixture.wait_for_deploy(deploy)?.unreachable_nodes, [leader]);
+    fixture.simulation.cluster.network.heal();
+    assert_eq!(fixture.commit_call(A)?, 2);
     Ok(())
 }
