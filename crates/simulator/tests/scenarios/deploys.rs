@@ -192,11 +192,11 @@ fn handler_waits_while_its_upgrade_needs_a_lost_timeline() -> TestResult {
     Ok(())
 }
 
-/// The roots have copies of the hot row, in which it is outdated.
+/// The roots have copies of the hot row, in which it is outdated. The upgrade is streamed too, so it refreshes no copy.
 #[test]
 fn streamed_calls_continue_after_the_upgrade_of_their_hot_object() -> TestResult {
     let mut simulation = start_cluster()?;
-    let access = create_outdated_object(&mut simulation, get_field(A, 0), vec![append(A, 1)])?;
+    let access = create_outdated_object(&mut simulation, get_field(A, 0), vec![append(A, 0), append(A, 1)])?;
     let mut execution_counts = Vec::new();
     for first_step in [read(A, 0), access] {
         let mut tasks = Vec::new();
@@ -207,7 +207,7 @@ fn streamed_calls_continue_after_the_upgrade_of_their_hot_object() -> TestResult
         tasks.into_iter().try_for_each(|task| expect_commit(&mut simulation, task))?;
         execution_counts.push(sum_reports(&simulation, None, |report| report.executions_total));
     }
-    assert_eq!([get_length(&mut simulation, A, 0)?, get_length(&mut simulation, A, 1)?], [80, 1]);
+    assert_eq!([get_length(&mut simulation, A, 0)?, get_length(&mut simulation, A, 1)?], [81, 1]);
     assert!(execution_counts[1] < 10 * execution_counts[0], "execution_counts={execution_counts:?}");
     Ok(())
 }
