@@ -57,6 +57,7 @@ pub struct PreparedCall {
     is_unstarted: bool,
     progress: Arc<CallProgress>,
     is_answered: bool,
+    is_token_refusal_final: bool,
     /// The cluster drops an acknowledged result, and would answer a repeat as if it had been `undefined`.
     acknowledged_response: Option<ResponseBody>,
     is_id_revealed: AtomicBool,
@@ -126,6 +127,7 @@ impl Client {
             id: options.id.map(OnceLock::from).unwrap_or_default(),
             progress,
             is_answered: false,
+            is_token_refusal_final: false,
             acknowledged_response: None,
             is_id_revealed: AtomicBool::new(false),
         })
@@ -143,6 +145,12 @@ impl PreparedCall {
         if let Some(TransactionId::Numbered { .. }) = self.id.get() {
             (self.progress, self.is_unstarted) = (Arc::default(), true);
         }
+    }
+
+    /// Makes a call that repeats a numbered id end with [`Error::Unresolved`] at the refusal of a token. Otherwise it
+    /// is repeated until its timeout.
+    pub fn end_at_token_refusal(&mut self) {
+        self.is_token_refusal_final = matches!(self.id.get(), Some(TransactionId::Numbered { .. }));
     }
 
     /// Sends the call, and repeats it through failovers until it has an answer or the timeout expires.
@@ -208,7 +216,9 @@ impl PreparedCall {
         if self.is_numbered_by_session && !self.is_answered {
             shared.session.drain_acknowledgements(timeline, &mut call.acknowledged);
         }
-        let answer = Delivery::new(&shared.router, timeline, &self.request, &self.progress).run(self.timeout).await;
+        let mut delivery = Delivery::new(&shared.router, timeline, &self.request, &self.progress);
+        delivery.is_token_refusal_final = self.is_token_refusal_final;
+        let answer = delivery.run(self.timeout).await;
         if !is_repeat && answer.as_ref().is_err_and(|error| error.get_retry_delay().is_some()) {
             self.is_unstarted = true;
         }

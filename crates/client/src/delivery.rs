@@ -56,6 +56,8 @@ pub(crate) struct Delivery<'a> {
     /// Each with whether its node had a detour.
     outstanding: SmallVec<[(Arc<Connection>, PendingResponse, bool); 1]>,
     copy_count: u32,
+    /// See [`crate::PreparedCall::end_at_token_refusal`].
+    pub is_token_refusal_final: bool,
     resend_time: Instant,
     /// When the last copy was sent or the last search for a slow leader's successor was joined.
     action_time: Instant,
@@ -82,6 +84,7 @@ impl<'a> Delivery<'a> {
             start_time: now,
             outstanding: SmallVec::new(),
             copy_count: 0,
+            is_token_refusal_final: false,
             resend_time: now,
             action_time: now,
             check_time: now,
@@ -241,6 +244,13 @@ impl<'a> Delivery<'a> {
             {
                 self.delay_resend(&failure);
                 return None;
+            }
+            Some(ResponseBody::Refused(failure))
+                if failure.code == ErrorCode::InvalidReference
+                    && self.is_token_refusal_final
+                    && self.outstanding.is_empty() =>
+            {
+                return Some(Err(Error::Unresolved(failure)));
             }
             // The token may have been replaced since an earlier copy was accepted.
             Some(ResponseBody::Refused(failure))

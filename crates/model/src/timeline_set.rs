@@ -164,6 +164,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn encoded_sets_equal_the_samples_that_the_typescript_client_decodes() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/vatline/test/timeline-sets.json");
+        let samples: Vec<(String, Vec<[u32; 3]>)> = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        for (encoded, ranges) in samples {
+            let list_ids =
+                |&[first, count, step]: &[u32; 3]| (0..count).map(move |index| TimelineId(first + index * step));
+            let set: TimelineSet = ranges.iter().flat_map(list_ids).collect();
+            assert_eq!(serde_json::to_value(set).unwrap(), encoded, "ranges={ranges:?}");
+        }
+    }
+
+    #[test]
     fn only_a_majority_of_one_membership_confirms_an_idle_vat() {
         let create_report = |membership_version, ids| {
             let electorate = Electorate { membership_version, voter_count: 3 };

@@ -8,6 +8,7 @@
 
 import type { ErrorCode } from "../types/index.js";
 import { RefusedError, VatlineError } from "./errors.js";
+import { MAX_ACTIVATED_VAT_COUNT, compareIdleVats, listIdleVats, type IdleReport } from "./idle-vats.js";
 import { encodeAdminRequest, encodeForwardRequest, getHost } from "./protocol.js";
 import type { Router } from "./router.js";
 import { sleep, waitAtMost } from "./timing.js";
@@ -20,6 +21,8 @@ const READ_TIMEOUT_MS = 60_000;
 const LEADER_TIMEOUT_MS = 3000;
 /** How long the search for the end waits for leaders, and for prepared transactions to become turns. */
 const DECISION_TIMEOUT_MS = 10_000;
+/** How long a step waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s. */
+const ACTIVATION_TIMEOUT_MS = 2000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -129,7 +132,7 @@ interface LeaderEnd {
   prepared_range: [earliestStart: number, latestStart: number] | null;
 }
 
-interface LeaderEnds {
+interface LeaderEnds extends IdleReport {
   cluster_id: string;
   node: number;
   map_version: number;
@@ -141,6 +144,7 @@ interface ClusterEnds {
   ends: Map<number, LeaderEnd>;
   /** The reply of the node with the most recent map of the cluster. */
   newest: LeaderEnds;
+  idleReports: IdleReport[];
   /** That of an active node that has not answered. */
   error: unknown;
 }
@@ -200,6 +204,11 @@ function parseEpoch(id: TurnId): string {
   return id.slice(id.indexOf("-") + 1);
 }
 
+/** They have 64 bits, which a number would round. */
+function quoteChecksums(json: string): string {
+  return json.replaceAll(/"epoch_checksum":(\d+)/g, '"epoch_checksum":"$1"');
+}
+
 function copyEpochs(cursor: RecordCursor): Record<number, TurnId> {
   const epochs = { ...cursor.epochs };
   // Only release 0.3.0 wrote these fields, and every turn that it has read has the epoch 0.
@@ -228,8 +237,12 @@ export class RecordFollower {
   async findEnd(): Promise<RecordCursor> {
     const waits = new Map<number, { initial: LeaderEnd; requiredIndex?: number }>();
     const finishedTimelines = new Set<number>();
-    for (const deadline = performance.now() + DECISION_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+    for (let [deadline, idleCount] = [performance.now() + DECISION_TIMEOUT_MS, 0]; ; await sleep(POLL_INTERVAL_MS)) {
       const found = await this.#pollEnds(true);
+      const idleVats = this.#selectFollowed(listIdleVats(found.idleReports)).filter((vat) => !finishedTimelines.has(vat));
+      if (idleVats.length < idleCount) deadline = performance.now() + DECISION_TIMEOUT_MS;
+      idleCount = idleVats.length;
+      await this.#activateVats(idleVats);
       for (const [timeline, end] of found.ends) {
         // A later leader can lack the pending turns, and have their attempts prepared.
         if (waits.get(timeline)?.initial.term !== end.term) waits.set(timeline, { initial: end });
@@ -283,19 +296,51 @@ export class RecordFollower {
     return this.#getPosition(timeline) < parseIndex(last_turn);
   }
 
-  /** If it finds none, it throws unless each followed timeline has a leader. */
+  /** If it finds none, it throws unless each followed timeline has a leader, or is idle at the cursor's turn. */
   async #findBacklogs(isConfirmed = false): Promise<Backlog[]> {
-    const found = await this.#pollEnds(isConfirmed);
     const isCurrent = ({ timeline, last_turn }: LeaderEnd) =>
       this.#getPosition(timeline) === parseIndex(last_turn) && this.#getVerifiedTurn(timeline) === last_turn;
+    const { found, activatedVats, readVats } = await this.#pollWithIdleVats(isConfirmed);
     const backlogs = [...found.ends.values()].filter((end) => !isCurrent(end)).map((end) => ({ ...end, node: end.leader }));
-    // Those without unread turns go first, since they may have diverged.
-    const getRank = (backlog: Backlog) => (this.#hasUnreadTurns(backlog) ? backlog.timeline : 0);
+    // Those without unread turns go first, since they may have diverged. Then follow those that soon become idle again.
+    const getRank = (backlog: Backlog) => (this.#hasUnreadTurns(backlog) ? (activatedVats.has(backlog.timeline) ? 1 : 1 + backlog.timeline) : 0);
     if (backlogs.length > 0) return backlogs.toSorted((first, second) => getRank(first) - getRank(second));
-    const timeline = await this.#findUncoveredVat(found, found.ends);
+    const timeline = await this.#findUncoveredVat(found, new Set([...found.ends.keys(), ...readVats]));
     if (timeline !== null) throw describeMissingLeader(timeline);
     if (isConfirmed) this.#nextConfirmationTime = performance.now() + CONFIRMATION_INTERVAL_MS;
     return performance.now() < this.#nextConfirmationTime ? [] : this.#findBacklogs(true);
+  }
+
+  /** Activates the idle vats that differ from the cursor, and waits for their ends. Otherwise a slow reader would never see them active. */
+  async #pollWithIdleVats(isConfirmed: boolean): Promise<{ found: ClusterEnds; activatedVats: Set<number>; readVats: number[] }> {
+    const getEpoch = (vat: number, turnCount: number) => {
+      const turn = this.#getVerifiedTurn(vat);
+      return parseIndex(turn) === turnCount && this.#getPosition(vat) === turnCount ? BigInt(`0x${parseEpoch(turn)}`) : undefined;
+    };
+    let activatedVats: Set<number> | undefined;
+    for (const deadline = performance.now() + ACTIVATION_TIMEOUT_MS; ; await sleep(POLL_INTERVAL_MS)) {
+      const found = await this.#pollEnds(isConfirmed);
+      const { readVats, unreadVats } = compareIdleVats(found.idleReports, getEpoch);
+      activatedVats ??= new Set(this.#selectFollowed(unreadVats));
+      const awaitedVats = [...activatedVats].filter((vat) => !found.ends.has(vat));
+      if (awaitedVats.length === 0 || performance.now() >= deadline) return { found, activatedVats, readVats };
+      await this.#activateVats(awaitedVats);
+    }
+  }
+
+  #selectFollowed(vats: number[]): number[] {
+    const followed = this.#timelines && new Set(this.#timelines);
+    return followed ? vats.filter((vat) => followed.has(vat)) : vats;
+  }
+
+  /** Gets the first of `vats` a leader, whose end a later poll reports. */
+  async #activateVats(vats: number[]): Promise<void> {
+    if (vats.length > 0) await this.#askForEnds(vats.slice(0, MAX_ACTIVATED_VAT_COUNT), false);
+  }
+
+  #askForEnds(timelines: number[] | undefined, isConfirmed: boolean): Promise<PromiseSettledResult<LeaderEnds>[]> {
+    const request = { record: { find_ends: { timelines, is_confirmed: isConfirmed } } };
+    return Promise.allSettled(this.#members.map(({ id }) => this.#askNode<LeaderEnds>(id, request, POLL_TIMEOUT_MS, quoteChecksums)));
   }
 
   /** Returns a followed vat that is in use and not in `covered`. */
@@ -454,8 +499,7 @@ export class RecordFollower {
       if (connection && !connection.isReady) connection.address = member.client_address;
     }
 
-    const request = { record: { find_ends: { timelines: this.#timelines, is_confirmed: isConfirmed } } };
-    const results = await Promise.allSettled(this.#members.map(({ id }) => this.#askNode<LeaderEnds>(id, request, POLL_TIMEOUT_MS)));
+    const results = await this.#askForEnds(this.#timelines, isConfirmed);
     const replies = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
     const failures = results.flatMap((result, index) =>
       result.status === "rejected" ? [{ reason: result.reason, state: this.#members[index]!.state }] : [],
@@ -466,7 +510,8 @@ export class RecordFollower {
     await this.#checkCluster(newest);
     // A leader that has not yet noticed its successor reports the timeline too.
     const ends = replies.flatMap((reply) => reply.ends).toSorted((first, second) => first.term - second.term);
-    return { ends: new Map(ends.map((end) => [end.timeline, end])), newest, error: failures.find(({ state }) => state === "active")?.reason };
+    const error = failures.find(({ state }) => state === "active")?.reason;
+    return { ends: new Map(ends.map((end) => [end.timeline, end])), newest, idleReports: replies, error };
   }
 
   /** Throws if the cursor is from another cluster, or if a followed timeline does not exist. */
@@ -497,12 +542,12 @@ export class RecordFollower {
     }
   }
 
-  async #askNode<Reply>(node: number, request: object, timeoutMs: number): Promise<Reply> {
+  async #askNode<Reply>(node: number, request: object, timeoutMs: number, prepareText = (text: string) => text): Promise<Reply> {
     const connection = this.#router.getConnection(getHost(node));
     const body = node === getHost(node) ? encodeAdminRequest(request) : encodeForwardRequest(node, encodeAdminRequest(request));
     const exchange = async () => (connection && (await this.#router.connectToNode(connection)) ? connection.exchange(body) : undefined);
     const response = await waitAtMost(timeoutMs, exchange());
-    if (response?.type === "admin") return JSON.parse(response.json);
+    if (response?.type === "admin") return JSON.parse(prepareText(response.json));
     if (response?.type === "refused") throw new RefusedError(response.failure);
     const message = `cannot read the record of node=${getHost(node)}: ${connection?.error ?? `no answer within timeout_ms=${timeoutMs}`}`;
     throw new RefusedError(connection?.rejection ?? { code: "timeline_unavailable", message });

@@ -112,7 +112,7 @@ test("errors have the classes of the Node.js client, and no stack of the applica
   assert.deepEqual(errors, [
     ["AbortedError", "application_error", { owner: "ada", amount: 1n }],
     ["AbortedError", "read_only"],
-    ["RefusedError", "invalid_reference"],
+    ["UnresolvedError", "invalid_reference"],
     ["RefusedError", "invalid_value"],
     ["AbortedError", "cancelled"],
   ]);
@@ -125,6 +125,33 @@ test("a call whose response is lost takes effect once", async () => {
   const balance = await account.evaluate(([account]) => account.deposit(3).then(() => client.query(account).getBalance()));
   await page.unrouteAll({ behavior: "wait" });
   assert.ok(balance === 3 && lostCount > 0, `balance=${balance}, lostCount=${lostCount}`);
+});
+
+test("no repeated or replaced response makes a committed call look refused", async () => {
+  const account = await page.evaluateHandle(async () => [await bank.openAccount("ada")] as const);
+  const responses = [
+    [504, "GatewayTimeout"],
+    [502, "invalid_request"],
+    [400, "BadRequest"],
+    [429, "overloaded"],
+    [503, "timeline_unavailable"],
+    [504, "timeout", 400, "invalid_request"],
+  ];
+  for (const [index, sequence] of responses.entries()) {
+    const bodies: object[] = [];
+    await page.route(/v1\/call/, async (route) => {
+      bodies.push(route.request().postDataJSON());
+      const [response, [status, code]] = [await route.fetch(), sequence.splice(0, 2)];
+      await route.fulfill(status ? { response, status: Number(status), json: { error: { code, message: "replaced" } } } : { response });
+    });
+    const [errorName, balance] = await account.evaluate(async ([account]) => [
+      await account.deposit(1).then(() => "", (error) => error.name),
+      await client.query(account).getBalance(),
+    ]);
+    await page.unrouteAll({ behavior: "wait" });
+    assert.ok(errorName !== "RefusedError" && balance === index + 1, `index=${index} errorName=${errorName} balance=${balance}`);
+    assert.ok(bodies.length > 0 && bodies.every((body) => !("is_first_copy" in body)));
+  }
 });
 
 test("a page of another origin starts no call", async () => {

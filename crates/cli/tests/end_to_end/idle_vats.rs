@@ -75,6 +75,28 @@ fn backup_and_record_have_the_turns_of_idle_vats() {
 }
 
 #[test]
+fn periodic_follower_gets_the_turns_of_idle_vats_beside_a_busy_one() {
+    let cluster = start_cluster();
+    let users = create_idle_users(&cluster);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap() });
+    let (mut cursor, mut idle_addition_count) = (Default::default(), 0);
+    let busy_vat = vatline_client::parse_token(&users[0]).unwrap().reference.timeline;
+    for _ in 0..8 {
+        wait_until_idle(&cluster);
+        add_amount(&cluster, &users[0], "1");
+        let mut follower = client.follow_record(cursor, None);
+        let turns = runtime.block_on(follower.read_turns(10_000, Duration::from_secs(60))).unwrap();
+        idle_addition_count += turns.iter().filter(|turn| turn.method == "add" && turn.timeline != busy_vat).count();
+        if idle_addition_count == USER_COUNT - 1 {
+            return;
+        }
+        cursor = follower.cursor().clone();
+    }
+    panic!("idle_addition_count={idle_addition_count}");
+}
+
+#[test]
 fn deploy_checks_and_upgrades_the_objects_of_idle_vats() {
     let cluster = start_cluster();
     let users = create_idle_users(&cluster);

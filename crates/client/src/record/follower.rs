@@ -21,12 +21,17 @@ use vatline_model::{
 
 use super::{
     FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, RecordCursor, build_outage_error,
-    end::{ClusterEnds, DECISION_TIMEOUT, POLL_TIMEOUT, RETRY_TIME, describe_missing_leader, describe_unknown_end},
+    end::{
+        ClusterEnds, DECISION_TIMEOUT, MAX_ACTIVATED_VAT_COUNT, POLL_TIMEOUT, RETRY_TIME, describe_missing_leader,
+        describe_unknown_end,
+    },
 };
 use crate::{Client, Error};
 
 /// A read requests no further page after this much JSON.
 const MAX_READ_BYTES: usize = 4 << 20;
+/// How long a step waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A timeline whose last turn is not that of the cursor.
 #[derive(Clone, Copy)]
@@ -112,6 +117,7 @@ impl RecordFollower {
         }
         // It accumulates, so that elections in different timelines at different times are no failure.
         let (mut covered_timelines, mut map_node, start_time) = (TimelineSet::default(), None, Instant::now());
+        let mut activated_vats = None;
         loop {
             let found = self.client.poll_ends(self.timelines.as_deref(), is_confirmed, map_node).await?;
             let backlogs = self.list_backlogs(&found).await?;
@@ -119,10 +125,19 @@ impl RecordFollower {
             covered_timelines |= &read_vats;
             covered_timelines -= &unread_vats;
             self.client.activate_vats(&unread_vats, found.map_node).await?;
+            map_node = Some(found.map_node);
+            // They would be idle again at the next step of a slow reader, so busy vats would hide their turns for ever.
+            let activated_vats: &Vec<_> =
+                activated_vats.get_or_insert_with(|| unread_vats.iter().take(MAX_ACTIVATED_VAT_COUNT).collect());
+            if activated_vats.iter().any(|vat| !found.ends.contains_key(vat))
+                && start_time.elapsed() < ACTIVATION_TIMEOUT
+            {
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
             if !backlogs.is_empty() || !is_confirmed {
                 return Ok(backlogs.into());
             }
-            map_node = Some(found.map_node);
             covered_timelines.extend(found.ends.keys().copied());
             let is_covered = |timeline: &TimelineId| covered_timelines.contains(*timeline);
             match self.client.find_uncovered_vat(&found, self.timelines.as_deref(), is_covered).await? {

@@ -118,6 +118,8 @@ pub async fn handle_call(
         .map_err(|error| ApiError::from_client_error(error, || None))?;
     if request.is_first_copy {
         call.mark_first_copy();
+    } else {
+        call.end_at_token_refusal();
     }
 
     let result = call.send_encoded().await;

@@ -65,6 +65,11 @@ pub fn refuse_request(message: impl Into<String>) -> Failure {
     Failure::new(ErrorCode::InvalidRequest, message)
 }
 
+/// The request may be valid, and another copy of it may have committed, so this is no refusal.
+fn describe_lost_body(message: String) -> Failure {
+    Failure::new(ErrorCode::Timeout, message)
+}
+
 /// Returns the request with its share of the body budget, which the caller holds until it has answered.
 pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), BodyError> {
     let (bytes, permit) = read_body(body, gateway).await?;
@@ -87,7 +92,9 @@ pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, Se
     let failure = match timeout(BODY_TIMEOUT, read_bytes(&mut body, gateway, &mut bytes)).await {
         Ok(Ok(permit)) => return Ok((bytes, permit)),
         Ok(Err(failure)) => failure,
-        Err(_) => return Err(refuse_request(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}")).into()),
+        Err(_) => {
+            return Err(describe_lost_body(format!("the body did not arrive within timeout={BODY_TIMEOUT:?}")).into());
+        }
     };
     let mut outline = Outline::default();
     outline.add_chunk(&bytes);
@@ -119,7 +126,7 @@ async fn read_bytes<'a>(
     };
     let mut permit = acquire_bytes(REQUEST_OVERHEAD_BYTES)?;
     while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|error| refuse_request(format!("cannot read the body: {error}")))?;
+        let frame = frame.map_err(|error| describe_lost_body(format!("cannot read the body: {error}")))?;
         let Some(chunk) = frame.data_ref() else { continue };
         bytes.extend_from_slice(chunk);
         if bytes.len() > MAX_BODY_BYTES {

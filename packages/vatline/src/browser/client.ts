@@ -101,7 +101,7 @@ export class BrowserClient {
   #createCall(invocation: Invocation, options: CallOptions): PreparedCall<unknown> {
     const timeoutMs = validateTimeout(options.timeoutMs ?? this.#timeoutMs);
     const id = options.id ?? this.#allocateId(invocation.ref);
-    const call = { id, hasOwnId: options.id === undefined, mayHaveEffect: false };
+    const call = { id, mayHaveEffect: false };
     let result: Promise<unknown> | undefined;
     const fetchResult = async () => {
       try {
@@ -144,8 +144,9 @@ function checkAnswer(answer: Answer | string, call?: CallState & { id: string })
   if (answer.result_expired) throw new ResultExpiredError(id!);
   if (!error) return answer;
   if (outcome === "aborted") throw new AbortedError({ ...error, data: decodeJson(error.data, () => undefined) });
-  if (call && (call.mayHaveEffect || id !== undefined) && error.code === "invalid_reference") throw new UnresolvedError(error, call.id);
-  // Another process may have sent an id that the caller chose.
-  if (call && !call.hasOwnId && isTransient(error.code)) throw new TimeoutError(error.message, call.id, error.code);
+  // A node that reports an outage cannot know the other copies of the call.
+  if (call && isTransient(error.code)) throw new TimeoutError(error.message, call.id, error.code);
+  // The id of `id_reused` belongs to another call for good.
+  if (call && (call.mayHaveEffect || id !== undefined) && error.code !== "id_reused") throw new UnresolvedError(error, call.id);
   throw new RefusedError(error);
 }

@@ -1,7 +1,9 @@
 // Repeats an HTTP request on the nodes until one answers it.
 //
+// One `fetch` can send several copies, because browsers and proxies repeat requests. So no copy is marked as the first.
 // A copy is awaited even after another node has got one, and is never sent to the same node again while it is outstanding.
 
+import type { ErrorCode } from "../../types/index.js";
 import { computeRetryDelay, waitForCallback } from "../cancellation.js";
 import { isTransient, parseRetryDelay, type Failure } from "../errors.js";
 
@@ -10,6 +12,16 @@ const HEDGE_DELAY_MS = 1000;
 /** A request fails when this many nodes have found its timeline unavailable. One alone may be cut off. */
 const MAX_REFUSING_NODE_COUNT = 3;
 export const MAX_HTTP_TIMEOUT_MS = 3_600_000;
+/** By status, the codes of a node's errors that are no outcome. */
+const REFUSAL_CODES: Record<number, ErrorCode[]> = {
+  400: ["invalid_request", "id_reused", "invalid_value"],
+  403: ["invalid_reference", "permission_denied"],
+  404: ["invalid_request"],
+  413: ["limit_exceeded"],
+  429: ["overloaded"],
+  503: ["timeline_unavailable"],
+  504: ["timeout", "overloaded", "timeline_unavailable"],
+};
 
 /** The body of a response, or the data of an event. */
 export interface Answer {
@@ -24,8 +36,6 @@ export interface Answer {
 export interface CallState {
   /** A copy may have been proposed, so no refusal is final. */
   mayHaveEffect: boolean;
-  /** This client has assigned the id, so no other process has sent it. */
-  readonly hasOwnId: boolean;
 }
 
 export class Transport {
@@ -93,8 +103,7 @@ export class Transport {
           outstanding.forEach((url) => this.avoidUrl(url));
           const url = this.preferredUrl;
           if (!outstanding.has(url)) {
-            const isFirstCopy = (call?.hasOwnId && !call.mayHaveEffect && outstanding.size === 0) || undefined;
-            const body = { ...fields, is_first_copy: isFirstCopy, timeout_ms: Math.min(Math.ceil(deadline - now), MAX_HTTP_TIMEOUT_MS) };
+            const body = { ...fields, timeout_ms: Math.min(Math.ceil(deadline - now), MAX_HTTP_TIMEOUT_MS) };
             outstanding.add(url);
             void this.#fetchAnswer(url + path, body, controller.signal).then((answer) => {
               arrivals.push([url, answer]);
@@ -122,9 +131,19 @@ export class Transport {
   }
 }
 
+function isOutcome(outcome: unknown): boolean {
+  return outcome === "committed" || outcome === "aborted";
+}
+
+function isNodeError(status: number, { outcome, error }: Answer): boolean {
+  if (typeof error?.code !== "string" || typeof error.message !== "string") return false;
+  return outcome === undefined ? (REFUSAL_CODES[status]?.includes(error.code) ?? false) : status === 409 && outcome === "aborted";
+}
+
 /** Rejects if the response is not from a node, as the error page of a proxy is. */
 export async function readAnswer(response: Response): Promise<Answer> {
   const answer: Answer = Object(await response.json().catch(() => undefined));
-  if (response.ok ? "result" in answer || answer.outcome : typeof answer.error?.code === "string") return answer;
+  const { status } = response;
+  if (response.ok ? "result" in answer || isOutcome(answer.outcome) : isNodeError(status, answer)) return answer;
   throw new Error(`unexpected response with status=${response.status}`);
 }
