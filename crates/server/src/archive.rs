@@ -182,6 +182,7 @@ impl NodeArchive {
 #[derive(Default)]
 pub struct CaptureSchedule {
     cursor: ArchiveCursor,
+    /// Of the last periodic capture. One for a checkpoint is not prepared, so it replaces none.
     last_capture_time: Duration,
     next_check_time: Duration,
     is_prepared: bool,
@@ -200,12 +201,15 @@ impl CaptureSchedule {
         let due_time = archiver.get_capture_interval().map(|interval| self.last_capture_time + interval);
         let is_due_within =
             |lead| *phase == Phase::Configured && due_time.is_some_and(|time| now.monotonic + lead >= time);
-        if *phase != Phase::Flushing && (precedes_checkpoint || is_due_within(Duration::ZERO)) {
+        let is_due = is_due_within(Duration::ZERO);
+        if is_due {
             (self.last_capture_time, self.is_prepared) = (now.monotonic, false);
-            archiver.queue_capture(|is_full| node.capture_archive(now, &mut self.cursor, is_full));
         } else if !self.is_prepared && is_due_within(PREPARATION_LEAD) {
             self.is_prepared = true;
             node.prepare_capture(now);
+        }
+        if is_due || (precedes_checkpoint && *phase != Phase::Flushing) {
+            archiver.queue_capture(|is_full| node.capture_archive(now, &mut self.cursor, is_full));
         }
     }
 }

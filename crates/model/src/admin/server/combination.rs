@@ -15,6 +15,7 @@ const MAXIMUM_FIELDS: &[&str] = &[
     "oldest_prepare_age_ms",
     "peer_count",
     "processor_steal_percent",
+    "restorable_point_age_seconds",
     "suspected_peer_count",
     "timeline_count",
     "unreachable_node_count",
@@ -52,7 +53,9 @@ fn combine_values(field: &str, total: &mut Value, part: Value) {
             *total = if field == "is_ready" { *total && part } else { *total || part }
         }
         (total, part @ Value::Number(_)) if MAXIMUM_FIELDS.contains(&field) => {
-            *total = json!(total.as_u64().max(part.as_u64()))
+            if (part.as_u64(), part.as_f64()) > (total.as_u64(), total.as_f64()) {
+                *total = part;
+            }
         }
         (total, part @ Value::Number(_)) if MINIMUM_FIELDS.contains(&field) => {
             *total = json!(total.as_u64().min(part.as_u64()))
@@ -98,6 +101,12 @@ fn combine_arrays(field: &str, total: &mut Vec<Value>, part: Vec<Value>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_oldest_restorable_point_of_the_shards_counts() {
+        let reports = [1.5, 2.0, 0.5].map(|age_seconds| json!({"restorable_point_age_seconds": age_seconds}));
+        assert_eq!(combine_reports(&reports).as_ref(), Some(&reports[1]));
+    }
 
     #[test]
     fn counts_are_added_and_properties_of_the_cluster_are_not() {
