@@ -53,9 +53,8 @@ fn combine_values(field: &str, total: &mut Value, part: Value) {
             *total = if field == "is_ready" { *total && part } else { *total || part }
         }
         (total, part @ Value::Number(_)) if MAXIMUM_FIELDS.contains(&field) => {
-            if (part.as_u64(), part.as_f64()) > (total.as_u64(), total.as_f64()) {
-                *total = part;
-            }
+            let is_higher = (part.as_u64(), part.as_f64()) > (total.as_u64(), total.as_f64());
+            *total = if is_higher { part } else { total.take() }
         }
         (total, part @ Value::Number(_)) if MINIMUM_FIELDS.contains(&field) => {
             *total = json!(total.as_u64().min(part.as_u64()))
