@@ -236,7 +236,7 @@ impl<'a> Delivery<'a> {
             Some(ResponseBody::Refused(failure)) if failure.code == ErrorCode::TimelineUnavailable => {
                 // The node may be on the minority side of a partition.
                 self.unconfirmed_refusal = Some((connection.node, failure));
-                self.search = Some(self.router.join_search(self.timeline));
+                self.search = Some(self.router.search_after_refusal(self.timeline, connection.node));
             }
             // The estimate of the node's clock may be too low, so only this client's clock ends a call.
             Some(ResponseBody::Refused(failure))

@@ -85,6 +85,8 @@ struct Route {
     replicas: SmallVec<[NodeId; 4]>,
     leader: Option<Arc<Connection>>,
     fetch_time: Option<Instant>,
+    /// The node from which `replicas` were fetched.
+    source_node: Option<NodeId>,
     search: Option<Search>,
     last_search_start: Option<Instant>,
     outage: Option<Outage>,
@@ -116,6 +118,8 @@ pub(crate) struct Router {
     table: Mutex<Table>,
     /// Held during a fetch, so that concurrent requests fetch each page once.
     fetch_lock: tokio::sync::Mutex<()>,
+    /// The same for the fetches after a refusal, which must not delay those for available timelines.
+    refusal_fetch_lock: tokio::sync::Mutex<()>,
     next_node_index: AtomicUsize,
     /// The searches that are running or waiting for their start.
     search_count: AtomicU32,
@@ -132,6 +136,7 @@ impl Router {
             connector,
             session,
             fetch_lock: tokio::sync::Mutex::default(),
+            refusal_fetch_lock: tokio::sync::Mutex::default(),
             search_count: AtomicU32::new(0),
             // Clients start at different seeds.
             next_node_index: AtomicUsize::new(u16::from_le_bytes([session.0[0], session.0[1]]).into()),
@@ -361,6 +366,38 @@ impl Router {
         route.search.insert(search).clone()
     }
 
+    /// Like [`Self::join_search`], after `node` has found no majority for `timeline`. That node may be cut off, and the
+    /// replicas that this client knows may all have been replaced, so it also asks another node for the placement.
+    pub fn search_after_refusal(self: &Arc<Self>, timeline: TimelineId, node: NodeId) -> Search {
+        self.avoid_node(node);
+        let get_replicas = move |router: &Self| router.update_route(timeline, |route| route.replicas.clone());
+        let (router, known_replicas, mut search) = (self.clone(), get_replicas(self), self.join_search(timeline));
+        let fetch = tokio::spawn(timeout(TOPOLOGY_TIMEOUT, self.clone().fetch_from_other_node(timeline, node)));
+        let (sender, receiver) = watch::channel(());
+        tokio::spawn(async move {
+            let _ = tokio::join!(search.changed(), timeout(SEARCH_STEP_TIMEOUT, fetch));
+            if get_replicas(&router) != known_replicas {
+                router.probe_replicas(timeline).await;
+            }
+            drop(sender);
+        });
+        receiver
+    }
+
+    async fn fetch_from_other_node(self: Arc<Self>, timeline: TimelineId, node: NodeId) {
+        let now = Instant::now();
+        let is_suspect = |route: &mut Route| {
+            route.source_node == Some(node)
+                || route.fetch_time.is_none_or(|time| time + TOPOLOGY_REFRESH_INTERVAL < now)
+        };
+        let _guard = self.refusal_fetch_lock.lock().await;
+        if self.update_route(timeline, is_suspect) == Some(true)
+            && let Some(source) = self.choose_other_connection(&[node])
+        {
+            let _ = timeout(PROBE_TIMEOUT, self.fetch_page_from(timeline, Some(&source))).await;
+        }
+    }
+
     /// Fetches the nodes and the placement of all timelines.
     pub async fn fetch_all_pages(self: &Arc<Self>) -> Result<(), Error> {
         let mut first_timeline = TimelineId::DIRECTORY;
@@ -372,12 +409,20 @@ impl Router {
 
     /// Fetches the nodes and the page that contains `timeline`, and returns the number of timelines in it.
     pub async fn fetch_page(self: &Arc<Self>, timeline: TimelineId) -> Result<usize, Error> {
+        self.fetch_page_from(timeline, None).await
+    }
+
+    async fn fetch_page_from(
+        self: &Arc<Self>,
+        timeline: TimelineId,
+        source: Option<&Arc<Connection>>,
+    ) -> Result<usize, Error> {
         let first_timeline = TimelineId(timeline.0 - timeline.0 % TOPOLOGY_PAGE_SIZE);
         let request = RequestBody::Topology { first_timeline, timeline_count: TOPOLOGY_PAGE_SIZE };
         let request_time = Instant::now();
-        let (connection, response) = send_to_node(self, None, &request, TOPOLOGY_TIMEOUT).await?;
+        let (connection, response) = send_to_node(self, source, &request, TOPOLOGY_TIMEOUT).await?;
         let ResponseBody::Topology(topology) = response else { return Err(Error::from_response(response)) };
-        let timeline_count = self.apply_topology(topology, request_time);
+        let timeline_count = self.apply_topology(topology, request_time, connection.node);
         let is_unresolved = self.update_route(timeline, |route| {
             if route.replicas.is_empty() {
                 // Any node can tell whether a token for a timeline without placement is valid.
@@ -393,7 +438,7 @@ impl Router {
         Ok(timeline_count)
     }
 
-    fn apply_topology(self: &Arc<Self>, topology: Topology, request_time: Instant) -> usize {
+    fn apply_topology(self: &Arc<Self>, topology: Topology, request_time: Instant, source_node: NodeId) -> usize {
         self.apply_nodes(topology.nodes);
         let Table { connections, routes, .. } = &mut *self.table.lock();
         let mut timeline_count = 0;
@@ -404,7 +449,7 @@ impl Router {
                 route.leader = connections.get(preferred_leader).cloned();
             }
             route.replicas = replicas.into();
-            route.fetch_time = Some(request_time);
+            (route.fetch_time, route.source_node) = (Some(request_time), Some(source_node));
             timeline_count = (timeline - topology.first_timeline.0) as usize + 1;
         }
         timeline_count

@@ -156,9 +156,9 @@ class Delivery {
       now + Math.max(ROUTE_CHECK_INTERVAL_MS, leader.outstandingCount / MAX_ROUTE_CHECKS_PER_MS));
   }
 
-  #joinSearch(): void {
+  #joinSearch(search = this.router.joinSearch(this.#route)): void {
     this.#isSearching = true;
-    void this.router.joinSearch(this.#route).finally(() => {
+    void search.finally(() => {
       this.#isSearching = false;
       this.advance();
     });
@@ -183,7 +183,7 @@ class Delivery {
     } else if (response.failure.code === "timeline_unavailable") {
       // The node may be on the minority side of a partition.
       this.#unconfirmedRefusal = { connection, failure: response.failure };
-      this.#joinSearch();
+      this.#joinSearch(this.router.searchAfterRefusal(this.#route, connection.node));
     } else if (
       // The estimate of the node's clock may be too low, so only this client's clock ends a call.
       (response.failure.code === "timeout" && this.request.call) ||

@@ -48,6 +48,8 @@ export class Route {
   /** Slow requests, which check their route rarely. They are notified once, when another node becomes the leader. */
   readonly observers = new Set<{ advance(): void }>();
   fetchTime = -Infinity;
+  /** The node from which `replicas` were fetched. */
+  sourceNode: number | undefined;
   search: Promise<void> | undefined;
   nextSearchTime = -Infinity;
   /** Consecutive searches that found no leader, and the time spent in them. */
@@ -214,6 +216,25 @@ export class Router {
   }
 
   /**
+   * Like `joinSearch`, after `node` has found no majority for the timeline. That node may be cut off, and the replicas that
+   * this client knows may all have been replaced, so it also asks another node for the placement.
+   */
+  async searchAfterRefusal(route: Route, node: number): Promise<void> {
+    this.#avoidanceDeadlines.set(node, performance.now() + AVOIDANCE_DURATION_MS);
+    const [knownReplicas, firstTimeline] = [route.replicas, route.timeline - (route.timeline % TOPOLOGY_PAGE_SIZE)];
+    const isSuspect = route.sourceNode === node || route.fetchTime + TOPOLOGY_REFRESH_INTERVAL_MS < performance.now();
+    let source = this.chooseConnection();
+    // Without another ready node, the choices rotate.
+    if (source.node === node) source = this.chooseConnection();
+    if (isSuspect && source.node !== node && !this.#fetches.has(firstTimeline)) {
+      this.#fetches.set(firstTimeline, this.#fetchPage(source, firstTimeline).finally(() => this.#fetches.delete(firstTimeline)));
+    }
+    const fetch = this.#fetches.get(firstTimeline);
+    await Promise.all([this.joinSearch(route), fetch && waitAtMost(SEARCH_STEP_TIMEOUT_MS, fetch)]);
+    if (route.replicas.some((replica) => !knownReplicas.includes(replica))) await this.#probeReplicas(route);
+  }
+
+  /**
    * Keeps searching for the leader without requests. Only an unbroken series of searches shows that a later lack of a leader is
    * the same outage, and not a failover. It does not keep the process alive.
    */
@@ -325,12 +346,12 @@ export class Router {
       await connection.connect();
       const requestTime = performance.now();
       const response = await connection.exchange(encodeTopologyRequest(firstTimeline, timelineCount));
-      if (response?.type === "topology" && !this.isClosed) this.#applyTopology(response.topology, requestTime);
+      if (response?.type === "topology" && !this.isClosed) this.#applyTopology(response.topology, requestTime, connection.node);
     };
     await waitAtMost(TOPOLOGY_NODE_TIMEOUT_MS, fetchTopology());
   }
 
-  #applyTopology({ nodes, firstTimeline, replicas }: Topology, requestTime: number): void {
+  #applyTopology({ nodes, firstTimeline, replicas }: Topology, requestTime: number, sourceNode: number): void {
     this.#needsNodes = false;
     this.#applyNodes(nodes);
     for (const [index, nodeIds] of replicas.entries()) {
@@ -339,7 +360,7 @@ export class Router {
       const connections = nodeIds.flatMap((node) => this.#connections.get(node) ?? []);
       if (route.replicas.length === 0) route.leader = connections[0];
       route.replicas = connections;
-      route.fetchTime = requestTime;
+      [route.fetchTime, route.sourceNode] = [requestTime, sourceNode];
     }
   }
 

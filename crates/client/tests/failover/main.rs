@@ -67,7 +67,35 @@ async fn one_redirect_corrects_the_routes_of_all_timelines_that_left_the_node() 
 }
 
 #[tokio::test]
+async fn call_finds_the_new_replicas_of_a_vat_whose_known_leader_is_cut_off() {
+    let cluster = MockCluster::start([Leader, Follower(None), Follower(None)]).await;
+    cluster.state.lock().replica_count = Some(1);
+    let client = cluster.create_client();
+    client.call(create_token(5), "echo", &[]).await.unwrap();
+    cluster.state.lock().replica_count = Some(3);
+    cluster.set_roles([Refusing(ErrorCode::TimelineUnavailable), Follower(None), Leader]);
+    // A placement that is less than 400 ms old is not fetched again.
+    for _ in 0..200 {
+        if client.call(create_token(5), "echo", &[]).await.is_ok() {
+            return assert_eq!(cluster.list_receivers().last(), Some(&3));
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    panic!("every call was refused");
+}
+
+/// A search that waits takes at least 100 ms, so one faster call is a proof, however slow the machine makes the others.
+#[tokio::test]
 async fn search_does_not_wait_for_a_connection_to_a_leader_that_has_failed() {
+    for _ in 0..30 {
+        if measure_fastest_search().await < Duration::from_millis(100) {
+            return;
+        }
+    }
+    panic!("every search took its timeout");
+}
+
+async fn measure_fastest_search() -> Duration {
     let cluster = MockCluster::start([Paused, Leader, Follower(Some(2))]).await;
     let client = cluster.create_client();
     assert_eq!(client.warm_connections().await, Ok(vec![]));
@@ -84,7 +112,7 @@ async fn search_does_not_wait_for_a_connection_to_a_leader_that_has_failed() {
             min_latency = min_latency.min(start_time.elapsed());
         }
     }
-    assert!(min_latency < Duration::from_millis(100), "every search took its timeout: min_latency={min_latency:?}");
+    min_latency
 }
 
 #[tokio::test]
