@@ -24,7 +24,7 @@ use crate::{
     context::{Context, IDLE_TICK},
     exchanges::{Exchanges, redirect_command},
     gossip::{Gossip, broadcast_delta, send_update},
-    hosting::{Hosting, Registration},
+    hosting::{FounderSurvey, Hosting, Registration},
     leader::Leader,
     map::{Changes, ClusterMap, RECORD_KEY_PREFIX, RecordError, RecordKey, Version},
     message::{Body, CheckPurpose, Command, CredentialId, ExchangeId},
@@ -182,6 +182,7 @@ impl Directory {
         if directory.get_members().map(|member| member.id).eq([node_id]) && directory.seed_members.is_empty() {
             directory.hosting.handle_map_verified(&directory.context, replicator);
         }
+        directory.hosting.founder_survey = FounderSurvey::start(&directory.context, replicator);
         Ok(directory)
     }
 
@@ -213,6 +214,10 @@ impl Directory {
             Body::EndDryRun(id) => end_dry_run(context, id),
             Body::KeepActive(vats) => return vats.iter().for_each(|vat| replicator.keep_active(vat)),
             Body::Update { delta, subtree } => {
+                self.hosting
+                    .founder_survey
+                    .iter_mut()
+                    .for_each(|survey| survey.handle_peer_version(sender, delta.version));
                 if self.gossip.handle_update(context, sender, &delta) {
                     match self.update_map(replicator, delta.records.clone()) {
                         Ok(()) => self.hosting.handle_map_verified(&self.context, replicator),

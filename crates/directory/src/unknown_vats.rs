@@ -71,7 +71,12 @@ impl UnknownVats {
         }
         if let Some(result) = exchanges.poll_call(context, &mut self.call) {
             for request in self.checked.drain(..) {
-                let body = result.clone().map_or_else(ResponseBody::Refused, |_| request.absence_response.clone());
+                let body = match result.clone() {
+                    Err(failure) => ResponseBody::Refused(failure),
+                    // No token precedes the first deploy, so this cluster was founded a second time.
+                    Ok(_) if context.map.deploy().is_none() => RETRY_ELSEWHERE,
+                    Ok(_) => request.absence_response.clone(),
+                };
                 request.send_response(context, body);
             }
         }

@@ -32,7 +32,7 @@ use crate::{
     config::{Address, ArchiveConfig, Config, MemberConfig},
     credential::{generate_operator_credential, generate_random_bytes, read_key_ring},
     files::{PUBLIC_MODE, SECRET_MODE, read_text_file, replace_file, replace_json_file, sync_directories, write_file},
-    founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_permit},
+    founding_permit::{FOUNDING_PERMIT_FILE, delete_permit, format_new_permit},
     known_members::{KNOWN_MEMBERS_FILE, write_known_members},
 };
 
@@ -328,7 +328,7 @@ address = "{http_address}"
         write_file(&directory.join("node.toml"), &config, PUBLIC_MODE)?;
         rotation.provision_node(directory, *id, http_address.host())?;
         if self.founders.contains(id) {
-            write_file(&directory.join(FOUNDING_PERMIT_FILE), &format_permit(cluster_id, *id), PUBLIC_MODE)?;
+            write_file(&directory.join(FOUNDING_PERMIT_FILE), &format_new_permit(cluster_id, *id), PUBLIC_MODE)?;
         }
         sync_directories(directory.ancestors().take(2))
     }

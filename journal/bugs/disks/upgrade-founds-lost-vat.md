@@ -18,6 +18,7 @@ What 0.2.0 stored is checked in the same way, unless the directory's row names t
 
 **Limit, from reading.** 0.1.0 left no proof, so a disk can still pass for the first: if a spare that is older than the lost vat started only on the replacement disks, which
 rejoined nothing, or if the original disks return exactly at the upgrade, after their replacements have founded vats. Neither was run.
+The peers' witnesses [now refute both](returned-disks-found-vat-again.md).
 
 **Tests.** `disk_of_an_earlier_release_without_replicas_covers_no_vat_of_its_map` in `hosting/registration.rs` fails without the fix. The test beside it covers the rule's cases.
 `backup/upgrade_starts_pending_spares` upgrades clusters of both releases that were killed while they created vats, and then backs up and drains.

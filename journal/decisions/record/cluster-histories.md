@@ -58,6 +58,7 @@ lack its predecessor. It then applied values that were computed from lost writes
 
 The first guess was that a participant cannot know whether its copy has lost anything. But a branch names a predecessor only if that was not applied at its vote. So the predecessor
 is applied while the branch is prepared, and directly before it. The participant stores the id of a commit if further branches stay prepared, and discards a branch that names another.
-The models of streams run with that rule, and would report a discarded commit. Branches that 0.3.0 prepared cannot be checked.
+The models of streams run with that rule, and would report a discarded commit. Branches that 0.3.0 prepared cannot be checked, so the command
+[refuses a gap before one](../../bugs/disks/rollback-hides-partial-transactions.md).
 
 The two tests of salvages cover it, by starting a cluster from replicas of different times without the removal. No test runs the command itself during a stream.

@@ -35,7 +35,8 @@ let one lost disk block a new vat for good. Requiring one is wrong: it can be th
   created during the upgrade would never start.
 
 What remains: all founders of the directory, with empty disks *and* new copies of their permits, cannot be told from a first
-start. The first deploy deletes the permits in the operator's directory for that reason.
+start. The first deploy deletes the permits in the operator's directory for that reason, and
+[permits expire](../../bugs/disks/mounted-permits-found-cluster-again.md).
 
 ## Cost and evidence
 

@@ -48,7 +48,7 @@ Each was found by reading, and nobody has reproduced it.
 - A migration with stale values keeps a copy for each `JSON.stringify`, so a long loop may reach the heap limit.
 - Uploads of parts are not admitted by age, so a large one can be refused repeatedly.
 - A vat that is placed [within a second](../../bugs/disks/returned-disk-loses-new-vats.md) on an empty disk and an unverifiable copy may be lost when the former disk returns.
-- A replacement disk of 0.1.0 may [still pass for the first](../../bugs/disks/upgrade-founds-lost-vat.md) in two cases.
+- A replacement disk of 0.1.0 may [still pass for the first](../../bugs/disks/returned-disks-found-vat-again.md) if no running peer has seen the other disk.
 - A node that loses its secrets [before its first start on this release](../../bugs/secrets/lost-secrets-file-revives-token.md) may serve older ones.
 - An initializer that a field gained under 0.1.0 or 0.2.0 may [precede an older step](../../bugs/deploys/late-initializer-precedes-old-step.md).
 - A hub or relay that stalls may [never be degraded](../../bugs/network/stalling-mirror-is-never-degraded.md).

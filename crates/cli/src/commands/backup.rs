@@ -11,13 +11,19 @@ use vatline_backup::{
     BackupMode, BackupOptions, BackupProgress, CLUSTER_KEY_FILE, Location, Manifest, SalvageReport, UnreadableObjects,
     take_backup,
 };
-use vatline_model::{TimelineId, admin::record::RecordedTurn};
+use vatline_model::{
+    TimelineId,
+    admin::{
+        directory::{DeployDescription, DirectoryRequest},
+        record::RecordedTurn,
+    },
+};
 use vatline_record::{ClassNames, describe_history};
 use vatline_replication::HistoryRun;
 use vatline_server::ClusterDirectory;
 
 use crate::{
-    options::ClusterOptions,
+    options::{ClusterOptions, ask_directory},
     output::{format_list, format_wall_time, print_json, print_line},
 };
 
@@ -51,6 +57,13 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_key_stored = !is_key_omitted && matches!(location, Location::Directory(_));
     let key_ring = key::read_latest_key(&client, &directory, is_key_stored, is_salvage).await;
     let key_ring = key_ring.context("no backup was made")?;
+    // The status is slow if a node is silent, but one node's map can be behind.
+    if let Ok(None) = ask_directory::<Option<DeployDescription>>(&client, DirectoryRequest::DescribeDeploy).await {
+        let status = ask_directory(&client, DirectoryRequest::GetStatus).await;
+        status
+            .and_then(|status| super::status::check_first_founding(&status, &cluster))
+            .context("no backup was made")?;
+    }
     let (bar, start_time) = (create_progress_bar("timelines")?, Instant::now());
     let report_progress = |progress: BackupProgress| match progress {
         BackupProgress::Copied { timeline_count, total_count } => {

@@ -200,14 +200,17 @@ async fn check_earlier_deploy_exists(
     let is_deploy_lost = token_path.exists()
         && ask_directory::<ClusterStatus>(&client, DirectoryRequest::GetStatus).await?.deploy == DeployNumber(0)
         && client.check_deploy(application.clone()).await.map_err(explain_error)?.version == DeployNumber(1);
-    ensure!(
-        !is_deploy_lost,
+    ensure!(!is_deploy_lost, describe_second_founding(&token_path));
+    Ok(())
+}
+
+pub fn describe_second_founding(token_path: &Path) -> String {
+    format!(
         "the cluster is empty, but {} is from an earlier deploy: its nodes have started without their data and with their \
          founding permits. Put their data directories back, restore a backup, or create a cluster in a new --cluster \
          directory. If that file belongs to another cluster, delete it",
         token_path.display()
-    );
-    Ok(())
+    )
 }
 
 fn read_root_token(cluster_directory: &Path) -> Option<String> {

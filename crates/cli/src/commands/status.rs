@@ -2,16 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use vatline_model::admin::{
-    directory::{
-        CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, FailureTolerance, LOST_TIMELINES_MESSAGE, MemberState,
-        NodeStatus,
+use vatline_model::{
+    DeployNumber, TimelineId,
+    admin::{
+        directory::{
+            CLOSED_CLUSTER_MESSAGE, ClusterStatus, DirectoryRequest, FailureTolerance, LOST_TIMELINES_MESSAGE,
+            MemberState, NodeStatus,
+        },
+        replication::{DiskState, UNTRUSTED_DISK_REMEDY},
     },
-    replication::{DiskState, UNTRUSTED_DISK_REMEDY},
 };
 
 use crate::{
-    options::{ClusterOptions, ask_directory},
+    options::{ClusterOptions, ROOT_TOKEN_FILE, ask_directory},
     output::{format_list, format_wall_time, print_json, print_line, print_table},
 };
 
@@ -29,6 +32,7 @@ pub struct Arguments {
 
 pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Result<()> {
     let status: ClusterStatus = ask_directory(&cluster.create_operator_client()?, DirectoryRequest::GetStatus).await?;
+    check_first_founding(&status, &cluster)?;
     if cluster.is_json {
         return print_json(&status);
     }
@@ -117,6 +121,15 @@ pub fn describe_lost_timelines(status: &ClusterStatus) -> Option<String> {
             describe_untrusted_disks(status).map(|description| format!("\n\n{description}")).unwrap_or_default();
         format!("lost timelines: {}: {LOST_TIMELINES_MESSAGE}{disks}", format_list(&status.lost_timelines, 12))
     })
+}
+
+/// Fails for a working cluster without a deploy, if the cluster directory has the root token of one.
+pub fn check_first_founding(status: &ClusterStatus, cluster: &ClusterOptions) -> anyhow::Result<()> {
+    let token_path = cluster.directory.join(ROOT_TOKEN_FILE);
+    let has_directory = !status.unavailable_timelines.contains(&TimelineId::DIRECTORY);
+    let is_deploy_lost = has_directory && status.deploy == DeployNumber(0) && token_path.exists();
+    anyhow::ensure!(!is_deploy_lost, super::deploy::describe_second_founding(&token_path));
+    Ok(())
 }
 
 fn describe_untrusted_disks(status: &ClusterStatus) -> Option<String> {

@@ -124,7 +124,13 @@ fn a_vat_that_has_lost_all_disks_is_not_created_again() {
 #[test]
 fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
     let (cluster, permits) = start_and_copy_permits();
+    let founding_timeline_count = cluster.run_json(&["status"])["timeline_count"].as_u64().unwrap();
     let account = commit_payment(&cluster);
+    let is_beyond_founding_map = |token: &String| {
+        u64::from(vatline_client::parse_token(token).unwrap().reference.timeline.0) >= founding_timeline_count
+    };
+    let later_account =
+        std::iter::repeat_with(|| cluster.run(&["call", "root", "openAccount", "Bo"])).find(is_beyond_founding_map);
     stop_and_rename(&cluster, &[1, 2, 3], "data", "unmounted");
     return_permits(&permits, false);
     assert_loss_is_reported(&cluster, &account);
@@ -134,6 +140,12 @@ fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
     cluster.run(&["cluster", "start"]);
     let (status, body) = cluster.post(1, "/v1/outcome", json!({"ref": account, "id": "payment", "timeout_ms": 1000}));
     assert!(status != 200, "{body}");
+    let repeat = json!({"ref": later_account, "method": "deposit", "args": [1], "timeout_ms": 500});
+    let (status, body) = cluster.post(1, "/v1/call", repeat);
+    assert!(status >= 500, "{body}");
+    cluster.assert_failure(&["status"], "root.token");
+    cluster
+        .assert_failure(&["backup", cluster.temporary_directory.path().join("backup").to_str().unwrap()], "root.token");
     cluster.assert_failure(&["deploy", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/bank.ts")], "root.token");
     let old_root = fs::read_to_string(cluster.path.join("root.token")).unwrap();
     fs::remove_file(cluster.path.join("root.token")).unwrap();
@@ -150,6 +162,40 @@ fn permits_that_return_do_not_replace_the_cluster_with_an_empty_one() {
 
     stop_and_rename(&cluster, &[1, 2, 3], "unmounted", "data");
     assert_payment_is_committed(&cluster, &account);
+}
+
+#[test]
+fn expired_permits_found_no_cluster_until_the_operator_extends_them() {
+    for node_count in [1, 3] {
+        let (cluster, base_port) = (TestCluster::new(), reserve_ports(2 * node_count).to_string());
+        let count = node_count.to_string();
+        cluster.run(&[
+            "cluster",
+            "init",
+            "--hosts",
+            "127.0.0.1",
+            "--nodes-per-host",
+            &count,
+            "--base-port",
+            &base_port,
+        ]);
+        let set_expiry_time = |time: &str| {
+            for path in (1..=node_count).map(|node| get_path(&cluster, node.into(), "founding.permit")) {
+                let permit = fs::read_to_string(&path).unwrap();
+                fs::write(path, format!("{}expires_at={time}\r\n", permit.split_once("expires_at=").unwrap().0))
+                    .unwrap();
+            }
+        };
+        set_expiry_time("2020-01-01T00:00:00Z");
+        for _ in 0..2 {
+            cluster.assert_failure(&["cluster", "start"], REMEDY);
+            assert!(cluster.read_node_log(1).contains("set a later time there"));
+            cluster.run(&["cluster", "stop"]);
+        }
+        set_expiry_time("2999-01-01T00:00:00Z");
+        cluster.run(&["cluster", "start"]);
+        commit_payment(&cluster);
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Makes this node's replicas follow the map, and tells the directory what only their hosts can know.
 
+mod founding;
 mod isolation;
 mod leadership;
 mod load;
@@ -9,6 +10,7 @@ mod registration;
 mod shedding;
 mod suspects;
 
+pub use founding::{FOUNDING_MAP_VERSION, FounderSurvey};
 use leadership::LeadershipReturn;
 use moves::Mover;
 use readiness::Readiness;
@@ -23,6 +25,7 @@ use crate::{context::Context, exchanges::Exchanges, map::Assignment, message::Lo
 
 pub struct Hosting {
     pub registration: Registration,
+    pub founder_survey: Option<FounderSurvey>,
     /// Whether the map is known not to be a relic of an empty or old disk.
     is_map_verified: bool,
     /// The timelines whose only replica is, or is about to be, on this node.
@@ -41,6 +44,7 @@ impl Hosting {
         let (mover, leadership_return, shedder, suspect_reporter) = Default::default();
         Self {
             registration,
+            founder_survey: None,
             is_map_verified: false,
             sole_timelines: FxHashSet::default(),
             was_disk_trusted: true,
@@ -139,6 +143,11 @@ impl Hosting {
             // An accepted disk can be a founder of timelines that have not started.
             context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
         }
+        if !is_disk_trusted && self.is_map_verified {
+            replicator
+                .release_abandoned_replicas(|timeline| context.map.get_hosts(timeline).contains(&context.node_id));
+        }
+        self.founder_survey.take_if(|survey| !survey.tick(context, replicator));
         self.registration.tick(context, exchanges, replicator, self.is_map_verified);
         self.readiness.tick(context, replicator, self.registration.is_map_confirmed);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.

@@ -8,24 +8,27 @@ use std::{collections::BTreeMap, time::Duration};
 use vatline_model::{Key, NodeId, TimelineId};
 use vatline_replication::{Incarnation, Replicator};
 
+use super::FOUNDING_MAP_VERSION;
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
-    map::{Assignment, ClusterMap, NodeDisks, Version},
+    map::{Assignment, ClusterMap, NodeDisks},
     message::{Command, ExchangeId},
     planning::ROOT_TIMELINE,
 };
 
 /// The key of the node value that holds [`Registration::stored_coverage`].
 const REGISTRATION_KEY: &[u8] = b"r";
+/// The key of the node value that holds [`Registration::first_unmapped_vat`]. Release 0.4.0 ignores it.
+const FIRST_UNMAPPED_VAT_KEY: &[u8] = b"u";
 /// Each check of a recovering disk scans the map.
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A founder with an empty disk derives this version of the map from its configuration.
-const FOUNDING_MAP_VERSION: Version = Version(1);
 
 pub struct Registration {
     /// An incarnation with the first vat that it covered before the map had any disk of this node.
     stored_coverage: (Incarnation, Option<TimelineId>),
+    /// If the disk held data before its registration, the end of its map at that time. See [`Replicator::set_unmapped_vats`].
+    first_unmapped_vat: Option<TimelineId>,
     /// The directory has answered this process, so the map has every change from before its start.
     pub is_map_confirmed: bool,
     next_recovery_check: Duration,
@@ -57,7 +60,20 @@ impl Registration {
         }
         let encoded = postcard::to_stdvec(&stored_coverage).expect("ids are serializable");
         replicator.put_node_value(Key::from(REGISTRATION_KEY), Some(encoded.into()));
-        Ok(Self { stored_coverage, is_map_confirmed: false, next_recovery_check: Duration::ZERO, call: None })
+        let stored = node_values.iter().find(|(key, _)| **key == *FIRST_UNMAPPED_VAT_KEY);
+        let mut first_unmapped_vat = stored.map(|(_, encoded)| postcard::from_bytes(encoded)).transpose()?;
+        if first_unmapped_vat.is_none() && stored_coverage.1.is_some() && map.get_disks(node).is_none() {
+            let vat = first_unmapped_vat.insert(TimelineId(map.timeline_count()));
+            let encoded = postcard::to_stdvec(vat).expect("ids are serializable");
+            replicator.put_node_value(Key::from(FIRST_UNMAPPED_VAT_KEY), Some(encoded.into()));
+        }
+        Ok(Self {
+            stored_coverage,
+            first_unmapped_vat,
+            is_map_confirmed: false,
+            next_recovery_check: Duration::ZERO,
+            call: None,
+        })
     }
 
     /// Follows every change of the map.
@@ -66,7 +82,13 @@ impl Registration {
             Some(_) => find_own_disks(context, replicator).map(|disks| disks.first_covered_vat),
             None => self.get_stored_first_covered_vat(replicator),
         };
-        replicator.set_covered_vats(first_vat.map(|first_vat| first_vat..TimelineId(context.map.timeline_count())));
+        let next_timeline = TimelineId(context.map.timeline_count());
+        if let Some(first_unmapped_vat) = self.first_unmapped_vat {
+            let registration = find_own_disks(context, replicator).and_then(|disks| disks.registrations.last());
+            let end = registration.map_or(next_timeline, |&(first_later_vat, _)| first_later_vat);
+            replicator.set_unmapped_vats(first_unmapped_vat..end);
+        }
+        replicator.set_covered_vats(first_vat.map(|first_vat| first_vat..next_timeline));
     }
 
     pub fn tick(
@@ -151,7 +173,10 @@ mod tests {
     use vatline_storage::{LogOptions, LogSequence, MemoryStore, SimulatedDisk, open_log};
 
     use super::*;
-    use crate::planning::{add_timelines, build_founding_map};
+    use crate::{
+        map::Version,
+        planning::{add_timelines, build_founding_map},
+    };
 
     const NODE: NodeId = NodeId(1);
 

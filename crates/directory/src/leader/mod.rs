@@ -35,6 +35,7 @@ use crate::{
     context::Context,
     exchanges::Exchanges,
     gossip::{broadcast_delta, send_missing_records},
+    hosting::FOUNDING_MAP_VERSION,
     map::{ClusterMap, Delta, RECORD_KEY_PREFIX, Version},
     message::{Body, Claims, Command, ExchangeId, Reply},
     planning::{Balancing, plan_domain_moves, plan_moves, redirect_blocked_repairs},
@@ -83,7 +84,10 @@ impl Leader {
             for (key, record) in map.get_records_after(Version(0)) {
                 timelines.write_row(TimelineId::DIRECTORY, key.encode(), Row::from_value(&record));
             }
-            disks::expect_first_disks(&map, timelines);
+            // A later map is that of a cluster whose directory was lost, and its vats may have committed calls.
+            if map.version() == FOUNDING_MAP_VERSION {
+                disks::expect_first_disks(&map, timelines);
+            }
             map.raise_cluster_version(context.settings.supported_versions.newest);
             // The founders are waiting to register their disks and profiles.
             map.get_nodes().into_iter().for_each(|node| context.send(node, Body::Ping));

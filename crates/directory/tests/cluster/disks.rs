@@ -398,6 +398,8 @@ fn node_that_missed_a_rollback_discards_its_later_map() {
         for node in nodes {
             assert_eq!(cluster.get_process(node).directory.get_report().timeline_count, u64::from(timeline_count));
         }
+        // No leader replaces its replicas of the vats that only the abandoned history has.
+        assert_eq!(cluster.get_process(nodes[2]).replicator.get_disk_state(), admin::replication::DiskState::Trusted);
         vats.extend(cluster.create_vats(nodes[2], 60, None));
         cluster.wait_until_healthy(60 * SECOND);
         cluster.crash_node(nodes[0]);

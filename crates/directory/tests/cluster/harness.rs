@@ -65,7 +65,7 @@ pub struct Cluster {
     /// Kept beside each node's configuration, so it survives the loss of the disk.
     last_known_members: BTreeMap<NodeId, Vec<Member>>,
     /// The nodes that still have their founding permit, which is also beside the configuration.
-    permit_holders: Vec<NodeId>,
+    pub permit_holders: Vec<NodeId>,
     machines: BTreeMap<NodeId, Machine>,
     /// By arrival time and a serial number: the sender, the recipient and the frame.
     network: BTreeMap<(Duration, u64), (NodeId, NodeId, Frame)>,

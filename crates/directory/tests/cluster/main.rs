@@ -4,6 +4,7 @@ mod backfills;
 mod deploys;
 mod disks;
 mod failovers;
+mod founding;
 mod harness;
 mod leaders;
 mod moves;

@@ -11,8 +11,11 @@
 //!
 //! Probes are batched, with one message per pair of nodes.
 
+mod coverage;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use coverage::Coverage;
 use smallvec::SmallVec;
 use vatline_model::{NodeId, TimelineId, admin::directory::LOST_TIMELINES_MESSAGE};
 use vatline_storage::LogSequence;
@@ -62,31 +65,13 @@ pub(super) struct Creations {
     pub is_probe_due: bool,
     pending: BTreeMap<TimelineId, Creation>,
     probe_count: u64,
-    coverage: Coverage,
+    pub coverage: Coverage,
     /// The latest probe by each peer of each timeline that waits for [`Replicator::set_covered_vats`].
     deferred_probes: BTreeMap<(NodeId, TimelineId), ProbeId>,
     /// The creations that were refused since the last tick.
     refused_timelines: Vec<TimelineId>,
     /// The record of the first replica that this process installed on an empty disk.
     first_install_sequence: Option<LogSequence>,
-}
-
-/// The timelines of which no other disk of this node can have had a replica.
-#[derive(Default)]
-struct Coverage {
-    includes_directory: bool,
-    /// See [`Replicator::set_covered_vats`].
-    vats: Option<Range<TimelineId>>,
-}
-
-impl Coverage {
-    /// Returns `None` while it is unknown.
-    fn covers_timeline(&self, timeline: TimelineId) -> Option<bool> {
-        match timeline {
-            TimelineId::DIRECTORY => Some(self.includes_directory),
-            vat => self.vats.as_ref().filter(|vats| vat < vats.end).map(|vats| vat >= vats.start),
-        }
-    }
 }
 
 impl Creations {
@@ -134,13 +119,18 @@ impl Replicator {
     /// Declares that no earlier disk of this node has had a replica of the directory timeline. It has no effect
     /// if this disk has the replicas of an earlier incarnation, which has spent the node's founding permit.
     pub fn cover_directory(&mut self) {
-        self.creations.coverage.includes_directory = self.refuted_replicas.is_empty();
+        self.creations.coverage.has_founding_permit = self.refuted_replicas.is_empty();
     }
 
     /// Declares that no other disk of this node has had a replica of one of `vats`, and that any earlier vat may have been
     /// on one. Nothing is known of later vats, or of any with `None`.
     pub fn set_covered_vats(&mut self, vats: Option<Range<TimelineId>>) {
         self.creations.coverage.vats = vats;
+        self.resume_probes();
+    }
+
+    /// Follows a change of the coverage.
+    fn resume_probes(&mut self) {
         self.creations.request_probes();
         let deferred = Vec::from_iter(std::mem::take(&mut self.creations.deferred_probes));
         for group in deferred.chunk_by(|left, right| (left.0.0, left.1) == (right.0.0, right.1)) {
@@ -170,7 +160,7 @@ impl Replicator {
     pub fn is_uncreated(&self, timeline: TimelineId) -> bool {
         self.context.is_ready
             && !self.has_hosted(timeline)
-            && self.creations.coverage.covers_timeline(timeline) == Some(true)
+            && self.creations.coverage.covers_timeline(&self.context.peers, timeline) == Some(true)
     }
 
     /// Creates the local initial replica of `timeline`, once all `nodes` have confirmed that this is safe. Idempotent,
@@ -234,7 +224,9 @@ impl Replicator {
         for (&timeline, creation) in
             self.creations.pending.iter_mut().filter(|(_, creation)| creation.delay_tick_count == 0)
         {
-            let Some(is_covered) = self.creations.coverage.covers_timeline(timeline) else { continue };
+            let Some(is_covered) = self.creations.coverage.covers_timeline(&self.context.peers, timeline) else {
+                continue;
+            };
             let get_founding_disk = |index: usize| creation.founding_disks.as_ref().map(|disks| disks[index]);
             let members =
                 creation.nodes.iter().enumerate().map(|(index, &node)| get_member(node, get_founding_disk(index)));
@@ -268,7 +260,7 @@ impl Replicator {
         }
         let mut absent = Vec::new();
         for timeline in unhosted {
-            match self.creations.coverage.covers_timeline(timeline) {
+            match self.creations.coverage.covers_timeline(&self.context.peers, timeline) {
                 Some(is_covered) => absent.push((timeline, is_covered)),
                 None => drop(self.creations.deferred_probes.insert((sender, timeline), probe)),
             }

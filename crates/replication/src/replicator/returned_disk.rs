@@ -34,6 +34,8 @@ impl Replicator {
     /// Takes what a peer has witnessed of this node, the latest incarnation first.
     pub(super) fn detect_return(&mut self, witnesses: &[Witness]) {
         let boot = self.boot_history.get_current_boot();
+        self.creations.coverage.has_other_disk |=
+            witnesses.iter().any(|witness| witness.boot.incarnation != boot.incarnation);
         let is_known = self.returned_disk.pending_return.as_ref().is_some_and(|pending| pending.0 == boot.number);
         if self.context.is_ready
             || is_known

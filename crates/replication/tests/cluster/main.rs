@@ -10,6 +10,7 @@ mod failover;
 mod followers;
 mod harness;
 mod history;
+mod inferred_coverage;
 mod large_batches;
 mod lost_witness;
 mod membership;
