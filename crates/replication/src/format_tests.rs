@@ -23,6 +23,7 @@ const MEMBER: GroupMember = GroupMember {
     id: ReplicaId { node: NodeId(2), serial: 3 },
     incarnation: Incarnation(4),
     is_voter: true,
+    joint_role: None,
     generation: 5,
 };
 const BOOT: Boot = Boot { incarnation: Incarnation(4), number: 2, id: 9 };

@@ -1,12 +1,17 @@
 //! The members of a timeline.
 //!
 //! # Invariants
-//! - A node has at most one member, and each version adds, promotes or removes at most one. Only a sole voter gains two
-//!   voters at once; see `replica/survivor.rs`.
-//! - At most one host has two voters, while a replica moves between its shards. A majority is one of hosts, and that host
-//!   counts only with both. This is the joint configuration of Raft, so the loss of the host is still that of one vote.
+//! - A node has at most one member. Each version adds, promotes or removes at most one, or enters or ends a **joint
+//!   configuration** of Raft, which has two halves and needs a majority of each. Only a sole voter gains two voters
+//!   without one; see `replica/survivor.rs`.
+//! - A joint configuration is either named by [`JointRole`]s, or formed by the two voters of one host while a replica moves
+//!   between its shards. The loss of that host is then still that of one vote.
 //! - A [`ReplicaId`] is never reused, and exists only on the disk whose [`Incarnation`] its member names.
 
+mod domains;
+mod encoding;
+
+pub(crate) use domains::DomainShare;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::NodeId;
@@ -32,13 +37,28 @@ impl ReplicaId {
     }
 }
 
+/// The only half of a joint configuration in which a voter is. It is written from cluster version 2 on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JointRole {
+    Outgoing,
+    Incoming,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "encoding::EncodedMember", into = "encoding::EncodedMember")]
 pub struct GroupMember {
     pub id: ReplicaId,
     pub incarnation: Incarnation,
     pub is_voter: bool,
+    pub joint_role: Option<JointRole>,
     /// The [`Membership::generation`] under which the member was added.
     pub generation: u64,
+}
+
+impl GroupMember {
+    pub(crate) fn new_learner(id: ReplicaId, incarnation: Incarnation, generation: u64) -> Self {
+        Self { id, incarnation, is_voter: false, joint_role: None, generation }
+    }
 }
 
 /// Part of the replicated state. It takes effect when its log entry is committed.
@@ -68,6 +88,16 @@ impl Membership {
     pub fn is_at_target(&self) -> bool {
         self.members.len() == self.target.len()
             && self.members.iter().all(|member| member.is_voter && self.target.contains(&member.id.node))
+            && !self.has_joint_roles()
+    }
+
+    /// Returns true if more than half of the voters need not be a majority. Use [`Self::is_majority`] to count them.
+    pub fn has_joint_roles(&self) -> bool {
+        self.members.iter().any(|member| member.joint_role.is_some())
+    }
+
+    pub(crate) fn is_joint(&self) -> bool {
+        self.has_joint_roles() || self.find_colocated_voters().is_some()
     }
 
     pub fn find_member(&self, node: NodeId) -> Option<&GroupMember> {
@@ -91,16 +121,29 @@ impl Membership {
         })
     }
 
+    /// Iterates over one half of a joint configuration, or else over all voters.
+    pub(crate) fn iter_half(&self, half: JointRole) -> impl Iterator<Item = &GroupMember> {
+        let excluded_id = self
+            .find_colocated_voters()
+            .map(|[first, second]| if half == JointRole::Outgoing { second } else { first });
+        self.members.iter().filter(move |member| {
+            member.is_voter && member.joint_role.is_none_or(|role| role == half) && Some(member.id) != excluded_id
+        })
+    }
+
     /// Returns the highest value that a majority has reached.
     pub(crate) fn get_majority_value<T: Copy + Ord>(&self, get_value: impl Fn(&GroupMember) -> T) -> T {
-        let voters = self.members.iter().filter(|member| member.is_voter);
-        let mut values: SmallVec<[_; 6]> = voters.map(|member| (get_value(member), member.id.node.host())).collect();
-        values.sort_unstable();
-        let has_lower_value = |&index: &usize| values[..index].iter().any(|(_, host)| *host == values[index].1);
-        if let Some(index) = (1..values.len()).find(has_lower_value) {
-            values.remove(index);
+        let get_median = |voters: &mut dyn Iterator<Item = &GroupMember>| {
+            let mut values: SmallVec<[_; 6]> = voters.map(&get_value).collect();
+            values.sort_unstable();
+            values[(values.len() - 1) / 2]
+        };
+        if self.is_joint() {
+            get_median(&mut self.iter_half(JointRole::Outgoing))
+                .min(get_median(&mut self.iter_half(JointRole::Incoming)))
+        } else {
+            get_median(&mut self.members.iter().filter(|member| member.is_voter))
         }
-        values[(values.len() - 1) / 2].0
     }
 
     /// Returns true if the voters that `is_included` are a majority.

@@ -41,7 +41,13 @@ impl RestoredReplicas {
     ) {
         let get_member = |node: NodeId| {
             let incarnation = self.histories[&node].get_current_boot().incarnation;
-            GroupMember { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 }
+            GroupMember {
+                id: ReplicaId { node, serial: 0 },
+                incarnation,
+                is_voter: true,
+                joint_role: None,
+                generation: 0,
+            }
         };
         let members = nodes.iter().copied().map(get_member).collect();
         // At version 0, a missing replica would be created empty.

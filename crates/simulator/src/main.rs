@@ -15,8 +15,8 @@ use std::{
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use vatline_simulator::scenario::{
-    PeakOptions, Statistics, run_effect_scenario, run_live_query_scenario, run_migration_scenario, run_peak_scenario,
-    run_scale_scenario, run_seed, run_shard_scenario,
+    PeakOptions, Statistics, run_domain_scenario, run_effect_scenario, run_live_query_scenario, run_migration_scenario,
+    run_peak_scenario, run_scale_scenario, run_seed, run_shard_scenario,
 };
 
 /// Runs Vatline's production protocol code under simulated faults, and checks every promise.
@@ -49,6 +49,9 @@ struct Arguments {
     /// Give every node several shards, and change their number at some restarts.
     #[arg(long = "shards")]
     has_shards: bool,
+    /// Move timelines between hosts in failure domains, and check each membership.
+    #[arg(long = "domains")]
+    has_domains: bool,
     /// Add live queries to the workload.
     #[arg(long = "live-queries", conflicts_with_all = ["scale", "has_migrations"])]
     has_live_queries: bool,
@@ -97,6 +100,7 @@ fn main() -> ExitCode {
                     Statistics::collect(&run.simulation)
                 }),
                 (None, None) if arguments.has_shards => run_shard_scenario(seed),
+                (None, None) if arguments.has_domains => run_domain_scenario(seed),
                 (None, None) if arguments.has_migrations => run_migration_scenario(seed),
                 (None, None) if arguments.has_live_queries => run_live_query_scenario(seed),
                 (None, None) if arguments.has_effects => run_effect_scenario(seed),

@@ -1,6 +1,9 @@
 //! The end of every scenario: end the faults, wait for the cluster to settle, read its state, and run the checkers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use vatline_model::{
     LeaderStatus, NodeId, TimelineId,
@@ -89,7 +92,18 @@ impl Simulation {
 
         self.retry_check(Self::check_fully_replicated)?;
         self.retry_check(|simulation| simulation.check_replicas_equal(&timelines))?;
+        self.retry_check(Self::check_all_ready)?;
         self.retry_check(Self::check_all_quiescent)
+    }
+
+    /// Checks the shards that have a replica.
+    fn check_all_ready(&mut self) -> Result<(), Violation> {
+        for shard in BTreeSet::from_iter(self.clients.placement.iter().flatten().copied()) {
+            let node = self.cluster.get_node(shard);
+            let reason = node.and_then(|node| node.directory().find_unready_reason(node.replicator()));
+            ensure!(reason.is_none(), Promise::Progress, "node={shard} is not ready: {reason:?}");
+        }
+        Ok(())
     }
 
     /// Repeats `check` while it reports a lack of progress, for up to `PROGRESS_TIMEOUT`.

@@ -4,7 +4,7 @@ use std::thread;
 
 use rayon::prelude::*;
 use vatline_simulator::scenario::{
-    Statistics, run_migration_scenario, run_scale_scenario, run_seed, run_shard_scenario,
+    Statistics, run_domain_scenario, run_migration_scenario, run_scale_scenario, run_seed, run_shard_scenario,
 };
 
 const DEFAULT_SEED_COUNT: u64 = 2000;
@@ -43,6 +43,15 @@ fn seeds_with_shards_keep_every_promise() {
     (0..200).into_par_iter().for_each(|seed| {
         run_shard_scenario(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
     });
+}
+
+#[test]
+fn seeds_with_failure_domains_commit_no_membership_that_depends_on_one() {
+    let count_joint_configurations = |seed| {
+        let statistics = run_domain_scenario(seed).unwrap_or_else(|violation| panic!("seed={seed} {violation}"));
+        statistics.counters["simulation.joint_configurations"]
+    };
+    assert!((0..200).into_par_iter().map(count_joint_configurations).sum::<u64>() > 1000);
 }
 
 #[test]

@@ -55,7 +55,8 @@ impl Replica {
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.confirmation.is_queued) else { return };
         leader.confirmation.is_queued = false;
         let (term, fence) = (self.raft.term, leader.confirmation.requested);
-        let (voters, required_count) = (self.list_available_voters(context), self.membership().voters().count() / 2);
+        let (voters, membership) = (self.list_available_voters(context), self.membership());
+        let required_count = if membership.has_joint_roles() { voters.len() } else { membership.voters().count() / 2 };
         let Context { followers, config, now, .. } = context;
         for (id, delivery) in
             followers.choose_recipients(config, *now, self.timeline, voters.into_iter(), required_count)

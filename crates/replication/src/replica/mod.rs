@@ -20,6 +20,7 @@ mod steady_state;
 mod store_reads;
 mod survey;
 mod survivor;
+mod voter_changes;
 
 use std::{cell::Cell, mem, sync::Arc, time::Duration};
 
@@ -511,7 +512,7 @@ impl Replica {
 
         let removed = self.configure_raft(&membership);
         if self.raft.state == StateRole::Leader {
-            self.announce_membership(context, removed);
+            self.announce_membership(context, &removed);
         }
     }
 

@@ -1,6 +1,6 @@
 //! How a leader moves its timeline to the target nodes, replaces lost members and hands over its leadership.
 //!
-//! Each step is one entry that changes one member, and is derived from the committed membership alone, so any later
+//! Each step is one entry, and is derived from the committed membership alone, so any later
 //! leader continues the work. A leader proposes a step only after the previous one and an entry of its own term are
 //! applied (Ongaro, "Consensus: Bridging Theory and Practice", section 4.1, with the correction of 2015).
 //!
@@ -13,7 +13,7 @@ use raft::ProgressState;
 use smallvec::SmallVec;
 use vatline_model::NodeId;
 
-use super::{Leader, Replica};
+use super::{Leader, Replica, voter_changes::add_third_voter};
 use crate::{GroupMember, Membership, ReplicaId, context::Context, entry::PayloadEncoder, message::ReplicaMessage};
 
 /// A follower counts as caught up if it lacks at most this many committed entries.
@@ -110,7 +110,7 @@ impl Replica {
     }
 
     /// Sends the commit index of a membership change at once, because it changes what a majority is.
-    pub(super) fn announce_membership(&mut self, context: &mut Context, removed: Option<ReplicaId>) {
+    pub(super) fn announce_membership(&mut self, context: &mut Context, removed: &[ReplicaId]) {
         context.counters.membership_changes_total += 1;
         self.get_change().unannounced_removals.extend(removed);
         self.request_change_step(context);
@@ -119,7 +119,7 @@ impl Replica {
         available.iter().for_each(|member| self.probe_follower(context, member.id));
     }
 
-    fn is_caught_up(&self, context: &Context, member: &GroupMember) -> bool {
+    pub(super) fn is_caught_up(&self, context: &Context, member: &GroupMember) -> bool {
         context.is_available(member)
             && self.get_progress(member.id).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -128,7 +128,7 @@ impl Replica {
     }
 
     /// Returns true if the current move or repair has made `member` a voter, and it has acknowledged no entry of this leader.
-    fn may_lack_copy(&self, member: &GroupMember) -> bool {
+    pub(super) fn may_lack_copy(&self, member: &GroupMember) -> bool {
         member.is_voter
             && member.id.serial > 0
             && member.generation == self.membership().generation
@@ -167,8 +167,12 @@ impl Replica {
     pub fn choose_successor(&self, context: &Context) -> Option<NodeId> {
         let target = &self.membership().target;
         let get_position = |node| target.iter().position(|&other| other == node).unwrap_or(usize::MAX);
-        let nodes = self.successors(context).map(|member| member.id.node);
-        nodes.min_by_key(|&node| (context.peers.is_degraded(node), get_position(node)))
+        let get_rank = |member: &&GroupMember| {
+            // It would have to hand over again.
+            let is_leaving = member.joint_role.is_some() && !target.contains(&member.id.node);
+            (is_leaving, context.peers.is_degraded(member.id.node), get_position(member.id.node))
+        };
+        self.successors(context).min_by_key(get_rank).map(|member| member.id.node)
     }
 
     fn request_any_transfer(&mut self, context: &mut Context) {
@@ -273,7 +277,7 @@ impl Replica {
             let change = self.get_change();
             change.is_unfinished = is_copying || !change.unannounced_removals.is_empty();
         } else if !membership.target.contains(&self.member.id.node)
-            && (membership.voters().count() > membership.target.len() || membership.find_colocated_voters().is_some())
+            && (membership.voters().count() > membership.target.len() || membership.is_joint())
         {
             // The successor removes this replica.
             self.request_any_transfer(context);
@@ -281,6 +285,9 @@ impl Replica {
     }
 
     fn plan_member_change(&self, context: &Context, membership: &Membership) -> Option<Membership> {
+        if membership.has_joint_roles() {
+            return self.plan_joint_end(context, membership);
+        }
         let is_in_target = |member: &GroupMember| membership.target.contains(&member.id.node);
         let remove_member =
             |member: &GroupMember| membership.with_change(|next| next.members.retain(|other| other != member));
@@ -297,21 +304,8 @@ impl Replica {
             return surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
         }
 
-        if membership.voters().count() > membership.target.len() {
-            let has_all_copies = !self.other_members().any(|member| is_in_target(member) && self.may_lack_copy(member));
-            let surplus = self
-                .other_members()
-                .filter(|member| !is_in_target(member) && (has_all_copies || !context.is_available(member)));
-            let next = surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
-            if let Some(next) = next.filter(|next| context.has_quorum(next)) {
-                return Some(next);
-            }
-        }
-
-        let is_promotable = |member: &GroupMember| !member.is_voter && self.is_caught_up(context, member);
-        if let Some(position) = membership.members.iter().position(is_promotable) {
-            let next = membership.with_change(|next| next.members[position].is_voter = true);
-            return Some(add_third_voter(context, next.clone()).unwrap_or(next));
+        if let Some(next) = self.plan_voter_change(context, membership) {
+            return Some(next);
         }
         if let Some(next) = add_third_voter(context, membership.with_change(|_| {})) {
             return Some(next);
@@ -322,29 +316,7 @@ impl Replica {
             absent_nodes.find_map(|node| Some((node, context.peers.get_healthy_incarnation(node)?)))?;
         Some(membership.with_change(|next| {
             let id = ReplicaId { node, serial: next.version };
-            next.members.push(GroupMember { id, incarnation, is_voter: false, generation: next.generation });
+            next.members.push(GroupMember::new_learner(id, incarnation, next.generation));
         }))
     }
-}
-
-/// Returns `None` unless `next` has two voters and should have more, and the disk of another target node is known.
-fn add_third_voter(context: &Context, mut next: Membership) -> Option<Membership> {
-    if next.voters().count() != 2 || next.target.len() <= 2 || next.find_colocated_voters().is_some() {
-        return None;
-    }
-    let get_candidate = |&node: &NodeId| match next.find_member(node) {
-        Some(member) => Some(*member).filter(|member| !member.is_voter),
-        None => {
-            let (id, incarnation) =
-                (ReplicaId { node, serial: next.version }, context.peers.get_known_incarnation(node)?);
-            Some(GroupMember { id, incarnation, is_voter: false, generation: next.generation })
-        }
-    };
-    let get_rank =
-        |member: &GroupMember| (context.peers.get_healthy_incarnation(member.id.node).is_none(), member.id.serial);
-    let is_on_other_host = |node: &&NodeId| next.voters().all(|voter| voter.host() != node.host());
-    let member = next.target.iter().filter(is_on_other_host).filter_map(get_candidate).min_by_key(get_rank)?;
-    next.members.retain(|other| *other != member);
-    next.members.push(GroupMember { is_voter: true, ..member });
-    Some(next)
 }

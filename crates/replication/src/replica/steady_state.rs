@@ -99,7 +99,7 @@ impl Replica {
             let is_replicating = progress.state == ProgressState::Replicate && has_all_entries;
             (is_replicating || raft_id == self.raft.id) && tracker.conf().voters().contains(raft_id)
         });
-        if is_streaming && !self.has_joint_configuration() {
+        if is_streaming && !self.membership().is_joint() {
             self.stream.0.extend(tracker.iter().map(|(&raft_id, progress)| StreamMember {
                 id: ReplicaId::from_raft_id(raft_id),
                 matched: progress.matched,

@@ -108,7 +108,8 @@ fn get_idle_role(timeline: TimelineId, applied: &AppliedState, unexamined: &Time
 /// Returns `None` for a learner, and for a timeline that has not started.
 fn describe_replica(replica: &Replica, unexamined: &TimelineSet) -> Option<ReplicaReport> {
     let role = match &replica.leader {
-        Some(leader) if leader.is_serving => ReplicaRole::Leader {
+        // The proof of a leader's report counts its voters.
+        Some(leader) if leader.is_serving && !replica.membership().has_joint_roles() => ReplicaRole::Leader {
             entry_index: get_reported_index(&replica.log().applied),
             pending_clock: find_pending_clock(replica),
         },

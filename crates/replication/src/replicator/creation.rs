@@ -215,7 +215,13 @@ impl Replicator {
             let own_disk = (node == own_node).then_some(boot.incarnation);
             let incarnation =
                 founding_disk.or(own_disk).or_else(|| self.context.peers.get_healthy_incarnation(node))?;
-            Some(GroupMember { id: ReplicaId { node, serial: 0 }, incarnation, is_voter: true, generation: 0 })
+            Some(GroupMember {
+                id: ReplicaId { node, serial: 0 },
+                incarnation,
+                is_voter: true,
+                joint_role: None,
+                generation: 0,
+            })
         };
         self.creations.probe_count += 1;
         let probe = ProbeId { boot_id: boot.id, number: self.creations.probe_count };

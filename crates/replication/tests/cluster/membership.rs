@@ -1,3 +1,5 @@
+mod domains;
+
 use vatline_model::{LeaderStatus, Now, Timelines};
 
 use crate::*;

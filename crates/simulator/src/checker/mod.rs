@@ -2,6 +2,7 @@
 
 mod atomicity;
 mod cluster;
+mod domains;
 mod graph;
 mod history;
 mod messages;
@@ -12,6 +13,7 @@ mod tests;
 
 pub use atomicity::check_atomicity;
 pub use cluster::*;
+pub use domains::{CommittedMembership, DomainRisk, MembershipHistory, check_failure_domains};
 pub use history::{Answer, EventIndex, History, Operation, OperationKind};
 pub use messages::check_messages;
 pub use outcome::check_outcomes;

@@ -3,6 +3,7 @@
 
 mod cold_store;
 mod control;
+mod domains;
 mod jobs;
 mod machine;
 mod machines;
@@ -39,7 +40,7 @@ use self::{
     machine::{Input, Process},
     machines::Machines,
 };
-use crate::{draw_duration, queue::EventQueue, workload::ProgramEngine};
+use crate::{checker::MembershipHistory, draw_duration, queue::EventQueue, workload::ProgramEngine};
 
 /// The simulated cost of one iteration of a node's loop. Inputs that arrive within it share a flush.
 const MIN_LOOP_TIME: Duration = Duration::from_micros(20);
@@ -60,6 +61,8 @@ pub struct ClusterOptions {
     pub node_count: u32,
     /// That of each node, until [`Cluster::set_shard_count`] changes it.
     pub shard_count: u8,
+    /// The number of failure domains of the founders. With 0, each is a domain of its own.
+    pub domain_count: u32,
     pub settings: Settings,
     /// The mean one-way latency.
     pub network_latency: Duration,
@@ -76,6 +79,7 @@ impl ClusterOptions {
         Self {
             node_count,
             shard_count: 1,
+            domain_count: 0,
             settings: Settings::default(),
             network_latency: Duration::from_micros(600),
             max_sync_time: Duration::from_millis(1),
@@ -122,6 +126,8 @@ pub struct Cluster {
     pub key: ClusterKey,
     /// While it is `Some`, every frame that is sent is also added here.
     pub captured_frames: Option<Vec<Frame>>,
+    /// While it is `Some`, every membership that a node applies is added here.
+    pub membership_history: Option<MembershipHistory>,
     /// The size of all log records that nodes have written.
     pub logged_bytes: u64,
     /// The size of all frames that nodes have sent.
@@ -154,17 +160,20 @@ impl Cluster {
     }
 
     pub fn with_engine(mut rng: SmallRng, options: ClusterOptions, create_engine: EngineFactory) -> Self {
+        let get_founder =
+            |node| Member { failure_domain: domains::get_domain_label(node, options.domain_count), ..get_member(node) };
         let mut cluster = Self {
             network: Network::new(options.network_latency),
             key: ClusterKey::new(rng.random()),
             captured_frames: None,
+            membership_history: None,
             logged_bytes: 0,
             sent_bytes: 0,
             measure_iteration: |run_iteration| run_iteration(),
             packets: None,
             are_requests_pipelined: false,
             create_engine,
-            initial_members: (1..=options.node_count).map(NodeId).map(get_member).collect(),
+            initial_members: (1..=options.node_count).map(NodeId).map(get_founder).collect(),
             machines: Machines::default(),
             options,
             events: EventQueue::new(),
@@ -317,6 +326,7 @@ impl Cluster {
                 let mut is_complete = false;
                 (self.measure_iteration)(&mut || is_complete = self.run_loop_iteration(node));
                 if is_complete {
+                    self.record_memberships(node);
                     self.write_log(node);
                 }
             }

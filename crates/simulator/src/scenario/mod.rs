@@ -19,10 +19,11 @@ pub use peak_fault::PeakFault;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 pub use scale::run_scale_scenario;
 pub use statistics::Statistics;
+use vatline_model::ClusterVersion;
 
 use crate::{
     Simulation,
-    checker::Violation,
+    checker::{DomainRisk, Promise, Violation, check_failure_domains, ensure},
     draw_duration,
     faults::{
         FaultInjector, FaultKind, MAX_SHARD_COUNT, MEMBERSHIP_KINDS, draw_fault_kinds, draw_kinds_with_two_old_copies,
@@ -57,8 +58,15 @@ pub fn run_shard_scenario(seed: u64) -> Result<Statistics, Violation> {
     run_fault_scenario(seed, FaultSelection::Shards)
 }
 
+/// Moves timelines between hosts in three or four failure domains, and checks each membership that is committed. One seed in
+/// five stays at the first cluster version, which has no joint configuration for that.
+pub fn run_domain_scenario(seed: u64) -> Result<Statistics, Violation> {
+    run_fault_scenario(seed, FaultSelection::Domains)
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum FaultSelection {
+    Domains,
     Shards,
     Any,
     AnyWithWatchers,
@@ -87,11 +95,24 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
             options.node_count = options.node_count.max(4);
             (MEMBERSHIP_KINDS.to_vec(), 10)
         }
+        FaultSelection::Domains => {
+            options.node_count = rng.random_range(6..=9);
+            options.domain_count = if rng.random_bool(0.8) { 3 } else { 4 };
+            if seed % 5 == 4 {
+                options.settings.directory.supported_versions.newest = ClusterVersion::FIRST;
+            }
+            let mut kinds = [&MEMBERSHIP_KINDS[..], &[FaultKind::Move; 8], &draw_fault_kinds(&mut rng)].concat();
+            kinds.retain(|&kind| kind != FaultKind::RolledBackDisk);
+            kinds.extend(rng.random_bool(0.2).then_some(FaultKind::ShardCountChange));
+            (kinds, 10)
+        }
         FaultSelection::TwoOldCopies => (draw_kinds_with_two_old_copies(&mut rng), 3),
     };
     tracing::info!(?options, ?fault_kinds, "scenario");
     let round_trip = options.network_latency * 2 + options.max_sync_time;
+    let is_first_version = options.settings.directory.supported_versions.newest == ClusterVersion::FIRST;
     let mut simulation = Simulation::new(rng.random(), options);
+    simulation.cluster.membership_history = (selection == FaultSelection::Domains).then(Default::default);
     simulation.clients.abandon_probability = 0.1;
     simulation.clients.stale_route_probability = 0.2;
     let mut injector = FaultInjector::new(SmallRng::from_rng(&mut rng));
@@ -122,5 +143,12 @@ fn run_fault_scenario(seed: u64, selection: FaultSelection) -> Result<Statistics
     }
     injector.run(&mut simulation, time)?;
     simulation.verify()?;
-    Ok(Statistics::collect(&simulation))
+    let mut statistics = Statistics::collect(&simulation);
+    if let Some(history) = &simulation.cluster.membership_history {
+        check_failure_domains(history, if is_first_version { DomainRisk::Outage } else { DomainRisk::None })?;
+        let joint_count = history.memberships.values().filter(|membership| membership.is_joint).count() as u64;
+        ensure!(!is_first_version || joint_count == 0, Promise::Protocol, "version 1 has joint_count={joint_count}");
+        statistics.add_count("simulation.joint_configurations", joint_count);
+    }
+    Ok(statistics)
 }

@@ -14,6 +14,7 @@ pub(super) fn draw_options(rng: &mut SmallRng) -> ClusterOptions {
     ClusterOptions {
         node_count: *[1, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 6, 7, 9].choose(rng).expect("the list is not empty"),
         shard_count: 1,
+        domain_count: 0,
         network_latency: draw_duration(rng, Duration::from_micros(100), Duration::from_millis(5)),
         max_sync_time: draw_duration(rng, Duration::from_micros(200), Duration::from_millis(10)),
         max_loop_time: draw_duration(rng, Duration::from_micros(30), Duration::from_millis(2)),

@@ -50,6 +50,7 @@ impl TestReplica {
             id: get_replica_id(node),
             incarnation: Incarnation(1),
             is_voter: true,
+            joint_role: None,
             generation: 0,
         };
         let members = nodes.iter().map(create_member).collect();
