@@ -37,10 +37,11 @@ The same rule could decide a backup's cut, if backups kept the mirrors' rows. Th
 | An empty entry, or a confirmation, per vat and second | Costs messages for every vat, and keeps idle ones active |
 | Each replica reports changes of its term and role, and each object has a fence | Chosen. A majority without a later term proves the leader's report, with no message. An unchanged vat costs no byte |
 
-The fence is the durable ceiling that confirmed reads already use, so the proof survives restarts and wrong clocks. The capture does not wait for its sync, and reports the previous
-ceiling, which costs half a second of the restorable point.
+The fence is the durable ceiling that confirmed reads already use, so the proof survives restarts and wrong clocks. The capture does not wait for its sync, so the ceiling
+is [logged shortly before it](../../bugs/backup/loss-is-twice-the-upload-interval.md).
 
-A timeline that no node has reported counts as unstarted up to the fences of a majority of its founders. A replica reports from its first vote on, so that is exact too.
+A timeline that no node has reported counts as unstarted up to the fences of a majority of its founders. A replica reports from its first vote on, so that is exact too,
+but only for [the disks that cover it](../../bugs/backup/empty-disks-prove-vat-unstarted.md).
 
 ## Who uploads
 

@@ -76,6 +76,7 @@ pub struct ArchiveCapture {
 pub struct ArchiveCursor {
     /// `None` while the disk was not trusted.
     incarnation: Option<Incarnation>,
+    first_covered_vat: Option<TimelineId>,
     unexamined: TimelineSet,
     replicas: FxHashMap<TimelineId, (AppliedState, Option<ReplicaReport>)>,
     /// Each with its last entry index.
@@ -149,6 +150,12 @@ impl Replicator {
         let is_trusted = self.is_ready() && self.get_disk_state() == DiskState::Trusted;
         let incarnation = is_trusted.then(|| self.get_incarnation());
         let is_full = std::mem::replace(&mut cursor.incarnation, incarnation) != incarnation || is_full;
+        let first_covered_vat = self.get_first_covered_vat();
+        if std::mem::replace(&mut cursor.first_covered_vat, first_covered_vat) != first_covered_vat || is_full {
+            let term = first_covered_vat.map_or(u64::MAX, |vat| vat.0.into());
+            let report = ReplicaReport { term, role: ReplicaRole::Follower, voters: SmallVec::new() };
+            reports.push((ReplicaReport::COVERAGE_KEY, Some(report)));
+        }
         let context = &mut self.context;
         context.fence_ceiling.cover_fence(&mut context.outbox, clock);
         let fence = context.fence_ceiling.durable.min(Timestamp(clock.0 - 1));

@@ -122,6 +122,11 @@ impl Replicator {
         self.creations.coverage.has_founding_permit = self.refuted_replicas.is_empty();
     }
 
+    /// Returns the start of what [`Self::set_covered_vats`] has declared.
+    pub(super) fn get_first_covered_vat(&self) -> Option<TimelineId> {
+        self.creations.coverage.vats.as_ref().map(|vats| vats.start)
+    }
+
     /// Declares that no other disk of this node has had a replica of one of `vats`, and that any earlier vat may have been
     /// on one. Nothing is known of later vats, or of any with `None`.
     pub fn set_covered_vats(&mut self, vats: Option<Range<TimelineId>>) {

@@ -49,3 +49,18 @@ fn an_idle_majority_needs_no_leader() {
     assert_eq!(find_complete_clock(&[(1, 20, 1, IDLE), (2, 30, 1, IDLE)]), 20);
     assert_eq!(find_complete_clock(&[(1, 20, 1, IDLE), (2, 30, 2, Follower)]), 0);
 }
+
+#[test]
+fn only_disks_that_cover_a_vat_prove_that_it_has_not_started() {
+    let founders = [1, 2, 3].map(NodeId);
+    for (first_covered_vat, fence, expected) in [(7, 20, 20), (8, 20, 0), (u64::MAX, 20, 0), (7, 0, 0)] {
+        let mut progress = Progress::default();
+        let coverage = ReplicaReport { term: first_covered_vat, role: Follower, voters: Default::default() };
+        let (fence, time) = (Timestamp(fence), Timestamp(20));
+        let header = CaptureHeader { fence, time, is_full: true, ..CaptureHeader::default() };
+        let index = Index { header, reports: vec![(ReplicaReport::COVERAGE_KEY, Some(coverage))], ..Index::default() };
+        founders.iter().for_each(|&node| _ = progress.add_index(node, &index));
+        let point = progress.find_unstarted_point(TIMELINE, &founders);
+        assert_eq!([point.clock.0, point.time.0], [expected; 2], "first_covered_vat={first_covered_vat}");
+    }
+}

@@ -35,3 +35,15 @@ fn an_idle_replica_that_moves_between_two_captures_withdraws_its_report() {
         assert_eq!(capture_report(&mut cluster, cursor, *node), Some(None), "node={node}");
     }
 }
+
+#[test]
+fn a_capture_reports_each_change_of_the_vats_that_its_disk_covers() {
+    let (mut cluster, mut cursor) = (start_idle_cluster(3, 1, |_| {}), ArchiveCursor::default());
+    for (first_vat, expected) in [(None, Some(u64::MAX)), (Some(5), Some(5)), (Some(5), None)] {
+        let (now, replicator) = (cluster.get_now(), cluster.get_replicator(NODE_1));
+        replicator.set_covered_vats(first_vat.map(|vat| TimelineId(vat)..TimelineId(9)));
+        let reports = replicator.capture_archive(now, &mut cursor, false, |clock| Timestamp(clock.0 + 1)).reports;
+        let coverage = reports.into_iter().find(|(key, _)| *key == ReplicaReport::COVERAGE_KEY);
+        assert_eq!(coverage.and_then(|(_, report)| report).map(|report| report.term), expected);
+    }
+}
