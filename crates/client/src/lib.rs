@@ -55,3 +55,6 @@ pub use vatline_value::{
     Value, decode_error_data, format_token, format_transaction_id, parse_token, parse_transaction_id,
 };
 pub use watch::Watch;
+/// For a node's HTTP API.
+#[doc(hidden)]
+pub use watch::{ResultBudget, WatchOptions};

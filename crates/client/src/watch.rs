@@ -1,17 +1,20 @@
 //! Live queries.
 //!
-//! Equal watches of a client share one **feed**, a task that keeps one request with the leader. A request without a digest is
-//! answered promptly, so it finds the leader as a query does. One with a digest is held, and goes only to that leader.
+//! Equal watches of a client share one **feed**, a task that keeps one request with the leader. A request without the digest of a
+//! result is answered promptly, so it finds the leader as a query does. One with it is held, and goes only to that leader.
 //!
 //! # Invariants
 //! - A feed publishes only the answer to a request that it sent after its previous value had arrived.
 //! - The first value of a watch answers a request that was sent after the watch had joined its feed.
 
+mod answers;
+mod budget;
+
 use std::{
     collections::HashMap,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -19,16 +22,18 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, OwnedSemaphorePermit, watch},
     task::AbortHandle,
     time::{Instant, sleep, sleep_until},
 };
 use vatline_model::{
-    NodeId, Token,
+    ErrorCode, NodeId, Token,
     client::{MAX_WATCH_HOLD_TIME, RequestBody, ResponseBody, ResultDigest},
 };
 use vatline_value::Value;
 
+use self::answers::{Answers, Refusal};
+pub use self::budget::ResultBudget;
 use crate::{
     Client, Error,
     client::{check_request_size, decode_result, encode_timeout},
@@ -40,6 +45,8 @@ const HOLD_TIMEOUT: Duration = MAX_WATCH_HOLD_TIME.saturating_add(Duration::from
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A result that a watch has not taken for this long leaves its budget to the feeds that wait.
+const EVICTION_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Query {
@@ -53,15 +60,8 @@ struct Query {
 #[derive(Default)]
 pub(crate) struct Feeds {
     by_query: Mutex<HashMap<Query, Weak<FeedHandle>>>,
-    /// Each is dropped when its node stops answering.
-    monitors: Mutex<HashMap<NodeId, watch::Sender<()>>>,
-}
-
-/// Each answer has the number of watches that had joined before its request was sent.
-#[derive(Default)]
-struct Answers {
-    result: Option<(u64, WatchResult)>,
-    refusal: Option<(u64, Error)>,
+    /// By node and first hop. Each is dropped when the node stops answering on that path, or another path replaces it.
+    monitors: Mutex<HashMap<(NodeId, NodeId), watch::Sender<()>>>,
 }
 
 type WatchResult = Result<(ResultDigest, Bytes), Error>;
@@ -72,6 +72,9 @@ struct Feed {
     join_count: AtomicU64,
     joined: Notify,
     answers: watch::Sender<Answers>,
+    /// See [`WatchOptions::is_resumed`].
+    is_resumed: AtomicBool,
+    result_budget: Option<Arc<ResultBudget>>,
 }
 
 /// Ends its feed when the last watch is dropped.
@@ -102,13 +105,32 @@ struct HeldRequest {
 struct Membership {
     answers: watch::Receiver<Answers>,
     join_number: u64,
-    _handle: Arc<FeedHandle>,
+    seen_version: u64,
+    handle: Arc<FeedHandle>,
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.handle.feed.update_silently(|answers| answers.remove_member(&mut self.seen_version));
+    }
+}
+
+/// What a node's HTTP API needs of its watches.
+#[derive(Clone, Default)]
+pub struct WatchOptions {
+    /// The reader may have had a value, so a leader without room for new watches still answers.
+    pub is_resumed: bool,
+    /// A later result fails with a retryable error when the timeline has been unavailable for this long.
+    pub outage_timeout: Option<Duration>,
+    /// Equal watches use that of the first.
+    pub result_budget: Option<Arc<ResultBudget>>,
 }
 
 /// The results of a live query. Drop it to end the query.
 pub struct Watch {
     client: Client,
     query: Query,
+    options: WatchOptions,
     membership: Option<Membership>,
     /// That of the last result.
     digest: Option<ResultDigest>,
@@ -124,10 +146,10 @@ impl Client {
     pub fn watch_encoded(&self, target: Token, method: &str, arguments: Bytes) -> Result<Watch, Error> {
         check_request_size(method.len() + arguments.len())?;
         let query = Query { target, method: method.to_owned(), arguments, timeout: self.timeout };
-        Ok(Watch { client: self.clone(), query, membership: None, digest: None })
+        Ok(Watch { client: self.clone(), query, options: WatchOptions::default(), membership: None, digest: None })
     }
 
-    fn join_feed(&self, query: &Query) -> Membership {
+    fn join_feed(&self, query: &Query, options: &WatchOptions) -> Membership {
         let mut feeds = self.shared.feeds.by_query.lock();
         let handle = feeds.get(query).and_then(Weak::upgrade).unwrap_or_else(|| {
             let feed = Arc::new(Feed {
@@ -136,27 +158,31 @@ impl Client {
                 join_count: AtomicU64::new(0),
                 joined: Notify::new(),
                 answers: watch::Sender::default(),
+                is_resumed: AtomicBool::new(false),
+                result_budget: options.result_budget.clone(),
             });
             let handle = Arc::new(FeedHandle { task: tokio::spawn(feed.clone().run()).abort_handle(), feed });
             feeds.insert(query.clone(), Arc::downgrade(&handle));
             handle
         });
-        let join_number = handle.feed.join_count.fetch_add(1, Ordering::SeqCst) + 1;
-        handle.feed.joined.notify_one();
-        Membership { answers: handle.feed.answers.subscribe(), join_number, _handle: handle }
+        handle.feed.is_resumed.fetch_or(options.is_resumed, Ordering::SeqCst);
+        let seen_version = handle.feed.update_silently(Answers::add_member);
+        let join_number = handle.feed.request_fresh_result();
+        Membership { answers: handle.feed.answers.subscribe(), join_number, seen_version, handle }
     }
 
-    /// Returns a channel that closes when `connection` is no longer ready. One task checks that for all held requests.
-    fn monitor_connection(&self, connection: Arc<Connection>) -> watch::Receiver<()> {
+    /// Returns a channel that closes when `connection` no longer uses `first_hop`. One task checks that for all held requests.
+    fn monitor_connection(&self, connection: Arc<Connection>, first_hop: NodeId) -> watch::Receiver<()> {
         let mut monitors = self.shared.feeds.monitors.lock();
-        let sender = monitors.entry(connection.node).or_insert_with(|| {
+        let path = (connection.node, first_hop);
+        let sender = monitors.entry(path).or_insert_with(|| {
             let shared = self.shared.clone();
             tokio::spawn(async move {
                 loop {
                     sleep(CONNECTION_CHECK_INTERVAL).await;
                     let mut monitors = shared.feeds.monitors.lock();
-                    if !connection.is_ready() || monitors[&connection.node].is_closed() {
-                        return drop(monitors.remove(&connection.node));
+                    if connection.get_first_hop() != Some(first_hop) || monitors[&path].is_closed() {
+                        return drop(monitors.remove(&path));
                     }
                 }
             });
@@ -167,6 +193,12 @@ impl Client {
 }
 
 impl Watch {
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_options(self, options: WatchOptions) -> Self {
+        Self { options, ..self }
+    }
+
     /// Waits for a result that differs from the last one. It is one snapshot, and never older than the last.
     ///
     /// The first result is as fresh as a query, and fails like one. Later ones wait out every retryable error. After an error, the
@@ -177,23 +209,37 @@ impl Watch {
 
     /// Like [`Self::next_result`], without decoding it.
     pub async fn next_encoded_result(&mut self) -> Result<Bytes, Error> {
-        let Membership { answers, join_number, .. } =
-            self.membership.get_or_insert_with(|| self.client.join_feed(&self.query));
+        let Membership { answers: receiver, join_number, seen_version, handle } =
+            self.membership.get_or_insert_with(|| self.client.join_feed(&self.query, &self.options));
+        let outage_timeout = self.options.outage_timeout.unwrap_or(Duration::MAX);
         let result = loop {
-            match &*answers.borrow_and_update() {
-                Answers { result: Some((_, Ok((digest, _)))), .. } if Some(*digest) == self.digest => {}
-                Answers { result: Some((join_count, result)), .. } if join_count >= join_number => {
-                    break result.clone();
-                }
-                Answers { refusal: Some((join_count, error)), .. }
-                    if join_count >= join_number && self.digest.is_none() =>
-                {
-                    break Err(error.clone());
-                }
-                _ => {}
+            receiver.mark_unchanged();
+            let result = handle.feed.update_silently(|answers| {
+                let result = match (&answers.result, &answers.contents) {
+                    (Some((_, Ok(digest))), _) if Some(*digest) == self.digest => None,
+                    (Some((join_count, _)), _) if join_count < join_number => None,
+                    (Some((_, Ok(digest))), Some((contents, _))) => Some(Ok((*digest, contents.clone()))),
+                    (Some((_, Ok(_))), None) => {
+                        // The result was evicted.
+                        *join_number = handle.feed.request_fresh_result();
+                        None
+                    }
+                    (Some((_, Err(error))), _) => Some(Err(error.clone())),
+                    (None, _) => None,
+                };
+                answers.mark_seen(seen_version);
+                let refusal = answers.refusal.as_ref().filter(|refusal| match self.digest {
+                    None => refusal.join_count >= *join_number,
+                    Some(_) => refusal.outage_duration >= outage_timeout,
+                });
+                result.or_else(|| refusal.map(|refusal| Err(refusal.error.clone())))
+            });
+            if let Some(result) = result {
+                break result;
             }
-            answers.changed().await.expect("the membership keeps the sender");
+            receiver.changed().await.expect("the membership keeps the sender");
         };
+        self.options.is_resumed |= result.is_ok();
         self.digest = result.as_ref().ok().map(|(digest, _)| *digest);
         self.membership.take_if(|_| result.is_err());
         result.map(|(_, result)| result)
@@ -205,47 +251,103 @@ impl Watch {
     }
 }
 
+/// Why a feed sends a request that is answered promptly.
+enum Restart {
+    Joined,
+    Failed(Error),
+    /// A result of this size has found no room in the budget.
+    Dropped(usize),
+}
+
 impl Feed {
     async fn run(self: Arc<Self>) {
+        tokio::join!(self.send_requests(), self.evict_unread_results());
+    }
+
+    async fn send_requests(&self) {
         let (mut held, mut retry_delay) = (None::<HeldRequest>, MIN_RETRY_DELAY);
+        let (mut reserved, mut outage_start) = (None, None::<Instant>);
         self.wait_for_join(0).await;
         loop {
             let join_count = self.join_count.load(Ordering::SeqCst);
-            let (timeline, request) = (self.query.target.reference.timeline, self.create_request(None));
+            let request = self.create_request(self.is_resumed.load(Ordering::SeqCst).then_some(ResultDigest::UNKNOWN));
+            let timeline = self.query.target.reference.timeline;
             // Its future is several times as large as the rest of the feed.
             let result = Box::pin(self.client.send_to_leader(timeline, &request)).await.and_then(convert_response);
             held.iter_mut().for_each(|held| held.is_overtaken = true);
             if result.is_ok() {
-                retry_delay = MIN_RETRY_DELAY;
+                (retry_delay, outage_start) = (MIN_RETRY_DELAY, None);
+                self.is_resumed.store(true, Ordering::SeqCst);
             }
-            let Err(error) = self.follow_results(join_count, result, &mut held).await else { continue };
+            let error = match self.follow_results(join_count, result, &mut held, reserved.take()).await {
+                Restart::Joined => continue,
+                Restart::Dropped(byte_count) => {
+                    // Its answer would wait outside the budget.
+                    held = None;
+                    let budget = self.result_budget.as_ref().expect("only a budget drops results");
+                    reserved = Some(budget.reserve_bytes(byte_count).await);
+                    continue;
+                }
+                Restart::Failed(error) => error,
+            };
+            // A timeout can be the effect of load, which a client that changes its node would only add to.
+            let outage_duration = match error.code() {
+                ErrorCode::TimelineUnavailable => outage_start.get_or_insert_with(Instant::now).elapsed(),
+                _ => Duration::ZERO,
+            };
             // The token spreads the retries of different queries.
             let jitter = retry_delay * u32::from(self.query.target.mac[0]) / 512;
             let delay = retry_delay.max(error.get_retry_delay().unwrap_or_default()) + jitter;
-            self.answers.send_modify(|answers| answers.refusal = Some((join_count, error)));
+            self.answers.send_modify(|answers| answers.refusal = Some(Refusal { join_count, error, outage_duration }));
             sleep(delay).await;
             retry_delay = (2 * retry_delay).min(MAX_RETRY_DELAY);
         }
     }
 
-    /// Publishes `result` and its successors, until another watch joins or a retryable error occurs.
+    /// Publishes `result` and its successors.
     async fn follow_results(
         &self,
         join_count: u64,
         mut result: WatchResult,
         held: &mut Option<HeldRequest>,
-    ) -> Result<(), Error> {
+        mut reserved: Option<OwnedSemaphorePermit>,
+    ) -> Restart {
         loop {
-            let digest = match &result {
-                Err(error) if error.is_retryable() => return result.map(drop),
-                result => result.as_ref().ok().map(|(digest, _)| *digest),
+            let (digest, byte_count) = match &result {
+                Err(error) if error.is_retryable() => return Restart::Failed(error.clone()),
+                Err(_) => (None, 0),
+                Ok((digest, contents)) => (Some(*digest), contents.len()),
             };
-            self.answers.send_modify(|answers| answers.result = Some((join_count, result)));
+            let is_published = self.answers.send_if_modified(|answers| {
+                answers.contents = None;
+                let permit = self.result_budget.as_ref().map(|budget| budget.try_reserve(byte_count, reserved.take()));
+                let has_room = !matches!(permit, Some(None));
+                if has_room {
+                    answers.publish_result(join_count, result, permit.flatten());
+                }
+                has_room
+            });
+            if !is_published {
+                return Restart::Dropped(byte_count);
+            }
             result = tokio::select! {
                 biased;
-                () = self.wait_for_join(join_count) => return Ok(()),
+                () = self.wait_for_join(join_count) => return Restart::Joined,
                 Some(result) = async { Some(self.wait_for_change(digest?, held).await) } => result,
             };
+        }
+    }
+
+    /// Keeps a slow reader from blocking the budget. Its watch asks for a fresh result when it is read.
+    async fn evict_unread_results(&self) {
+        let Some(budget) = &self.result_budget else { return };
+        let mut receiver = self.answers.subscribe();
+        loop {
+            let version = receiver.wait_for(Answers::uses_budget).await.expect("the feed keeps the sender").version;
+            sleep(EVICTION_DELAY).await;
+            self.update_silently(|answers| {
+                answers.contents.take_if(|_| answers.version == version && budget.has_waiters());
+            });
         }
     }
 
@@ -274,9 +376,27 @@ impl Feed {
 
     fn send_held_request(&self, digest: ResultDigest) -> Option<HeldRequest> {
         let leader = self.client.shared.router.get_leader(self.query.target.reference.timeline)?;
+        let first_hop = leader.get_first_hop()?;
         let response = leader.send_request(&self.create_request(Some(digest)))?;
-        let (monitor, deadline) = (self.client.monitor_connection(leader), Instant::now() + HOLD_TIMEOUT);
+        let (monitor, deadline) = (self.client.monitor_connection(leader, first_hop), Instant::now() + HOLD_TIMEOUT);
         Some(HeldRequest { digest, response, monitor, deadline, is_overtaken: false })
+    }
+
+    /// Returns the lowest `join_count` of an answer whose request is sent from now on.
+    fn request_fresh_result(&self) -> u64 {
+        let join_number = self.join_count.fetch_add(1, Ordering::SeqCst) + 1;
+        self.joined.notify_one();
+        join_number
+    }
+
+    /// Wakes no watch.
+    fn update_silently<T>(&self, update: impl FnOnce(&mut Answers) -> T) -> T {
+        let mut output = None;
+        self.answers.send_if_modified(|answers| {
+            output = Some(update(answers));
+            false
+        });
+        output.expect("the update has run")
     }
 
     async fn wait_for_join(&self, known_join_count: u64) {

@@ -96,6 +96,11 @@ pub enum RequestBody {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultDigest(pub [u8; 16]);
 
+impl ResultDigest {
+    /// That of no result. A watch that has had a value sends it for a prompt answer, so that it is not refused as a new watch.
+    pub const UNKNOWN: Self = Self([0; 16]);
+}
+
 impl RequestBody {
     /// Returns the timeline whose leader answers it, unless it is an operator request.
     #[inline]

@@ -64,6 +64,11 @@ impl KeyTable {
         self.accepted = keys;
     }
 
+    /// Returns the accepted keys by id.
+    pub fn copy_accepted_keys(&self) -> BTreeMap<u32, Arc<ClusterKey>> {
+        self.ids.iter().copied().zip(self.accepted.iter().cloned().map(Arc::new)).collect()
+    }
+
     /// Returns the result of `authorize`, and the id of the key for the request's result.
     #[inline]
     pub fn verify_request<T>(

@@ -104,6 +104,7 @@ impl Node {
             deploy_check_tickets: Vec::new(),
             has_copy_flag,
         };
+        node.transactions.set_token_keys(node.keys.copy_accepted_keys());
         node.deliver_timeline_events(now);
         Ok(node)
     }
@@ -345,6 +346,7 @@ impl Node {
     /// Replaces the keys of tokens.
     pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
         self.keys.set_keys(key_ring);
+        self.transactions.set_token_keys(self.keys.copy_accepted_keys());
     }
 
     /// See [`Directory::set_accepted_credentials`].

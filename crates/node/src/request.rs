@@ -184,12 +184,8 @@ pub(crate) fn export_response(key: Option<&ClusterKey>, body: ResponseBody) -> R
             |error| ResponseBody::Aborted { failure: error.into(), is_retained: false },
             ResponseBody::QueryResult,
         ),
-        // The key of the request's token was retired while the request was held.
+        // It already has tokens, of a key that was retired while the answer was queued.
         ResponseBody::WatchResult { .. } if key.is_none() => ResponseBody::Interrupted { leader: None },
-        ResponseBody::WatchResult { digest, result } => match export_response(key, ResponseBody::QueryResult(result)) {
-            ResponseBody::QueryResult(result) => ResponseBody::WatchResult { digest, result },
-            body => body,
-        },
         body => body,
     }
 }

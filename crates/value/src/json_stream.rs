@@ -75,7 +75,11 @@ impl Serialize for NextValue<'_, '_> {
 }
 
 /// Reads one value, and adds to `offsets` the offset of the first entry of each object that needs `$object`.
-fn find_tagged_objects(reader: &mut Reader<'_>, depth: usize, offsets: &mut BTreeSet<usize>) -> Result<(), ValueError> {
+pub(crate) fn find_tagged_objects(
+    reader: &mut Reader<'_>,
+    depth: usize,
+    offsets: &mut BTreeSet<usize>,
+) -> Result<(), ValueError> {
     let (child_count, has_keys) = match reader.read_item()? {
         _ if depth > MAX_DEPTH => return Err(ValueError::TooDeep),
         Item::Array(count) | Item::Set(count) => (count, false),

@@ -1,5 +1,7 @@
 //! Live queries over HTTP and on the command line, and what callers without the operator's credential can see.
 
+mod limits;
+
 use std::{
     io::{BufRead, BufReader, Lines, Write},
     net::TcpStream,
@@ -14,6 +16,15 @@ use crate::{
     backup::restore_without_opening,
     harness::{BANK_PATH, TestCluster},
 };
+
+const APPLICATION_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/live_queries/application.ts");
+
+/// Also returns the root's token.
+fn start_application(node_count: u16) -> (TestCluster, String) {
+    let cluster = TestCluster::start(node_count);
+    let root = cluster.run_json(&["deploy", APPLICATION_PATH])["root"].as_str().unwrap().to_owned();
+    (cluster, root)
+}
 
 struct Response {
     head: String,
@@ -123,6 +134,30 @@ fn one_response_carries_many_watches_and_a_restored_cluster_serves_them() {
     let mut response = Response::open(&restored, 1, "/v1/watches", "", &json!([requests[0]]));
     restored.run(&["cluster", "open"]);
     assert_eq!(response.read_result(), 15);
+}
+
+#[test]
+fn watch_delivers_a_replaced_token_of_its_result() {
+    let (cluster, root) = start_application(1);
+    let mut token = cluster.run(&["call", &root, "createAccount"]);
+    let mut response = Response::open(&cluster, 1, "/v1/watch", "", &json!({"ref": root, "method": "getAccount"}));
+    assert_eq!(response.read_result(), json!({"$ref": token}));
+    for options in [&[][..], &["--keep-old"]] {
+        token = cluster.run(&[&["rotate", "token", &token], options].concat());
+        assert_eq!(response.read_result(), json!({"$ref": token}));
+    }
+}
+
+#[test]
+fn response_ends_when_its_node_reaches_no_leader() {
+    let (cluster, root) = start_application(3);
+    let request = json!({"ref": root, "method": "getPrice"});
+    let mut responses = [("/v1/watch", request.clone()), ("/v1/watches", json!([request]))]
+        .map(|(path, body)| Response::open(&cluster, 1, path, "", &body));
+    responses.iter_mut().for_each(|response| assert_eq!(response.read_result(), 0));
+    assert!(responses[0].head.contains("no-transform"), "{}", responses[0].head);
+    [2, 3].into_iter().for_each(|node| cluster.signal_node(node, Signal::KILL));
+    responses.iter_mut().for_each(|response| assert_eq!(response.read_field("data"), None));
 }
 
 #[test]

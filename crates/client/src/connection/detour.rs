@@ -50,6 +50,18 @@ impl Connection {
         state.status != Status::Ready && state.has_open_detour()
     }
 
+    /// Returns the node to which requests are now written: this one or a relay. It is `None` unless this one is ready.
+    pub fn get_first_hop(&self) -> Option<NodeId> {
+        let relay = {
+            let state = self.state.lock();
+            if state.status == Status::Ready {
+                return Some(self.node);
+            }
+            state.detour.as_ref().filter(|detour| detour.is_open)?.relay.clone()
+        };
+        Some(relay.upgrade()?.node)
+    }
+
     pub(super) fn send_on_detour(&self, body: &RequestBody) -> Option<PendingResponse> {
         let relay = {
             let mut state = self.state.lock();

@@ -18,7 +18,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use vatline_model::{MemoryBudget, MemoryPressure};
 
-use super::write_timeout::WriteTimeout;
+use super::{
+    input_signal::{InputSignal, SignalingSocket},
+    write_timeout::WriteTimeout,
+};
 use crate::process::get_connection_quota;
 
 const MAX_CONNECTION_COUNT: usize = 20_000;
@@ -102,7 +105,10 @@ async fn serve_socket(
     if socket.set_nodelay(true).is_err() {
         return;
     }
-    let Some(tls) = tls else { return serve_stream(WriteTimeout::new(socket, memory), router, is_stopping).await };
+    let (socket, input_signal) = SignalingSocket::new(socket);
+    let Some(tls) = tls else {
+        return serve_stream(WriteTimeout::new(socket, memory), router, input_signal, is_stopping).await;
+    };
     let handshake = tokio::select! {
         handshake = timeout(HANDSHAKE_TIMEOUT, TlsAcceptor::from(tls).accept(socket)) => handshake,
         () = async {
@@ -111,17 +117,23 @@ async fn serve_socket(
         } => return,
     };
     match handshake {
-        Ok(Ok(stream)) => serve_stream(WriteTimeout::new(stream, memory), router, is_stopping).await,
+        Ok(Ok(stream)) => serve_stream(WriteTimeout::new(stream, memory), router, input_signal, is_stopping).await,
         Ok(Err(error)) => tracing::debug!(%error, "an HTTPS handshake failed"),
         Err(_) => tracing::debug!(timeout = ?HANDSHAKE_TIMEOUT, "an HTTPS handshake timed out"),
     }
 }
 
-async fn serve_stream(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, is_stopping: watch::Receiver<bool>) {
+async fn serve_stream(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    input_signal: InputSignal,
+    is_stopping: watch::Receiver<bool>,
+) {
     let (first_request, service) = (Notify::new(), TowerToHyperService::new(router));
     let close_signal = CloseSignal(is_stopping.clone());
     let service = service_fn(|mut request: hyper::Request<_>| {
         request.extensions_mut().insert(close_signal.clone());
+        request.extensions_mut().insert(input_signal.clone());
         first_request.notify_one();
         service.call(request)
     });

@@ -7,6 +7,7 @@ mod api;
 mod body;
 mod caller;
 mod credential;
+mod input_signal;
 mod listener;
 mod monitoring;
 mod outline;

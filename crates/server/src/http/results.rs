@@ -1,12 +1,7 @@
 //! Responses that carry a method's result. The result stays encoded, since its JSON can be 20 times as large, and a tree
-//! of it 100 times.
+//! of it 100 times. The JSON is produced as the client reads it, and no thread waits for a client.
 
-use std::{
-    convert::Infallible,
-    io::{self, BufWriter, Write},
-    pin::Pin,
-    task::{Context, Poll},
-};
+use std::io;
 
 use axum::{
     body::Body,
@@ -14,16 +9,21 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use hyper::body::Frame;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
 use serde::{Serialize, Serializer, ser::SerializeMap};
-use tokio::{sync::mpsc, task::spawn_blocking};
+use tokio::task::spawn_blocking;
 use vatline_client::Error;
 use vatline_model::ENCODED_UNDEFINED;
-use vatline_value::JsonStream;
+use vatline_value::{JsonChunks, JsonStream, Value};
 
-/// A result above this size is serialized without holding up the other connections of its thread.
-pub const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
+/// A result above this size is converted without holding up the other connections of its thread.
+const MAX_INLINE_RESULT_BYTES: usize = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
+
+pub(super) type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 /// The document of a committed call or of a query.
 pub struct ResultDocument {
@@ -53,81 +53,70 @@ impl Serialize for ResultDocument {
 
 impl ResultDocument {
     pub(super) async fn build_response(self) -> Result<Response, Error> {
-        let response = match self.result.as_ref().map_or(0, Bytes::len) {
-            ..=MAX_INLINE_RESULT_BYTES => self.serialize_response(usize::MAX),
-            result_bytes => spawn_blocking(move || self.serialize_response(2 * result_bytes))
-                .await
-                .unwrap_or_else(|error| Err(error.into())),
-        };
-        response.map_err(|error| Error::InvalidResponse { cause: error.to_string() })
-    }
-
-    /// JSON above `max_buffer_bytes` is only measured, and then serialized again as the client reads it.
-    fn serialize_response(self, max_buffer_bytes: usize) -> io::Result<Response> {
-        let mut buffer = BoundedBuffer { bytes: Vec::new(), byte_count: 0, max_bytes: max_buffer_bytes };
-        serde_json::to_writer(&mut buffer, &self)?;
-        let body = if buffer.byte_count <= max_buffer_bytes {
-            Body::from(buffer.bytes)
-        } else {
-            let (sender, receiver) = mpsc::channel(2);
-            // It fails only if the connection has ended.
-            spawn_blocking(move || -> io::Result<()> {
-                let mut writer = BufWriter::with_capacity(CHUNK_BYTES, ChunkWriter(sender));
-                serde_json::to_writer(&mut writer, &self)?;
-                writer.flush()
-            });
-            Body::new(ChunkBody(receiver))
-        };
-        let length = [(header::CONTENT_LENGTH, buffer.byte_count)];
-        Ok(([(header::CONTENT_TYPE, "application/json")], length, body).into_response())
-    }
-}
-
-/// Counts all bytes, and keeps them while they do not exceed `max_bytes`.
-struct BoundedBuffer {
-    bytes: Vec<u8>,
-    byte_count: usize,
-    max_bytes: usize,
-}
-
-impl Write for BoundedBuffer {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.byte_count += bytes.len();
-        if self.byte_count <= self.max_bytes {
-            self.bytes.extend_from_slice(bytes);
+        let content_type = [(header::CONTENT_TYPE, "application/json")];
+        if self.get_result_bytes() <= MAX_INLINE_RESULT_BYTES {
+            return Ok((content_type, serde_json::to_vec(&self).map_err(convert_error)?).into_response());
         }
+        let measure_document = move || {
+            let mut counter = ByteCounter(0);
+            serde_json::to_writer(&mut counter, &self).map(|()| (self, counter.0))
+        };
+        let (document, byte_count) = run_conversion(true, measure_document).await?.map_err(convert_error)?;
+        let body = Body::from_stream(document.stream_json("", "").await?);
+        Ok((content_type, [(header::CONTENT_LENGTH, byte_count)], body).into_response())
+    }
+
+    /// Returns `prefix`, the document and `suffix`. It holds one chunk at a time, beside the encoded result.
+    pub(super) async fn stream_json(mut self, prefix: &str, suffix: &'static str) -> Result<Chunks, Error> {
+        let is_large = self.get_result_bytes() > MAX_INLINE_RESULT_BYTES;
+        let result = self.result.take_if(|result| result != ENCODED_UNDEFINED);
+        if result.is_some() {
+            self.result = Some(Value::Null.encode()?);
+        }
+        let mut head = prefix.to_owned() + &serde_json::to_string(&self).map_err(convert_error)?;
+        let Some(result) = result else { return Ok(stream::iter([Ok((head + suffix).into())]).boxed()) };
+        // The result is the last entry.
+        head.truncate(head.len() - "null}".len());
+        let json = run_conversion(is_large, || JsonChunks::new(result)).await?.map_err(convert_error)?;
+        let chunks = stream::try_unfold((head.into_bytes(), Some(json)), move |(mut chunk, json)| async move {
+            let Some(mut json) = json else { return Ok(None) };
+            let write_chunk = move || {
+                json.write_chunk(&mut chunk, CHUNK_BYTES);
+                if json.is_finished() {
+                    chunk.extend("}".bytes().chain(suffix.bytes()));
+                }
+                Some((chunk.into(), (Vec::new(), (!json.is_finished()).then_some(json))))
+            };
+            run_conversion(is_large, write_chunk).await.map_err(io::Error::other)
+        });
+        Ok(chunks.boxed())
+    }
+
+    fn get_result_bytes(&self) -> usize {
+        self.result.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+async fn run_conversion<T: Send + 'static>(
+    is_large: bool,
+    convert: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Error> {
+    if is_large { spawn_blocking(convert).await.map_err(convert_error) } else { Ok(convert()) }
+}
+
+fn convert_error(error: impl ToString) -> Error {
+    Error::InvalidResponse { cause: error.to_string() }
+}
+
+struct ByteCounter(usize);
+
+impl io::Write for ByteCounter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0 += bytes.len();
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
-    }
-}
-
-struct ChunkWriter(mpsc::Sender<Bytes>);
-
-impl Write for ChunkWriter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let chunk = &bytes[..bytes.len().min(CHUNK_BYTES)];
-        self.0.blocking_send(Bytes::copy_from_slice(chunk)).map_err(|_| io::ErrorKind::BrokenPipe)?;
-        Ok(chunk.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-struct ChunkBody(mpsc::Receiver<Bytes>);
-
-impl hyper::body::Body for ChunkBody {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        self.0.poll_recv(context).map(|chunk| chunk.map(|chunk| Ok(Frame::data(chunk))))
     }
 }

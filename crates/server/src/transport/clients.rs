@@ -53,6 +53,12 @@ impl Transport {
         if let Some((relay, _)) = self.forwarding.find_origin(id) {
             return self.send_forwarded_response(relay, response.request_id, response.body.clone());
         }
+        if !self.defer_watch_result(id, response) {
+            self.copy_response(id, response);
+        }
+    }
+
+    pub(super) fn copy_response(&mut self, id: ConnectionId, response: &Response) {
         let max_bytes = self.config.max_client_buffer_bytes.min(MAX_OUTPUT_BYTES);
         let are_stacks_public = self.config.are_stacks_public;
         let Some(connection) = self.find_connection(id) else { return };

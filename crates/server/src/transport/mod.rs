@@ -23,6 +23,7 @@ mod stream;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod watch_results;
 
 use std::{
     collections::VecDeque,
@@ -49,6 +50,7 @@ use self::{
     resolver::Resolver,
     stream::{FramedStream, StreamError},
     sweep::set_keepalive_interval,
+    watch_results::WatchResults,
 };
 use crate::{
     certificates::NodeTls, config::NetworkConfig, credential::CredentialDigest, process::get_connection_quota,
@@ -139,6 +141,7 @@ pub struct Transport {
     unknown_operators: Vec<ConnectionId>,
     renewal: Renewal,
     forwarding: Forwarding,
+    watch_results: WatchResults,
     poll: Poll,
     events: Events,
     waker: Arc<Waker>,
@@ -202,6 +205,7 @@ impl Transport {
             unknown_operators: Vec::new(),
             renewal: Renewal::default(),
             forwarding: Forwarding::new(),
+            watch_results: WatchResults::new(now),
             datagrams: Datagrams::bind(listener.local_addr()?, poll.registry()),
             poll,
             events: Events::with_capacity(1024),
@@ -251,7 +255,8 @@ impl Transport {
         if !self.writable_clients.is_empty() {
             timeout = timeout.min(self.next_client_write_at.saturating_duration_since(Instant::now()));
         }
-        if let Some((deadline, _)) = self.datagrams.timers.first() {
+        let link_deadline = self.datagrams.timers.first().map(|(deadline, _)| *deadline);
+        for deadline in link_deadline.into_iter().chain(self.watch_results.get_deadline()) {
             timeout = timeout.min(deadline.saturating_duration_since(Instant::now()));
         }
         match self.poll.poll(&mut self.events, Some(timeout)) {
@@ -317,6 +322,7 @@ impl Transport {
 
     /// Like [`Self::flush`], except that clients are written at most once per `client_interval`.
     pub fn flush_paced(&mut self, now: Instant, client_interval: Duration) {
+        self.send_watch_results(now);
         self.next_client_write_at = self.next_client_write_at.min(now + client_interval);
         if now >= self.next_client_write_at && !self.writable_clients.is_empty() {
             self.next_client_write_at = now + client_interval;
@@ -395,9 +401,8 @@ impl Transport {
 
     fn deliver_peer_events(&mut self, handler: &mut impl Handler) {
         for (peer, event) in mem::take(&mut self.peer_events) {
-            if event != PeerEvent::Connected {
-                self.interrupt_forwarded_requests(Some(peer));
-            }
+            // A new connection can replace one that only the peer has seen fail, and on which it has lost responses.
+            self.interrupt_forwarded_requests(Some(peer));
             handler.handle_peer_event(self.now, peer, event);
         }
     }

@@ -585,6 +585,30 @@ fn results_beyond_the_client_buffer_limit_are_interrupted() {
 }
 
 #[test]
+fn watch_results_wait_for_room_and_all_arrive() {
+    let (mut endpoint, mut clients) = connect_idle_clients(12);
+    let (max_bytes, digest) = (16 << 20, vatline_model::client::ResultDigest([1; 16]));
+    let body = ResponseBody::WatchResult { digest, result: vec![7; 3 << 20].into() };
+    let (transport, response) = (&mut endpoint.transport, Response { request_id: 1, body });
+    transport.config.max_client_buffer_bytes = max_bytes;
+    for id in Vec::from_iter(transport.connections.iter().map(|(_, connection)| connection.id)) {
+        transport.send_response(id, &response);
+    }
+    thread::scope(|scope| {
+        let mut readers = Vec::new();
+        for client in &mut clients {
+            readers.push(scope.spawn(|| assert!(client.read_message::<Response>() == response)));
+        }
+        run_until(&mut [endpoint], |endpoints| {
+            let connections = endpoints[0].transport.connections.iter();
+            let buffered_bytes: usize = connections.map(|(_, connection)| connection.stream.get_buffered_bytes()).sum();
+            assert!(buffered_bytes <= max_bytes, "buffered_bytes={buffered_bytes}");
+            readers.iter().all(|reader| reader.is_finished())
+        });
+    });
+}
+
+#[test]
 fn ciphertext_for_a_full_socket_counts_as_buffered() {
     let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(1);
     let stream = &mut transport.connections[0].stream;
@@ -664,6 +688,17 @@ fn forwards_requests_within_a_limit_and_leaves_the_credential_to_the_destination
     assert_eq!(exchange(&mut endpoints, 2, &ping, &answer_ping), (1, Err(ErrorCode::TimelineUnavailable)));
 
     endpoints[1].transport.operator_digests = retired_digests;
+    // The destination loses its response with a connection that the relay still holds, and replaces that connection.
+    let replace_connection = |endpoints: &mut [Endpoint]| {
+        if endpoints[1].recorder.requests.pop().is_some() {
+            let transport = &mut endpoints[1].transport;
+            let (_, connection) = transport.connections.iter().next().unwrap();
+            transport.replace_peer_connection(NodeId(1), connection.id);
+        }
+    };
+    let interruption = ResponseBody::Interrupted { leader: None };
+    assert_eq!(exchange(&mut endpoints, 2, &ping, &replace_connection), (1, Ok(interruption)));
+
     let requests = [RequestBody::Admin(" ".repeat(4 << 20)), RequestBody::Ping];
     assert_eq!(exchange(&mut endpoints, 2, &requests, &|_| {}), (2, Err(ErrorCode::Overloaded)));
     run_until(&mut endpoints, |endpoints| !endpoints[1].recorder.requests.is_empty());

@@ -6,22 +6,30 @@ use super::{Executor, Kind, Target, Transaction};
 use crate::{
     cells::{MAX_FETCH_COST, Workspace},
     context::Context,
-    live::{ExecutionId, LiveExecution},
+    live::{AmbientInputs, ExecutionId, LiveExecution},
 };
 
 impl Executor {
     /// The answer goes to [`crate::services::Services::live_results`]. This node must lead the vat of `target`.
+    /// Returns the execution's inputs, which are new ones without `replayed_inputs`.
     pub(crate) fn start_live_query(
         &mut self,
         context: &mut Context,
         id: ExecutionId,
         target: Target,
         timeout: Duration,
-    ) {
+        replayed_inputs: Option<AmbientInputs>,
+    ) -> AmbientInputs {
         let epoch = context.leaders[&target.reference.timeline].epoch;
         let execution = LiveExecution { id, timestamp: Default::default(), reads: Default::default() };
-        let transaction = self.create_transaction(context, epoch, target, Kind::LiveQuery(execution.into()), timeout);
+        let mut transaction =
+            self.create_transaction(context, epoch, target, Kind::LiveQuery(execution.into()), timeout);
+        let invocation = &mut transaction.invocation;
+        let inputs =
+            replayed_inputs.unwrap_or(AmbientInputs { wall_time_ms: invocation.wall_time_ms, seed: invocation.seed });
+        (invocation.wall_time_ms, invocation.seed) = (inputs.wall_time_ms, inputs.seed);
         self.admit_transaction(context, transaction);
+        inputs
     }
 }
 

@@ -9,7 +9,7 @@ use vatline_model::{NodeId, TimelineId, Timestamp, append_encoded};
 use super::WatchRequest;
 use crate::cells::{Digest, Footprint};
 
-/// Equal for the requests with the same reference, method and arguments.
+/// Equal for the requests with the same reference, method and arguments, whose results get their tokens from the same key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct QueryKey {
     pub root: TimelineId,
@@ -17,9 +17,9 @@ pub(crate) struct QueryKey {
 }
 
 impl QueryKey {
-    pub fn new(WatchRequest { target, method, arguments, .. }: &WatchRequest) -> Self {
+    pub fn new(WatchRequest { target, method, arguments, .. }: &WatchRequest, key_id: u32) -> Self {
         let mut header = Vec::new();
-        append_encoded(&mut header, &(target, method));
+        append_encoded(&mut header, &(target, method, key_id));
         Self { root: target.timeline, digest: Digest::compute([Some(&header[..]), Some(&arguments[..])]) }
     }
 

@@ -7,6 +7,8 @@
 //! # Invariants
 //! - A result comes from an ordinary query that began after its request arrived. So it is never older than one that the client
 //!   had before, whichever node sent that. Registrations only decide when to execute.
+//! - A digest covers the result as the client gets it, with tokens.
+//! - Memory never stops a watch that has had a value. Without room for its subscription, its requests are not held, so it polls.
 
 mod messages;
 mod registry;
@@ -15,6 +17,7 @@ mod subscription;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,12 +27,13 @@ use vatline_model::{
     admin::transaction::TransactionReport,
     client::{MAX_WATCH_HOLD_TIME, ResponseBody, ResultDigest},
 };
+use vatline_value::ClusterKey;
 
 use self::{messages::SessionId, sessions::Sessions, subscription::Subscription};
 pub(crate) use self::{
     messages::{ExecutionId, LiveMessage, QueryKey, Registration},
     registry::ReadRegistry,
-    subscription::LiveExecution,
+    subscription::{AmbientInputs, LiveExecution},
 };
 use crate::{Requester, context::Context, executor::Executor, services::Services, wire::Body};
 
@@ -55,8 +59,15 @@ fn get_max_bytes(services: &Services) -> usize {
     services.settings.memory.get_shard_bytes() / 8
 }
 
+fn build_memory_refusal(context: &mut Context) -> ResponseBody {
+    let reason = format!("its live queries have reached max_bytes={}", get_max_bytes(context.services));
+    ResponseBody::Refused(context.describe_overload(&reason).with_retry_delay(MEMORY_RETRY_DELAY))
+}
+
 #[derive(Default)]
 pub(crate) struct LiveQueries {
+    /// By [`Requester::key_id`].
+    token_keys: BTreeMap<u32, Arc<ClusterKey>>,
     subscriptions: BTreeMap<QueryKey, Box<Subscription>>,
     /// Has [`Subscription::get_deadline`] of each.
     deadlines: BTreeSet<(Duration, QueryKey)>,
@@ -74,19 +85,39 @@ impl LiveQueries {
         if context.require_leadership(requester, request.target.timeline).is_none() {
             return;
         }
+        let Some(token_key) = self.token_keys.get(&requester.key_id).cloned() else {
+            return context.services.respond(requester, ResponseBody::Interrupted { leader: None });
+        };
+        let (key, now) = (QueryKey::new(&request, requester.key_id), context.host.now.monotonic);
         let max_bytes = get_max_bytes(context.services);
-        if self.byte_count >= max_bytes {
-            let failure = context.describe_overload(&format!("its live queries have reached max_bytes={max_bytes}"));
-            let body = ResponseBody::Refused(failure.with_retry_delay(MEMORY_RETRY_DELAY));
+        let has_room = self.byte_count + request.arguments.len() < max_bytes;
+        // Only waiting requests and polled subscriptions, which end with their execution, can use this reserve.
+        let reserve_bytes = match request.known_digest {
+            Some(_) => max_bytes / 4,
+            None if self.subscriptions.is_empty() || self.subscriptions.contains_key(&key) => max_bytes / 8,
+            None => 0,
+        };
+        if !has_room && (reserve_bytes == 0 || self.byte_count >= max_bytes + reserve_bytes) {
+            let body = build_memory_refusal(context);
             return context.services.respond(requester, body);
         }
-        let (key, now) = (QueryKey::new(&request), context.host.now.monotonic);
         let mut subscription = self.remove_subscription(key).unwrap_or_else(|| {
             // The jitter spreads the renewals of the watches that a failover has restarted together.
-            Box::new(Subscription::new(&request, now, context.services.add_jitter(MAX_WATCH_HOLD_TIME * 2 / 3)))
+            let lifetime = context.services.add_jitter(MAX_WATCH_HOLD_TIME * 2 / 3);
+            Box::new(Subscription::new(&request, token_key, now, has_room.then_some(lifetime)))
         });
         subscription.add_request(now, requester, &request);
         self.insert_subscription(key, subscription);
+    }
+
+    /// A change of the keys can invalidate the tokens of any request and of any result, so the clients repeat all requests.
+    pub fn set_token_keys(&mut self, keys: BTreeMap<u32, Arc<ClusterKey>>) {
+        if std::mem::replace(&mut self.token_keys, keys) != self.token_keys {
+            for key in Vec::from_iter(self.subscriptions.keys().copied()) {
+                let subscription = self.remove_subscription(key).expect("the key was listed");
+                self.answers.extend(subscription.into_repeat_answers());
+            }
+        }
     }
 
     pub fn handle_message(&mut self, services: &mut Services, now: Duration, message: LiveMessage) {

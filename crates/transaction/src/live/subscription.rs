@@ -1,6 +1,6 @@
 //! The requests for one query, which share its executions. It executes only while a request waits.
 
-use std::{mem, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -8,8 +8,9 @@ use vatline_model::{
     InvocationKind, Reference, TimelineId, Timestamp,
     client::{MAX_WATCH_HOLD_TIME, ResponseBody, ResultDigest},
 };
+use vatline_value::ClusterKey;
 
-use super::{Answers, ExecutionId, Registration, WatchRequest, messages::SessionId};
+use super::{Answers, ExecutionId, Registration, WatchRequest, build_memory_refusal, messages::SessionId};
 use crate::{
     Requester,
     cells::{Digest, Footprints},
@@ -36,6 +37,13 @@ pub(crate) struct LiveExecution {
     pub reads: Footprints,
 }
 
+/// What determines `Date.now()` and `Math.random()` in an execution.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AmbientInputs {
+    pub wall_time_ms: u64,
+    pub seed: [u8; 16],
+}
+
 struct Waiter {
     requester: Requester,
     known_digest: Option<ResultDigest>,
@@ -46,10 +54,17 @@ pub(super) struct Subscription {
     method: String,
     arguments: Bytes,
     timeout: Duration,
+    token_key: Arc<ClusterKey>,
+    /// It has found no room, so it holds no request and ends with its execution.
+    is_polled: bool,
     /// That of the last execution that has started.
     pub execution_number: u64,
     /// Set while that execution runs.
     started_at: Option<Duration>,
+    /// Those of that execution.
+    inputs: AmbientInputs,
+    /// That execution only recomputes the last result for late readers. A new time would outdate the digests of the others.
+    is_replay: bool,
     /// That of the last result.
     digest: Option<ResultDigest>,
     /// Another execution may have a different result.
@@ -69,14 +84,19 @@ pub(super) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(request: &WatchRequest, now: Duration, lifetime: Duration) -> Self {
+    /// Without a `lifetime`, it is polled.
+    pub fn new(request: &WatchRequest, token_key: Arc<ClusterKey>, now: Duration, lifetime: Option<Duration>) -> Self {
         Self {
             target: request.target,
             method: request.method.clone(),
             arguments: request.arguments.clone(),
             timeout: request.timeout,
+            token_key,
+            is_polled: lifetime.is_none(),
             execution_number: 0,
             started_at: None,
+            inputs: AmbientInputs::default(),
+            is_replay: false,
             digest: None,
             is_stale: true,
             held: Vec::new(),
@@ -86,7 +106,7 @@ impl Subscription {
             registration_deadline: now,
             sessions: SmallVec::new(),
             next_start_at: now,
-            expires_at: now + lifetime,
+            expires_at: now + lifetime.unwrap_or(MAX_WATCH_HOLD_TIME),
         }
     }
 
@@ -145,12 +165,15 @@ impl Subscription {
             self.invalidate_result(now);
         }
         if now >= self.next_start_at && self.needs_execution() {
+            let has_value = |waiter: &Waiter| waiter.known_digest.is_some_and(|known| known != ResultDigest::UNKNOWN);
+            self.is_replay = !self.is_stale && self.queued.iter().all(has_value);
             (self.execution_number, self.started_at, self.is_stale) = (id.number, Some(now), false);
             self.included = mem::take(&mut self.queued);
             self.forget_registrations();
             let (method, arguments) = (self.method.clone(), self.arguments.clone());
             let target = Target { kind: InvocationKind::Query, reference: self.target, method, arguments };
-            executor.start_live_query(context, id, target, self.timeout);
+            let replayed_inputs = self.is_replay.then_some(self.inputs);
+            self.inputs = executor.start_live_query(context, id, target, self.timeout, replayed_inputs);
         }
         true
     }
@@ -167,9 +190,26 @@ impl Subscription {
         };
         let (now, earlier_answer_count) = (context.host.now.monotonic, answers.len());
         let mut retry_delay = Duration::ZERO;
-        if let ResponseBody::QueryResult(result) = body {
-            self.publish_result(result, answers);
-            self.register_reads(context, execution);
+        let body = match body {
+            ResponseBody::QueryResult(result) => self.token_key.export_value(result).map_or_else(
+                |error| ResponseBody::Aborted { failure: error.into(), is_retained: false },
+                ResponseBody::QueryResult,
+            ),
+            body => body,
+        };
+        let digest = match &body {
+            ResponseBody::QueryResult(result) => Some(ResultDigest(Digest::compute([Some(&result[..])]).0)),
+            _ => None,
+        };
+        if self.is_replay && digest != self.digest {
+            // The report of a change may be on its way, and a changed result needs the current time.
+            self.queued.append(&mut self.included);
+            self.is_stale = true;
+        } else if let (Some(digest), ResponseBody::QueryResult(result)) = (digest, &body) {
+            self.publish_result(digest, result, answers);
+            if !self.is_polled {
+                self.register_reads(context, execution);
+            }
         } else {
             self.is_stale = true;
             answers.extend(self.included.drain(..).map(|waiter| (waiter.requester, body.clone())));
@@ -185,6 +225,10 @@ impl Subscription {
         }
         let interval = MIN_EXECUTION_INTERVAL.max(INTERVAL_PER_ANSWER * (answers.len() - earlier_answer_count) as u32);
         self.next_start_at = (started_at + interval).max(now + retry_delay);
+        if self.is_polled {
+            answers.extend(self.held.drain(..).map(|requester| (requester, build_memory_refusal(context))));
+            self.expires_at = started_at + interval;
+        }
     }
 
     pub fn iter_sessions(&self) -> impl Iterator<Item = SessionId> {
@@ -193,6 +237,13 @@ impl Subscription {
 
     pub fn into_requesters(self) -> impl Iterator<Item = Requester> {
         self.included.into_iter().chain(self.queued).map(|waiter| waiter.requester).chain(self.held)
+    }
+
+    /// Returns the answers that make the clients send their requests again. Only a held request accepts `Done`.
+    pub fn into_repeat_answers(self) -> impl Iterator<Item = (Requester, ResponseBody)> {
+        let waiters = self.included.into_iter().chain(self.queued);
+        let interruptions = waiters.map(|waiter| (waiter.requester, ResponseBody::Interrupted { leader: None }));
+        interruptions.chain(self.held.into_iter().map(|requester| (requester, ResponseBody::Done)))
     }
 
     pub fn get_request_count(&self) -> usize {
@@ -219,8 +270,7 @@ impl Subscription {
         self.sessions.clear();
     }
 
-    fn publish_result(&mut self, result: Bytes, answers: &mut Answers) {
-        let digest = ResultDigest(Digest::compute([Some(&result[..])]).0);
+    fn publish_result(&mut self, digest: ResultDigest, result: &Bytes, answers: &mut Answers) {
         let create_answer = |requester| (requester, ResponseBody::WatchResult { digest, result: result.clone() });
         if self.digest.replace(digest) != Some(digest) {
             answers.extend(self.held.drain(..).map(create_answer));
