@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use vatline_client::{CLIENT_CONFIG_FILE, Client, ClientConfig, Destination, Error, OPERATOR_CREDENTIAL_FILE};
 use vatline_model::{
-    ClassId, ErrorCode, NodeId, Reference, TimelineId, Token,
+    ClassId, ErrorCode, NodeId, Reference, TimelineId, Token, TransactionId,
     admin::{
         AdminRequest,
         directory::{DirectoryRequest, Location},
@@ -98,6 +98,10 @@ pub fn explain_error(error: Error) -> anyhow::Error {
         _ => "",
     };
     let mut details = String::new();
+    // The session ends with this process.
+    if let Error::Timeout { id: Some(id @ TransactionId::Numbered { .. }), .. } = &error {
+        details = format!(" with id={}", vatline_value::format_transaction_id(id));
+    }
     if let Error::Aborted(failure) = &error {
         details.extend(failure.thrown.iter().map(|thrown| format!("\n    name: {}", thrown.name)));
         details.extend(vatline_value::decode_error_data(failure).map(|data| format!("\n    data: {}", data.to_json())));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{ErrorCode, Failure, TransactionId, client::ResponseBody};
-use vatline_value::{ValueError, format_transaction_id};
+use vatline_value::{ValueError, redact_tokens};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -75,6 +75,23 @@ pub(crate) fn is_transient(refusal: &Failure) -> bool {
     matches!(refusal.code, ErrorCode::Overloaded | ErrorCode::TimelineUnavailable | ErrorCode::Timeout)
 }
 
+/// Omits a numbered id, whose session is a secret: programs log errors and pass them on to their users.
 fn describe_id(id: Option<&TransactionId>) -> String {
-    id.map(|id| format!(": the call with id={} may commit", format_transaction_id(id))).unwrap_or_default()
+    match id {
+        Some(TransactionId::Keyed(key)) => format!(": the call with id={} may commit", redact_tokens(key)),
+        Some(TransactionId::Numbered { .. }) => ": the call may commit".into(),
+        None => String::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_text_of_a_timeout_has_no_session() {
+        let id = TransactionId::Numbered { session: vatline_model::SessionId([0xab; 16]), number: 7 };
+        let text = Error::Timeout { id: Some(id), timeout: Duration::from_secs(1) }.to_string();
+        assert!(text.ends_with("may commit") && !text.contains("abab"), "{text}");
+    }
 }

@@ -9,7 +9,7 @@
 //! another. So even an idle client stays connected, and knows the successors of the nodes that it has used.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     sync::{
         Arc, Weak,
         atomic::{AtomicU32, AtomicUsize, Ordering},
@@ -36,6 +36,8 @@ use crate::{
 };
 
 const TOPOLOGY_PAGE_SIZE: u32 = 1024;
+/// The routes without placement that are kept between searches. An invalid token can name any timeline.
+const MAX_UNKNOWN_ROUTE_COUNT: usize = 4096;
 const TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A timeline that stays leaderless may have moved, so its placement is fetched again at this interval.
 const TOPOLOGY_REFRESH_INTERVAL: Duration = Duration::from_millis(400);
@@ -110,6 +112,23 @@ struct Table {
     checked_nodes: HashSet<NodeId>,
     /// See [`Router::avoid_node`].
     avoidance_deadlines: HashMap<NodeId, Instant>,
+    /// The timelines of the latest searches that have found no placement.
+    unknown_timelines: VecDeque<TimelineId>,
+}
+
+impl Table {
+    /// Also drops an old route without placement, which a request that was abandoned before its refusal has left.
+    fn end_search(&mut self, timeline: TimelineId) {
+        let Some(route) = self.routes.get_mut(&timeline) else { return };
+        route.search = None;
+        self.unknown_timelines.extend(route.replicas.is_empty().then_some(timeline));
+        if self.unknown_timelines.len() > MAX_UNKNOWN_ROUTE_COUNT
+            && let Some(oldest) = self.unknown_timelines.pop_front()
+            && self.routes.get(&oldest).is_some_and(|route| route.replicas.is_empty() && route.search.is_none())
+        {
+            self.routes.remove(&oldest);
+        }
+    }
 }
 
 pub(crate) struct Router {
@@ -359,7 +378,7 @@ impl Router {
                 sleep_until(start_time).await;
             }
             router.search_leader(timeline).await;
-            router.update_route(timeline, |route| route.search = None);
+            router.table.lock().end_search(timeline);
             router.search_count.fetch_sub(1, Ordering::Relaxed);
             drop(sender);
         });
@@ -592,4 +611,19 @@ pub(crate) fn describe_failure(mut summary: String, connections: &[Arc<Connectio
         }
     }
     Failure::new(ErrorCode::TimelineUnavailable, summary)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn searches_for_unknown_timelines_leave_a_bounded_number_of_routes() {
+        let mut table = Table::default();
+        for timeline in (0..3 * MAX_UNKNOWN_ROUTE_COUNT as u32).map(TimelineId) {
+            table.routes.entry(timeline).or_default().replicas.extend((timeline.0 < 10).then_some(NodeId(1)));
+            table.end_search(timeline);
+        }
+        assert_eq!(table.routes.len(), 10 + MAX_UNKNOWN_ROUTE_COUNT);
+    }
 }

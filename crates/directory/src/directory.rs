@@ -706,6 +706,10 @@ impl Placement for Directory {
         self.context.map.is_closed()
     }
 
+    fn get_root_object(&self) -> Option<vatline_model::ObjectId> {
+        Some(self.get_root()?.object)
+    }
+
     fn poll_vats(
         &mut self,
         job: vatline_model::ObjectId,

@@ -302,6 +302,12 @@ pub trait Turn {
         true
     }
 
+    /// See [`crate::Placement::get_root_object`].
+    fn get_root_object(&self) -> Option<crate::ObjectId>;
+
+    /// Returns true if the invocation is a message, which only an object can have sent.
+    fn is_message(&self) -> bool;
+
     /// See [`crate::Placement::poll_vats`]. Only a turn on the protocol thread of its root gets an answer.
     fn poll_vats(&mut self, _job: crate::ObjectId, _first_vat: TimelineId, _limit: usize) -> Option<Vec<TimelineId>> {
         None

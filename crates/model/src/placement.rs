@@ -30,6 +30,11 @@ pub trait Placement {
         None
     }
 
+    /// Returns the id of the application's root, or `None` before the first deploy.
+    fn get_root_object(&self) -> Option<ObjectId> {
+        None
+    }
+
     /// Returns whether the cluster was restored and awaits `vatline cluster open`, or `None` if this node cannot tell yet.
     /// `Some(false)` is final.
     fn is_cluster_closed(&self) -> Option<bool> {

@@ -65,6 +65,8 @@ pub struct Application {
 /// Property names that executions look up.
 pub struct Atoms {
     pub constructor: OwnedAtom,
+    pub index_memberships: OwnedAtom,
+    pub indexes_module: OwnedAtom,
     pub map: OwnedAtom,
     pub then: OwnedAtom,
 }
@@ -150,6 +152,8 @@ pub struct Class {
     pub migrate: Option<Value>,
     /// Present for a subclass of `Indexed`; see `execution/indexes.rs`.
     pub update_indexes: Option<Value>,
+    /// Whether it is a class of the compiler's `jobs.ts`; see `execution/jobs.rs`.
+    pub is_part_of_job: bool,
     /// The declared fields, in the order of their keys.
     pub fields: Vec<Rc<FieldName>>,
     /// Each initializer with the index of its field, in initialization order. It includes overridden ones.
@@ -255,6 +259,8 @@ impl Application {
             async_natives,
             atoms: Atoms {
                 constructor: context.new_atom("constructor")?,
+                index_memberships: context.new_atom("indexMemberships")?,
+                indexes_module: context.new_atom(bundle::INDEXES_MODULE_NAME)?,
                 map: context.new_atom("map")?,
                 then: context.new_atom("then")?,
             },
@@ -419,6 +425,7 @@ fn index_class(
         upgrades: ClassUpgrades::load(context, helpers, bundle, class_index, deploy, static_version)?,
         initializers: list_initializers(helpers, bundle, class, &prototype)?,
         update_indexes: Some(prototype.get_named("_updateIndexes")?).filter(|update| is_indexed && update.is_object()),
+        is_part_of_job: bundle.modules[class.module_index as usize].name == bundle::JOBS_MODULE_NAME,
         migrate: Some(prototype.get_named("migrate")?).filter(|migrate| has_migration && migrate.is_object()),
         constructor,
         prototype,

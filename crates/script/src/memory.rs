@@ -29,6 +29,8 @@ pub struct MemoryStore {
     pub fetch_mode: FetchMode,
     /// The highest timeline in use. `claim_vat` returns the ones above it.
     pub last_timeline: TimelineId,
+    /// The target of the latest creation of a root.
+    pub root_object: Option<vatline_model::ObjectId>,
 }
 
 /// What the last execution of a transaction did. A row that is read or deleted whole has no column.
@@ -78,6 +80,9 @@ impl MemoryStore {
     /// Runs one transaction, and commits it if it returns and is not a query. The upgrades that it requires run first.
     pub fn run_transaction(&mut self, engine: &mut dyn Engine, invocation: &Invocation) -> (Execution, Trace) {
         self.last_timeline = self.last_timeline.max(invocation.target.timeline);
+        if invocation.kind == InvocationKind::CreateRoot {
+            self.root_object = Some(invocation.target.object);
+        }
         let mut turn = MemoryTurn::new(self, invocation.target.timeline);
         loop {
             let execution = engine.execute(invocation, &mut turn);
@@ -209,6 +214,15 @@ fn get_addresses(timeline: TimelineId, range: &KeyRange) -> std::ops::Range<RowA
 }
 
 impl Turn for MemoryTurn<'_> {
+    fn get_root_object(&self) -> Option<vatline_model::ObjectId> {
+        self.store.root_object
+    }
+
+    /// This store does not tell the delivery of one of its messages from a call.
+    fn is_message(&self) -> bool {
+        true
+    }
+
     fn read_cell(&mut self, row: &RowAddress, column: &[u8]) -> Result<Option<CellValue>, NotFetched> {
         let cell = self.require_row(row)?.copy_column(column);
         self.trace.reads.push((row.clone(), Some(column.into())));

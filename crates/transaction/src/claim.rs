@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    Caller, ConsoleLine, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation,
-    InvocationKind, Key, KeySpace, Message, RowAddress, TimelineId, Timestamp, TransactionId, Turn, TurnRecord,
+    Caller, DeployNumber, ENCODED_UNDEFINED, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Key,
+    KeySpace, Message, ObjectId, RowAddress, TimelineId, Timestamp, Turn, TurnRecord,
 };
 
 use crate::{
@@ -59,25 +59,6 @@ impl Claim {
                 ChannelId::from_position(*source, *position).get_key(KeySpace::Inbox)
             }
         }
-    }
-
-    /// Returns the id that the record has for a call, or that a message's dead letter would have. It contains no token.
-    pub fn format_id(&self, idempotency_key: &str) -> String {
-        match *self {
-            Self::Outcome { id: OutcomeId::Numbered { session, number }, .. } => {
-                vatline_value::format_transaction_id(&TransactionId::Numbered { session, number })
-            }
-            Self::Outcome { id: OutcomeId::Keyed(_), .. } => vatline_value::redact_tokens(idempotency_key),
-            Self::Inbox { source, position, .. } => {
-                StoredDeadLetter::format_id(&StoredDeadLetter::get_key(source, position))
-            }
-        }
-    }
-
-    pub fn label_lines(&self, idempotency_key: &str, lines: &mut [ConsoleLine]) {
-        lines
-            .iter_mut()
-            .for_each(|line| line.call_id = Some(self.format_id(idempotency_key)).filter(|id| !id.is_empty()));
     }
 
     pub fn get_channel(&self) -> Option<ChannelId> {
@@ -194,10 +175,12 @@ pub(crate) fn execute_turn(
     engine: &mut dyn Engine,
     invocation: &Invocation,
     claim: Option<&Claim>,
+    root_object: Option<ObjectId>,
     source: &mut dyn RowSource,
 ) -> (Execution, Workspace) {
     let mut workspace = Workspace::default();
-    let mut turn = WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms: invocation.wall_time_ms };
+    let (wall_time_ms, is_message) = (invocation.wall_time_ms, matches!(claim, Some(Claim::Inbox { .. })));
+    let mut turn = WorkspaceTurn { workspace: &mut workspace, source, wall_time_ms, root_object, is_message };
     let required_deploy = match claim {
         Some(claim @ &Claim::Inbox { previous, deploy, .. }) => {
             let inbox = RowAddress { timeline: invocation.target.timeline, key: claim.get_key() };
@@ -212,11 +195,7 @@ pub(crate) fn execute_turn(
     if engine.get_deploy() < required_deploy {
         return (Execution::DeployMissing(required_deploy), workspace);
     }
-    let checked = if matches!(claim, Some(Claim::Inbox { .. })) {
-        engine.check_message(invocation, required_deploy)
-    } else {
-        Ok(())
-    };
+    let checked = if is_message { engine.check_message(invocation, required_deploy) } else { Ok(()) };
     let mut execution = checked.map_or_else(Execution::MethodMissing, |()| engine.execute(invocation, &mut turn));
     let console_lines = engine.take_console_lines();
     if source.is_over_budget() {

@@ -13,6 +13,7 @@ use crate::{
     admission::{Backpressure, ChannelMemory, ThreadLoad, UploadMemory},
     call_times::CallTimes,
     clock::Clock,
+    executor::logged_ids::SealId,
     fetch_backlog::FetchBacklog,
     leader::{Gated, HistoryAccount},
     live::{LiveExecution, ReadRegistry},
@@ -46,6 +47,7 @@ pub(crate) struct Services {
     pub stepping_leaders: VecDeque<TimelineId>,
     /// The code of the current dry run.
     pub candidate: Option<Candidate>,
+    pub seal_id: Option<SealId>,
     pub fetch_backlog: FetchBacklog,
     pub read_waiters: ReadWaiters,
     pub read_registry: ReadRegistry,
@@ -76,6 +78,7 @@ impl Services {
             thread_load: ThreadLoad::default(),
             stepping_leaders: VecDeque::new(),
             candidate: None,
+            seal_id: None,
             fetch_backlog: FetchBacklog::default(),
             read_waiters: ReadWaiters::default(),
             read_registry: ReadRegistry::default(),

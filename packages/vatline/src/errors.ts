@@ -73,7 +73,7 @@ export class TimeoutError extends VatlineError {
   readonly retryDelayMs: number | undefined;
 
   constructor(cause: string, id?: string, code: ErrorCode = "timeout") {
-    super({ code, message: id === undefined ? cause : `${cause}: the call with id=${id} may commit` });
+    super({ code, message: id === undefined ? cause : `${cause}: ${describeCall(id)} may commit` });
     this.id = id;
     this.retryDelayMs = parseRetryDelay({ code, message: cause });
   }
@@ -99,6 +99,11 @@ export class ResultExpiredError extends Error {
   override readonly name = "ResultExpiredError";
 
   constructor(readonly id: string) {
-    super(`the call with id=${id} has committed, but its result is no longer retained`);
+    super(`${describeCall(id)} has committed, but its result is no longer retained`);
   }
+}
+
+/** Omits a numbered id, whose session is a secret: programs log messages and pass them on to their users. */
+function describeCall(id: string): string {
+  return id.startsWith("vts1_") ? "the call" : `the call with id=${id}`;
 }

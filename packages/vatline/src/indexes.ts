@@ -69,8 +69,14 @@ export class Index<Target = Persistent> extends Persistent {
   async listPage(options: PageOptions = {}): Promise<IndexPage<Target>> {
     const { cursor, limit = 50, ...range } = options;
     if (!Number.isInteger(limit) || limit < 1 || limit > MAX_PAGE_SIZE) throw new RangeError(`limit=${limit} must be an integer from 1 to ${MAX_PAGE_SIZE}`);
-    if (cursor && range.reverse) range.end = parseCursor(cursor);
-    else if (cursor) range.start = [...parseCursor(cursor), -Infinity];
+    // A cursor can come from an untrusted client, so it only narrows the range.
+    if (cursor && range.reverse) {
+      const end = parseCursor(cursor);
+      if (range.end === undefined || isKeyBefore(end, range.end)) range.end = end;
+    } else if (cursor) {
+      const start = [...parseCursor(cursor), -Infinity];
+      if (range.start === undefined || isKeyBefore(range.start, start)) range.start = start;
+    }
     const entries = await this.entries.scan({ ...range, limit: limit + 1 });
     const items = entries.slice(0, limit).map(([key, { fields, ref }]) => ({ key: key.slice(0, -1), fields, ref }));
     return { items, cursor: entries.length > limit ? JSON.stringify(entries[limit - 1]![0]) : undefined } as IndexPage<Target>;
@@ -103,6 +109,7 @@ export class Index<Target = Persistent> extends Persistent {
 
 /** The base class of objects that can be in indexes. Their entries change at the end of each call that changes an indexed field. */
 export abstract class Indexed extends Persistent {
+  /** The engine hides it from all code outside this module, since it has the indexes' own references. */
   private indexMemberships: Membership[] = [];
 
   /** Adds this object to `index`, whose readers get only `exposedRef`. Joining again replaces that reference. */
@@ -147,6 +154,16 @@ function parseCursor(cursor: string): KeyElement[] {
   } catch {
     throw new TypeError("cursor must be that of an earlier page");
   }
+}
+
+/** The order of the keys of a `PersistentMap`: numbers precede strings, and a prefix precedes its extensions. */
+function isKeyBefore(first: KeyElement[], second: KeyElement[]): boolean {
+  // A bound that is no array precedes every array.
+  if (!Array.isArray(first) || !Array.isArray(second)) return Array.isArray(second);
+  const index = second.findIndex((element, position) => element !== first[position]);
+  if (index < 0 || index >= first.length) return index >= 0;
+  const [left, right] = [first[index]!, second[index]!];
+  return typeof left === typeof right ? left < right : typeof left === "number";
 }
 
 function readField(object: object, name: string): unknown {

@@ -12,6 +12,8 @@ use vatline_model::{
 };
 
 use super::inspect::format_value;
+use vatline_value::redact_tokens;
+
 use crate::{
     options::{ClusterOptions, NODE_TIMEOUT, explain_error},
     output::{format_wall_time, print_json, print_line, print_table},
@@ -84,7 +86,7 @@ async fn list_dead_letters(
         }
     }
 
-    let documents = Vec::from_iter(letters.iter().map(vatline_value::describe_dead_letter));
+    let documents = Vec::from_iter(letters.iter().map(vatline_value::describe_dead_letter).map(redact_strings));
     if cluster.is_json {
         print_json(&documents)?;
     } else if letters.is_empty() {
@@ -97,7 +99,7 @@ async fn list_dead_letters(
                 letter.id,
                 format_wall_time(letter.wall_time_ms),
                 format!("{}/{}", letter.timeline, letter.object),
-                letter.method,
+                redact_tokens(&letter.method),
                 arguments.map_or("(too large)".into(), format_value),
                 letter.failure.to_string(),
             ]
@@ -106,6 +108,11 @@ async fn list_dead_letters(
     }
     selection.after_id.iter().for_each(|id| eprintln!("More may follow. Continue with --after {id}"));
     Ok(())
+}
+
+/// Hides the tokens that an application has passed as text.
+fn redact_strings(document: serde_json::Value) -> serde_json::Value {
+    serde_json::from_str(&redact_tokens(&document.to_string())).expect("the redaction keeps JSON valid")
 }
 
 async fn resolve_dead_letter(arguments: ResolveArguments, is_discarded: bool) -> anyhow::Result<()> {

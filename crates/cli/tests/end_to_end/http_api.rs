@@ -219,11 +219,12 @@ fn a_repeat_is_not_refused_after_its_token_was_replaced() {
     let assigned_id = cluster.call(1, &account, "deposit", json!([1])).1["id"].clone();
     for rotation in [&["rotate", "token", &account][..], &["rotate", "cluster-key"]] {
         cluster.run(rotation);
-        assert_error(deposit("first", 500), 504, "timeout");
-        assert_error(deposit(assigned_id.as_str().unwrap(), 500), 504, "timeout");
-        let refusal = deposit("second", 60_000);
-        assert!(refusal.1.to_string().contains("an earlier copy of the call may have committed"), "{}", refusal.1);
-        assert_error(refusal, 403, "invalid_reference");
+        for id in ["first", assigned_id.as_str().unwrap(), "second"] {
+            let answer = deposit(id, 60_000);
+            assert_eq!(answer.1["id"], id);
+            assert!(answer.1.to_string().contains("an earlier copy of the call may have committed"), "{}", answer.1);
+            assert_error(answer, 403, "invalid_reference");
+        }
     }
 }
 
@@ -287,8 +288,8 @@ async fn gateways_are_outside_the_limit_on_binary_clients() {
 fn a_key_is_unresolved_if_the_gateway_has_no_room_for_its_body() {
     let cluster = TestCluster::start(1);
     let root = cluster.deploy_bank();
-    // Each counts for 24 MiB, so that four take the whole budget.
-    let content = vec![b' '; (24 << 20) - 4096];
+    // Four take the part of the budget that unfinished uploads can have, which leaves no room for a call of 5 MiB.
+    let content = vec![b' '; (23 << 20) - 4096];
     let start_upload = || {
         let mut stream = TcpStream::connect(cluster.read_node(1)["http_address"].as_str().unwrap())?;
         write!(stream, "POST /v1/call HTTP/1.1\r\nHost: test\r\nContent-Length: {}\r\n\r\n", content.len() + 1)?;
@@ -297,11 +298,13 @@ fn a_key_is_unresolved_if_the_gateway_has_no_room_for_its_body() {
     let mut uploads = Vec::new();
     for (id, expected_status) in [(json!("order"), 504), (Json::Null, 429)] {
         let call = json!({"ref": root, "method": "echo", "args": [{"id": "nested"}], "id": id});
+        let body = format!("{{{}{}", " ".repeat(5 << 20), &call.to_string()[1..]);
         let mut response = (200, Json::Null);
         wait_until(|| {
             uploads.push(start_upload());
-            response = cluster.post(1, "/v1/call", call.clone());
-            response.0 != 200
+            let (status, text) = cluster.send_http(1, "POST", "/v1/call", body.as_bytes()).unwrap();
+            response = (status, text.parse().unwrap());
+            status != 200
         });
         assert_eq!(response.1["id"], id);
         assert_error(response, expected_status, "overloaded");

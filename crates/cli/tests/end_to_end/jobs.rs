@@ -50,3 +50,20 @@ fn a_job_reports_failures_and_retries_and_can_be_cancelled() {
     assert_eq!(cluster.run_json(&["job", "cancel", job.trim(), "--wait"])["status"], "cancelled");
     cluster.assert_failure(&["job", "status", job.trim(), "--wait"], "the job was cancelled");
 }
+
+#[test]
+fn the_token_of_a_job_allows_no_internal_method() {
+    let cluster = start_bank(1);
+    cluster.run(&["call", "root", "openBranch", "3"]);
+    let job = cluster.run(&["job", "run", "Account", "payInterest", "1", "--wait"]);
+    cluster.assert_failure(&["call", &job, "addResults", "1000", "0"], "method_not_allowed");
+    cluster.assert_failure(&["call", &job, "createFacet"], "method_not_allowed");
+    let argument = json!({"$ref": job}).to_string();
+    for is_message in ["false", "true"] {
+        let forward_call =
+            |method, arguments| ["call", "root", "forwardCall", &argument, method, arguments, is_message];
+        cluster.assert_failure(&forward_call("addResults", "[1000, 0]"), "method_not_allowed");
+        cluster.run(&forward_call("cancelJob", "[]"));
+    }
+    assert_eq!(cluster.run(&["job", "status", &job]), "finished: 3 succeeded, 0 failed");
+}

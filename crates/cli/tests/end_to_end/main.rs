@@ -1,5 +1,6 @@
 //! Tests of the `vatline` binary on real processes, sockets and disks.
 
+mod access;
 mod archive;
 mod backup;
 mod backup_locations;

@@ -109,6 +109,7 @@ impl<'a> Runner<'a> {
             self.check_facet(&instance, target, &[self.describe_key(name)])?;
         }
         let method = self.find_method(class, name)?;
+        self.check_job_method(class, method)?;
         self.check_query(class, method)?;
         self.check_arguments(class, &method.signature, arguments)?;
         if self.upgrade_receiver(&instance)? {
@@ -185,7 +186,9 @@ impl<'a> Runner<'a> {
         let encoded_arguments = self.encode_arguments(arguments, MAX_STORED_VALUE_BYTES, &describe_arguments)?;
         // A mistake that is evident now aborts the sender instead of leaving a dead letter.
         if let Some(class) = self.application.get_class(target.class) {
-            self.check_arguments(class, &self.find_method(class, name)?.signature, arguments)?;
+            let method = self.find_method(class, name)?;
+            self.check_job_method(class, method)?;
+            self.check_arguments(class, &method.signature, arguments)?;
         }
         self.charge_write(MESSAGE_HEADER_BYTES + method.len() + encoded_arguments.len())?;
         Ok((sender, Message { target, method, arguments: encoded_arguments, deploy: self.application.deploy }))

@@ -103,7 +103,10 @@ impl Host for Runner<'_> {
 
     fn get_property(&self, handle: u64, key: Atom) -> JsResult<Option<Value>> {
         match self.tables.decode_handle(handle) {
-            Some(Handle::Instance(index)) => self.get_field(&self.get_live_instance(index)?, key),
+            Some(Handle::Instance(index)) => {
+                let instance = self.get_live_instance(index)?;
+                if self.is_membership_hidden(&instance, key) { Ok(None) } else { self.get_field(&instance, key) }
+            }
             Some(handle) => self.get_opaque_member(handle, key),
             None => Ok(None),
         }
@@ -131,7 +134,12 @@ impl Host for Runner<'_> {
 
     fn list_keys(&self, handle: u64) -> JsResult<Vec<OwnedAtom>> {
         match self.tables.decode_handle(handle) {
-            Some(Handle::Instance(index)) => self.list_fields(&*self.get_live_instance(index)?),
+            Some(Handle::Instance(index)) => {
+                let instance = self.get_live_instance(index)?;
+                let mut keys = self.list_fields(&instance)?;
+                keys.retain(|key| !self.is_membership_hidden(&instance, key.as_atom()));
+                Ok(keys)
+            }
             Some(handle) => Err(self.refuse_use(handle, "cannot be enumerated or spread")),
             None => Ok(Vec::new()),
         }
@@ -238,7 +246,13 @@ impl Runner<'_> {
             let message = format!("cannot change property {name:?} of a reference, a Counter or a collection");
             return Err(self.fail(ErrorCode::InvalidValue, message));
         };
-        self.get_live_instance(index)
+        let instance = self.get_live_instance(index)?;
+        if self.is_membership_hidden(&instance, key) {
+            let message =
+                format!("only joinIndex and leaveIndex can change {}.indexMemberships", self.get_class(&instance).name);
+            return Err(self.fail(ErrorCode::InvalidValue, message));
+        }
+        Ok(instance)
     }
 
     pub(super) fn require_instance(&self, value: &Value, function: &str) -> JsResult<Rc<Instance>> {

@@ -3,8 +3,20 @@
 use std::rc::Rc;
 
 use super::{Runner, Step, objects::Instance, scheduler::Purpose};
+use crate::quickjs::{Atom, OwnedAtom};
 
 impl Runner<'_> {
+    /// Returns true if `key` is the field with a member's references to its indexes, and the running function is not one of
+    /// `vatline/indexes`. Only those may use it. It is no `#private` field because release 0.4.0 has stored it under this name.
+    #[inline]
+    pub(super) fn is_membership_hidden(&self, instance: &Instance, key: Atom) -> bool {
+        let atoms = &self.application.atoms;
+        let is_library = |module: OwnedAtom| module.as_atom().get_id() == atoms.indexes_module.as_atom().get_id();
+        key.get_id() == atoms.index_memberships.as_atom().get_id()
+            && self.get_class(instance).update_indexes.is_some()
+            && !self.context.get_running_module().is_some_and(is_library)
+    }
+
     /// Must follow each call and each upgrade of `instance`.
     #[inline]
     pub(super) fn update_indexes(&self, instance: &Rc<Instance>) -> Step<()> {

@@ -4,7 +4,7 @@
 //! operator can create a job.
 
 use smallvec::smallvec;
-use vatline_bundle::{GenerationId, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
+use vatline_bundle::{GenerationId, JOB_CLASS_NAME, compute_class_id};
 use vatline_model::{
     ClassId, ErrorCode, Key, KeyRange, KeySpace, MAX_SCAN_BYTES, NotFetched, ObjectId, Reference, Revision, Row, Scan,
     TimelineId, decode_counter,
@@ -16,12 +16,14 @@ use super::{
     scheduler::{Arguments, Operation},
 };
 use crate::{
+    application::{Class, Method},
     layout::HEADER_COLUMN,
     quickjs::{JsResult, Value},
 };
 
 /// The number of object rows, of any class, that one transaction reads and so conflicts with.
 const PAGE_ROW_COUNT: u32 = 64;
+const PUBLIC_JOB_METHODS: [&str; 2] = ["getProgress", "cancelJob"];
 
 pub enum JobOperation {
     Start { class_index: usize, arguments: Arguments },
@@ -59,8 +61,7 @@ impl Runner<'_> {
     /// Checks the creator of a job or a cursor, and for a job that `class_name` has `method` and accepts `arguments`.
     pub(super) fn authorize_job(&self, class_name: &Value, method: &Value, arguments: &Value) -> JsResult<()> {
         let is_privileged = |creator: &Instance| {
-            let Reference { timeline, class, .. } = creator.reference;
-            self.is_part_of_job(creator) || (timeline, class) == (TimelineId::ROOT, self.application.bundle.root_class)
+            self.is_part_of_job(creator) || Some(creator.reference.object) == self.turn().get_root_object()
         };
         if !self.get_current_frame()?.caller.as_ref().is_none_or(|caller| is_privileged(&caller.instance)) {
             return Err(self.fail(ErrorCode::PermissionDenied, "only the root object can start a job"));
@@ -80,8 +81,27 @@ impl Runner<'_> {
     }
 
     fn is_part_of_job(&self, instance: &Instance) -> bool {
-        let bundle = &self.application.bundle;
-        bundle.modules[bundle.classes[instance.class_index].module_index as usize].name == JOBS_MODULE_NAME
+        self.get_class(instance).is_part_of_job
+    }
+
+    /// Fails if a client or an application's object calls or sends an internal method of a job, with whatever reference.
+    #[inline]
+    pub(super) fn check_job_method(&self, class: &Class, method: &Method) -> JsResult<()> {
+        if !class.is_part_of_job {
+            return Ok(());
+        }
+        let name = method.signature.name.as_str();
+        let is_allowed = match &*self.current_frame.borrow() {
+            // `startJob` creates the facet on behalf of the root.
+            Some(caller) => self.is_part_of_job(&caller.instance) || name == "createFacet",
+            // The sender of a message has passed this check.
+            None => self.turn().is_message(),
+        };
+        if is_allowed || PUBLIC_JOB_METHODS.contains(&name) {
+            return Ok(());
+        }
+        let message = format!("a reference to a job allows only the methods {PUBLIC_JOB_METHODS:?}, not {name:?}");
+        Err(self.fail(ErrorCode::MethodNotAllowed, message))
     }
 
     /// Returns the running job or cursor.

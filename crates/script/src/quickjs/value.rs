@@ -88,6 +88,12 @@ impl Context {
         if raw == qjs::JS_ATOM_NULL { Err(Thrown) } else { Ok(OwnedAtom { raw, context: self.clone() }) }
     }
 
+    /// Returns the module of the running function, or `None` if that is native.
+    pub fn get_running_module(&self) -> Option<OwnedAtom> {
+        // SAFETY: the context is live, and the function returns null or a new reference to an atom.
+        unsafe { self.adopt_atom(qjs::JS_GetScriptOrModuleName(self.as_raw(), 0)) }.ok()
+    }
+
     pub fn share_atom(&self, atom: Atom) -> OwnedAtom {
         // SAFETY: the atom is live.
         OwnedAtom { raw: unsafe { qjs::JS_DupAtom(self.as_raw(), atom.0) }, context: self.clone() }

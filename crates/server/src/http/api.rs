@@ -17,6 +17,7 @@ use super::{
     Gateway,
     body::{BodyError, read_request, refuse_request},
     caller::Caller,
+    credential::verify_token,
 };
 
 type ApiResult = Result<Json<JsonValue>, ApiError>;
@@ -112,6 +113,18 @@ pub async fn handle_call(
     })?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let (id_text, id) = request.id.unzip();
+    if let Err(mut failure) = verify_token(&gateway, &request.target).await {
+        let is_final = failure.code == ErrorCode::InvalidReference;
+        if is_final && gateway.get_secrets().may_refuse_issued_tokens() {
+            failure.mark_unresolved();
+        }
+        // The cluster may have accepted an earlier copy.
+        let is_numbered = matches!(id, Some(TransactionId::Numbered { .. }));
+        let may_be_repeat = id.is_some() && !request.is_first_copy;
+        let is_unresolved = may_be_repeat && (is_numbered || !is_final || failure.may_follow_rotation());
+        let error = if is_unresolved { Error::Unresolved(failure) } else { Error::Refused(failure) };
+        return Err(ApiError::from_client_error(error, || id_text));
+    }
     let options = CallOptions { id, kind: CallKind::Retained, timeout: Some(request.timeout) };
     let secrets = gateway.get_secrets();
     let mut call = (secrets.client.prepare_encoded_call(request.target, &method, request.arguments, options))
@@ -149,6 +162,7 @@ pub async fn handle_query(
 ) -> Result<Response, ApiError> {
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
+    verify_token(&gateway, &request.target).await?;
     let client = gateway.get_secrets().client.with_timeout(request.timeout);
     let convert_error = |error| caller.convert_error(error, || None);
     let result = client.send_encoded_query(request.target, &method, request.arguments).await.map_err(convert_error)?;
@@ -158,6 +172,7 @@ pub async fn handle_query(
 pub async fn handle_outcome(State(gateway): State<Arc<Gateway>>, body: Body) -> ApiResult {
     let (request, _permit) = read_request(body, &gateway).await?;
     let (id_text, id) = request.id.ok_or_else(|| refuse_request("id is required"))?;
+    verify_token(&gateway, &request.target).await?;
     match gateway.get_secrets().client.with_timeout(request.timeout).get_outcome(request.target, &id).await {
         Ok(Outcome::Committed) => Ok(Json(json!({"outcome": "committed", "id": id_text}))),
         Ok(Outcome::Aborted) => Ok(Json(json!({"outcome": "aborted", "id": id_text}))),

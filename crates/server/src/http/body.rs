@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{
@@ -10,7 +10,11 @@ use serde::{
     de::{self, IgnoredAny, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
-use tokio::{sync::SemaphorePermit, task::block_in_place, time::timeout};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    task::block_in_place,
+    time::{Instant, timeout, timeout_at},
+};
 use vatline_client::DEFAULT_TIMEOUT;
 use vatline_model::{ErrorCode, Failure, MemoryPressure, Token, TransactionId};
 use vatline_value::{check_number_literals, encode_json, parse_token, parse_transaction_id};
@@ -19,8 +23,16 @@ use super::{Gateway, outline::Outline};
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
-/// For the bodies of all running requests together.
+/// For the bodies of all running requests together. An eighth of the memory budget lowers it, down to `MIN_TOTAL_BODY_BYTES`.
 pub const MAX_TOTAL_BODY_BYTES: usize = 96 << 20;
+const MIN_TOTAL_BODY_BYTES: usize = 32 << 20;
+/// The part of the total that unfinished uploads leave to the bodies that have arrived whole.
+const RESERVED_BODY_BYTES: usize = 4 << 20;
+/// While there is no room, an upload is refused if fewer than this many bytes arrive in one `UPLOAD_CHECK_INTERVAL`.
+const MIN_UPLOAD_PROGRESS_BYTES: usize = 16 << 10;
+const UPLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection keeps its buffers while a refused body is discarded. Without a permit, it is answered and closed at once.
+static DISCARD_PERMITS: Semaphore = Semaphore::const_new(256);
 /// What a request counts for beside its body. It limits the number of running requests.
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// The encoded arguments, the buffers of their encoder and the frame that carries them.
@@ -106,7 +118,9 @@ pub async fn read_body(mut body: Body, gateway: &Gateway) -> Result<(Vec<u8>, Se
     };
     // The answer to an overload depends on the `id`, which can be the last field of a slow upload.
     let is_overloaded = failure.code == ErrorCode::Overloaded;
-    let _ = timeout(if is_overloaded { BODY_TIMEOUT } else { DISCARD_TIMEOUT }, discard_body).await;
+    if let Ok(_permit) = DISCARD_PERMITS.try_acquire() {
+        let _ = timeout(if is_overloaded { BODY_TIMEOUT } else { DISCARD_TIMEOUT }, discard_body).await;
+    }
     let id = split_fields(&outline.bytes).ok().map(|[_, _, _, id, ..]| id.and_then(parse_string));
     Err(BodyError { may_be_repeat: is_overloaded && id != Some(None), id: id.flatten(), failure })
 }
@@ -117,15 +131,34 @@ async fn read_bytes<'a>(
     gateway: &'a Gateway,
     bytes: &mut Vec<u8>,
 ) -> Result<SemaphorePermit<'a>, Failure> {
-    let acquire_bytes = |byte_count: usize| {
-        gateway.body_budget.try_acquire_many(byte_count as u32).map_err(|_| {
-            let message =
-                format!("the node's running HTTP requests exceed max_total_body_bytes={MAX_TOTAL_BODY_BYTES}");
-            Failure::new(ErrorCode::Overloaded, message)
-        })
+    let max_total_bytes = (gateway.memory.get_limit_bytes() / 8).clamp(MIN_TOTAL_BODY_BYTES, MAX_TOTAL_BODY_BYTES);
+    let get_total_bytes = || MAX_TOTAL_BODY_BYTES - gateway.body_budget.available_permits();
+    let describe_excess = || {
+        let message = format!("the node's running HTTP requests exceed max_total_body_bytes={max_total_bytes}");
+        Failure::new(ErrorCode::Overloaded, message)
     };
-    let mut permit = acquire_bytes(REQUEST_OVERHEAD_BYTES)?;
-    while let Some(frame) = body.frame().await {
+    let acquire_bytes = |byte_count: usize, reserved_bytes: usize| {
+        let has_room = get_total_bytes() + byte_count + reserved_bytes <= max_total_bytes;
+        has_room
+            .then(|| gateway.body_budget.try_acquire_many(byte_count as u32).ok())
+            .flatten()
+            .ok_or_else(describe_excess)
+    };
+    let mut permit = gateway.body_budget.try_acquire_many(0).expect("the semaphore is never closed");
+    let (mut check_time, mut checked_byte_count) = (Instant::now() + UPLOAD_CHECK_INTERVAL, 0);
+    loop {
+        let Ok(frame) = timeout_at(check_time, body.frame()).await else {
+            let lacks_room = get_total_bytes() + 2 * RESERVED_BODY_BYTES > max_total_bytes
+                || gateway.memory.get_pressure() >= MemoryPressure::High;
+            if lacks_room && bytes.len() < checked_byte_count + MIN_UPLOAD_PROGRESS_BYTES {
+                let message =
+                    format!("the node has no room for an upload that has stalled at byte_count={}", bytes.len());
+                return Err(Failure::new(ErrorCode::Overloaded, message));
+            }
+            (check_time, checked_byte_count) = (Instant::now() + UPLOAD_CHECK_INTERVAL, bytes.len());
+            continue;
+        };
+        let Some(frame) = frame else { return Ok(permit) };
         let frame = frame.map_err(|error| describe_lost_body(format!("cannot read the body: {error}")))?;
         let Some(chunk) = frame.data_ref() else { continue };
         bytes.extend_from_slice(chunk);
@@ -134,15 +167,15 @@ async fn read_bytes<'a>(
             return Err(Failure::new(ErrorCode::LimitExceeded, message));
         }
         // The copies of this body, and of those that are already waiting, are allocated later.
-        let expected_bytes = BODY_COPY_COUNT * (MAX_TOTAL_BODY_BYTES - gateway.body_budget.available_permits());
+        let expected_bytes = BODY_COPY_COUNT * get_total_bytes();
         if bytes.len() - chunk.len() > MAX_INLINE_PARSE_BYTES
             && gateway.memory.predict_pressure(expected_bytes) == MemoryPressure::Exhausted
         {
             return Err(gateway.memory.describe_shortage());
         }
-        permit.merge(acquire_bytes(chunk.len())?);
+        let byte_count = REQUEST_OVERHEAD_BYTES + bytes.len() - permit.num_permits();
+        permit.merge(acquire_bytes(byte_count, if body.is_end_stream() { 0 } else { RESERVED_BODY_BYTES })?);
     }
-    Ok(permit)
 }
 
 /// Splits a body into the text of each of [`FIELD_NAMES`]. A field that is `null` is absent.

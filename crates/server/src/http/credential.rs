@@ -1,4 +1,4 @@
-//! The operator's credential in a request.
+//! The operator's credential and the tokens of a request.
 
 use std::sync::Arc;
 
@@ -7,6 +7,8 @@ use axum::{
     http::{HeaderMap, header},
 };
 use tokio::sync::oneshot;
+use vatline_model::{Failure, Token};
+use vatline_value::ValueError;
 
 use super::{ApiError, Gateway};
 use crate::{host::HostInput, secrets::build_unconfirmed_failure};
@@ -21,11 +23,27 @@ pub async fn confirm_unknown_credential(
     request: Request,
 ) -> Result<Request, ApiError> {
     if get_credential(request.headers()).is_some_and(|text| gateway.get_secrets().authorize_operator(text).is_none()) {
-        let (sender, receiver) = oneshot::channel();
-        gateway.inbox.send_input(HostInput::ConfirmSecrets(sender));
-        if receiver.await != Ok(true) {
-            return Err(build_unconfirmed_failure().into());
-        }
+        confirm_secrets(&gateway).await?;
     }
     Ok(request)
+}
+
+/// Must precede the routing of `token`, which creates state for its timeline. A refusal is final, so it waits until the node
+/// has confirmed its secrets.
+pub async fn verify_token(gateway: &Gateway, token: &Token) -> Result<(), Failure> {
+    if gateway.get_secrets().is_token_accepted(token) {
+        return Ok(());
+    }
+    confirm_secrets(gateway).await?;
+    verify_with_current_keys(gateway, token)
+}
+
+fn verify_with_current_keys(gateway: &Gateway, token: &Token) -> Result<(), Failure> {
+    if gateway.get_secrets().is_token_accepted(token) { Ok(()) } else { Err(ValueError::ForgedToken.into()) }
+}
+
+async fn confirm_secrets(gateway: &Gateway) -> Result<(), Failure> {
+    let (sender, receiver) = oneshot::channel();
+    gateway.inbox.send_input(HostInput::ConfirmSecrets(sender));
+    if receiver.await == Ok(true) { Ok(()) } else { Err(build_unconfirmed_failure()) }
 }

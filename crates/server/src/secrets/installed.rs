@@ -10,7 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use tokio::sync::watch;
 use vatline_client::{Client, ClientConfig, Seed};
-use vatline_model::{NodeId, admin::server::SecretsReport};
+use vatline_model::{NodeId, Token, admin::server::SecretsReport};
+use vatline_value::KeyRing;
 
 use super::{
     Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, ownership::read_own_update, parse_secret_json,
@@ -31,6 +32,8 @@ pub struct HttpSecrets {
     client_config: ClientConfig,
     /// Seals the ids of the session of `client`.
     pub id_key: IdKey,
+    /// Refuses a token before it is routed.
+    key_ring: KeyRing,
     pub https: Option<Arc<rustls::ServerConfig>>,
     operator_digests: Vec<CredentialDigest>,
 }
@@ -44,9 +47,19 @@ impl HttpSecrets {
             client: Client::new(client_config.clone())?,
             client_config,
             id_key: IdKey::new(secrets.key_ring.current().secret()),
+            key_ring: secrets.key_ring.clone(),
             https,
             operator_digests: secrets.operator_digests.clone(),
         })
+    }
+
+    pub fn is_token_accepted(&self, token: &Token) -> bool {
+        self.key_ring.iter_accepted_keys().any(|key| key.verify_token(token).is_ok())
+    }
+
+    /// See [`KeyRing::may_refuse_issued_tokens`].
+    pub fn may_refuse_issued_tokens(&self) -> bool {
+        self.key_ring.may_refuse_issued_tokens()
     }
 
     /// Returns the configuration of a client with `credential`, if that is the operator's.

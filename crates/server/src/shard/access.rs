@@ -32,6 +32,8 @@ use crate::{
 const LONG_REQUEST_PREFIXES: &[&str] = &[r#"{"record":"#];
 /// Beyond this many waiters, an invalid token is answered with `overloaded`.
 const MAX_WAITER_COUNT: usize = 16_384;
+/// The largest page of the topology for a client without the operator's credential. The client libraries ask for this many.
+const MAX_PUBLIC_TIMELINE_COUNT: u32 = 1024;
 
 pub struct OperatorRequest {
     pub connection: ConnectionId,
@@ -103,7 +105,14 @@ fn is_diagnostic(request: &AdminRequest) -> bool {
 
 impl Shard {
     #[inline]
-    pub fn handle_request(&mut self, now: Instant, ClientRequest { connection, operator, request, .. }: ClientRequest) {
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        ClientRequest { connection, operator, mut request, .. }: ClientRequest,
+    ) {
+        if let (RequestBody::Topology { timeline_count, .. }, None) = (&mut request.body, operator) {
+            *timeline_count = MAX_PUBLIC_TIMELINE_COUNT.min(*timeline_count);
+        }
         let is_token_restricted = || self.node.is_cluster_closed() && has_target_token(&request.body);
         match operator.filter(|_| needs_credential(&request.body) || is_token_restricted()) {
             Some(credential) => self.admit_operator_request(now, OperatorRequest { connection, credential, request }),

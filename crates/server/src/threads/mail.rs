@@ -12,7 +12,7 @@ use std::{
 
 use vatline_model::{
     ConnectionId, MemoryBudget, NodeId,
-    client::{RequestBody, Response},
+    client::{RequestBody, Response, ResponseBody},
 };
 
 use crate::{
@@ -74,6 +74,19 @@ fn count_encoded_bytes(body: &RequestBody) -> usize {
     postcard::serialize_with_flavor(body, postcard::ser_flavors::Size::default()).expect("counting cannot fail")
 }
 
+/// Approximates the memory of `response` without encoding it.
+pub fn estimate_response_bytes(response: &Response) -> usize {
+    /// With the overhead of its allocation.
+    const TOPOLOGY_ENTRY_BYTES: usize = 64;
+    let content_bytes = match &response.body {
+        ResponseBody::Topology(topology) => (topology.nodes.len() + topology.replicas.len()) * TOPOLOGY_ENTRY_BYTES,
+        ResponseBody::Admin(document) => document.len(),
+        ResponseBody::QueryResult(result) | ResponseBody::Committed { result: Some(result), .. } => result.len(),
+        _ => 0,
+    };
+    size_of::<Response>() + content_bytes
+}
+
 /// To a shard.
 pub enum Mail {
     Batch(InputBatch),
@@ -87,6 +100,8 @@ pub enum Output {
         sender: NodeId,
         frames: FrameBatch,
         responses: Vec<(ConnectionId, Response)>,
+        /// For [`Mailbox::release_responses`].
+        response_bytes: usize,
         client_interval: Duration,
     },
     Event(ShardEvent),
@@ -100,6 +115,9 @@ pub struct Mailbox {
     thread: Arc<OnceLock<Thread>>,
     frame_bytes: AtomicUsize,
     request_bytes: AtomicUsize,
+    /// Of the responses that the host has not taken yet.
+    response_bytes: AtomicUsize,
+    /// Also the limit of `response_bytes`.
     max_request_bytes: usize,
 }
 
@@ -112,6 +130,7 @@ impl Mailbox {
             thread,
             frame_bytes: AtomicUsize::new(0),
             request_bytes: AtomicUsize::new(0),
+            response_bytes: AtomicUsize::new(0),
             max_request_bytes: MAX_QUEUED_REQUEST_BYTES.min(memory.get_shard_bytes() / 32),
         }
     }
@@ -136,6 +155,19 @@ impl Mailbox {
             self.request_bytes.fetch_add(batch.request_bytes, Ordering::Relaxed);
             self.inbox.send_input(Mail::Batch(mem::take(batch)));
         }
+    }
+
+    /// Returns true if the shard may handle another request, whose response would follow `unsent_bytes`.
+    pub fn has_room_for_response(&self, unsent_bytes: usize) -> bool {
+        self.response_bytes.load(Ordering::Relaxed) + unsent_bytes < self.max_request_bytes
+    }
+
+    pub fn charge_responses(&self, byte_count: usize) {
+        self.response_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    pub fn release_responses(&self, byte_count: usize) {
+        self.response_bytes.fetch_sub(byte_count, Ordering::Relaxed);
     }
 
     pub fn release_frames(&self, frames: &FrameBatch) {

@@ -131,9 +131,10 @@ impl Shards for ShardThreads {
         self.inbox.take_inputs(&mut self.outputs);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Batch { sender, frames, responses, client_interval } => {
+                Output::Batch { sender, frames, responses, response_bytes, client_interval } => {
                     frames.iter().for_each(|(recipient, frame)| host.send_frame(sender, recipient, frame));
                     responses.into_iter().for_each(|(connection, response)| host.send_response(connection, response));
+                    self.mailboxes[usize::from(sender.shard_index())].release_responses(response_bytes);
                     self.client_intervals[usize::from(sender.shard_index())] = client_interval;
                 }
                 Output::Event(event) => host.send_event(event),

@@ -14,7 +14,7 @@ use vatline_model::{
     client::{RequestBody, Response, ResponseBody},
 };
 
-use super::mail::{FrameBatch, InputBatch, Mail, Mailbox, Output, QueuedRequest};
+use super::mail::{FrameBatch, InputBatch, Mail, Mailbox, Output, QueuedRequest, estimate_response_bytes};
 use crate::{
     inbox::Inbox,
     pacing::Pacer,
@@ -40,6 +40,7 @@ pub struct ShardLoop {
     /// What the next flush sends to the host.
     frames: FrameBatch,
     responses: Vec<(ConnectionId, Response)>,
+    response_bytes: usize,
 }
 
 impl Outlet for ShardLoop {
@@ -52,6 +53,7 @@ impl Outlet for ShardLoop {
     }
 
     fn send_response(&mut self, connection: ConnectionId, response: Response) {
+        self.response_bytes += estimate_response_bytes(&response);
         self.responses.push((connection, response));
     }
 
@@ -63,7 +65,15 @@ impl Outlet for ShardLoop {
     fn flush(&mut self, _now: Instant, client_interval: Duration) {
         if !self.frames.is_empty() || !self.responses.is_empty() {
             let (frames, responses) = (mem::take(&mut self.frames), mem::take(&mut self.responses));
-            self.host_inbox.send_input(Output::Batch { sender: self.id, frames, responses, client_interval });
+            let response_bytes = mem::take(&mut self.response_bytes);
+            self.mailbox().charge_responses(response_bytes);
+            self.host_inbox.send_input(Output::Batch {
+                sender: self.id,
+                frames,
+                responses,
+                response_bytes,
+                client_interval,
+            });
         }
         self.mailboxes.iter().zip(&mut self.batches).for_each(|(mailbox, batch)| mailbox.send_batch(batch));
     }
@@ -72,7 +82,15 @@ impl Outlet for ShardLoop {
 impl ShardLoop {
     pub fn new(id: NodeId, mailboxes: Arc<[Mailbox]>, host_inbox: Inbox<Output>) -> Self {
         let batches = mailboxes.iter().map(|_| InputBatch::default()).collect();
-        Self { id, mailboxes, batches, host_inbox, frames: FrameBatch::default(), responses: Vec::new() }
+        Self {
+            id,
+            mailboxes,
+            batches,
+            host_inbox,
+            frames: FrameBatch::default(),
+            responses: Vec::new(),
+            response_bytes: 0,
+        }
     }
 
     fn mailbox(&self) -> &Mailbox {
@@ -128,16 +146,28 @@ impl ShardLoop {
             if !pause.is_zero() {
                 thread::sleep(pause);
             }
-            let timeout = if requests.is_empty() { shard.prepare_to_wait() } else { Duration::ZERO };
+            let timeout = if requests.is_empty() {
+                shard.prepare_to_wait()
+            } else if self.can_handle_request() {
+                Duration::ZERO
+            } else {
+                shard.prepare_to_wait().min(MIN_WAIT_TIME)
+            };
             if !timeout.is_zero() && self.mailbox().inbox.prepare_to_wait() {
                 thread::park_timeout(timeout.clamp(MIN_WAIT_TIME, MAX_WAIT_TIME));
             }
         }
     }
 
+    /// A response can be far larger than its request, so requests wait while the host is behind.
+    fn can_handle_request(&self) -> bool {
+        self.mailbox().has_room_for_response(self.response_bytes)
+    }
+
     fn handle_requests(&mut self, shard: &mut Shard, requests: &mut VecDeque<QueuedRequest>) {
         let mut deadline = None;
         while !requests.is_empty()
+            && self.can_handle_request()
             && let now = Instant::now()
             && now < *deadline.get_or_insert(now + REQUEST_TIME_BUDGET)
         {
@@ -177,5 +207,31 @@ impl Drop for ShardLoop {
         if thread::panicking() {
             self.host_inbox.send_input(Output::Failed(anyhow!("the thread of shard={} panicked", self.id)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{MemoryBudget, client::Topology};
+
+    use super::*;
+
+    #[test]
+    fn requests_wait_until_the_host_has_taken_large_responses() {
+        let (mailboxes, host_inbox) = (Arc::from([Mailbox::new(&MemoryBudget::default())]), Inbox::new(|| {}));
+        let (mut shard_loop, mut outputs) = (ShardLoop::new(NodeId(1), mailboxes, host_inbox.clone()), Vec::new());
+        let body = ResponseBody::Topology(Topology { replicas: vec![vec![NodeId(1)]; 1024], ..Topology::default() });
+        for request_id in 0.. {
+            assert!(request_id < 1000, "the responses are unbounded");
+            shard_loop.send_response(ConnectionId(1), Response { request_id, body: body.clone() });
+            shard_loop.flush(Instant::now(), Duration::ZERO);
+            if !shard_loop.can_handle_request() {
+                break;
+            }
+        }
+        host_inbox.take_inputs(&mut outputs);
+        let Output::Batch { response_bytes, .. } = outputs[0] else { panic!("expected a batch") };
+        shard_loop.mailbox().release_responses(response_bytes);
+        assert!(shard_loop.can_handle_request());
     }
 }

@@ -341,6 +341,8 @@ pub(crate) struct WorkspaceTurn<'a> {
     pub workspace: &'a mut Workspace,
     pub source: &'a mut dyn RowSource,
     pub wall_time_ms: u64,
+    pub root_object: Option<ObjectId>,
+    pub is_message: bool,
 }
 
 impl WorkspaceTurn<'_> {
@@ -520,6 +522,14 @@ impl Turn for WorkspaceTurn<'_> {
             self.workspace.get_state(&address).original = Some(Row::from_value(&[]));
         }
         self.read_cell(&address, &[]).is_ok_and(|claim| claim.is_some())
+    }
+
+    fn get_root_object(&self) -> Option<ObjectId> {
+        self.root_object
+    }
+
+    fn is_message(&self) -> bool {
+        self.is_message
     }
 
     fn poll_vats(&mut self, job: ObjectId, first_vat: TimelineId, limit: usize) -> Option<Vec<TimelineId>> {

@@ -97,6 +97,7 @@ impl Executor {
         let busy_time = context.host.engine.get_busy_time();
         let (mut execution, mut workspace) = if snapshot_read.is_none() {
             context.services.counters.executions_total += 1;
+            let root_object = context.host.placement.get_root_object();
             let mut source = LocalSource {
                 leaders: &*context.leaders,
                 timelines: context.host.timelines,
@@ -110,7 +111,7 @@ impl Executor {
                 now: context.host.now,
                 guesses: (*guessing == Guessing::Allowed).then_some((&self.guesses, &invocation.method)),
             };
-            execute_turn(context.host.engine, invocation, claim.as_ref(), &mut source)
+            execute_turn(context.host.engine, invocation, claim.as_ref(), root_object, &mut source)
         } else {
             self.execute_query(context, &mut transaction)
         };
@@ -180,10 +181,7 @@ impl Executor {
         mut workspace: Workspace,
         freshness: Freshness,
     ) {
-        if let Some(call) = transaction.as_call() {
-            call.claim.label_lines(&call.idempotency_key, &mut workspace.console_lines);
-        }
-        transaction.console_lines = std::mem::take(&mut workspace.console_lines);
+        transaction.set_console_lines(context.services, std::mem::take(&mut workspace.console_lines));
         match execution {
             Execution::Returned(result) => {
                 transaction.record_live_reads(&workspace);

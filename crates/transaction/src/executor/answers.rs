@@ -119,7 +119,7 @@ impl Executor {
             transaction.invalidate_reads();
             return self.resume(context, transaction);
         }
-        self.slow_calls.record_end(context.host, &transaction);
+        self.slow_calls.record_end(context.host, context.services, &transaction);
         let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
         self.resume_repeats(&transaction);

@@ -59,6 +59,7 @@ pub struct BackgroundJob {
     id: JobId,
     pub(super) invocation: Invocation,
     claim: Option<Claim>,
+    root_object: Option<vatline_model::ObjectId>,
     idempotency_key: String,
     max_step_cost: usize,
     /// That of the node's dry run, also in other jobs, so that an engine keeps it only as long as that lasts.
@@ -173,7 +174,8 @@ impl BackgroundJob {
             None => engine.unload_candidate(),
         }
         let mut source = BlockingSource { root: self.invocation.target.timeline, cache: self.cache, fetch };
-        let (execution, workspace) = execute_turn(engine, &self.invocation, self.claim.as_ref(), &mut source);
+        let (execution, workspace) =
+            execute_turn(engine, &self.invocation, self.claim.as_ref(), self.root_object, &mut source);
         let mut result = JobResult { id: self.id, execution, workspace, large_result: None, cache: source.cache };
         let Some(verdict) = get_verdict(&result.execution) else { return result };
         // This thread frees or converts whatever grows with the execution.
@@ -184,7 +186,6 @@ impl BackgroundJob {
         let mut workspace = std::mem::take(&mut result.workspace);
         result.workspace.console_lines = std::mem::take(&mut workspace.console_lines);
         result.large_result = self.claim.map(|claim| {
-            claim.label_lines(&self.idempotency_key, &mut result.workspace.console_lines);
             claim.record_verdict(&mut workspace, &self.invocation, &self.idempotency_key, &verdict);
             let written_bytes = if verdict.is_ok() { workspace.get_written_byte_count() } else { 0 };
             LargeResult { verdict, written_bytes, footprints: workspace.into_footprints() }
@@ -212,6 +213,7 @@ impl Executor {
             id: JobId(transaction.id),
             invocation: transaction.invocation.clone(),
             claim,
+            root_object: context.host.placement.get_root_object(),
             idempotency_key: transaction.as_call().map(|call| call.idempotency_key.clone()).unwrap_or_default(),
             max_step_cost: context.services.settings.max_step_cost,
             candidate: context.services.candidate.clone(),
@@ -262,7 +264,7 @@ impl Executor {
             let is_ready = transaction.forced_failure.is_some() || transaction.reads.is_inconsistent();
             return self.suspend(context, transaction, if is_ready { Phase::Ready } else { Phase::Sleeping });
         } else if let Some(result) = large_result {
-            transaction.console_lines = workspace.console_lines;
+            transaction.set_console_lines(context.services, workspace.console_lines);
             return self.submit_large_result(context, transaction, result);
         }
         match execution {

@@ -16,6 +16,7 @@ mod job_queue;
 mod large_attempts;
 mod live_queries;
 mod loading;
+pub(crate) mod logged_ids;
 mod long_queries;
 mod permits;
 mod phase_times;

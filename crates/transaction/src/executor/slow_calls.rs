@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Origin, Transaction};
-use crate::Host;
+use crate::{Host, services::Services};
 
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(1);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(1);
@@ -17,7 +17,7 @@ pub(super) struct SlowCallLog {
 
 impl SlowCallLog {
     /// Arguments are left out, because they can hold tokens and personal data.
-    pub fn record_end(&mut self, host: &Host, transaction: &Transaction) {
+    pub fn record_end(&mut self, host: &Host, services: &Services, transaction: &Transaction) {
         let now = host.now.monotonic;
         let duration = now.saturating_sub(transaction.started_at);
         if duration < MIN_SLOW_DURATION || matches!(transaction.get_origin(), Some(Origin::Outcome(_))) {
@@ -29,10 +29,13 @@ impl SlowCallLog {
         }
         self.next_line_at = now + MIN_LOG_INTERVAL;
         let (invocation, omitted_count) = (&transaction.invocation, std::mem::take(&mut self.omitted_count));
+        let id = transaction
+            .as_call()
+            .and_then(|call| call.claim.format_id(services, &invocation.target, &call.idempotency_key));
         tracing::warn!(
-            id = transaction.as_call().map(|call| tracing::field::debug(call.claim.format_id(&call.idempotency_key))),
+            id = id.map(tracing::field::debug),
             class = host.engine.get_class_name(invocation.target.class),
-            method = ?invocation.method,
+            method = ?vatline_value::redact_tokens(&invocation.method),
             object = %format_args!("{}/{}", invocation.target.timeline, invocation.target.object),
             kind = ?invocation.kind,
             duration_ms = duration.as_millis() as u64,

@@ -178,8 +178,13 @@ impl Executor {
             read_bytes: 0,
             guesses: Fetched::default(),
         };
-        let (execution, mut workspace) =
-            execute_turn(context.host.engine, &transaction.invocation, claim.as_ref(), &mut source);
+        let (execution, mut workspace) = execute_turn(
+            context.host.engine,
+            &transaction.invocation,
+            claim.as_ref(),
+            context.host.placement.get_root_object(),
+            &mut source,
+        );
 
         let (mut guesses, used_timelines) = (source.guesses, workspace.list_timelines());
         let prefetched = guesses.remove_timelines(|timeline| !used_timelines.contains(&timeline));

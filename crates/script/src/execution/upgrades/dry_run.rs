@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use vatline_bundle::{FieldCheck, FieldShape, format_field_name};
 use vatline_model::{DryRunRequest, DryRunResult, EntryCursor, Key, KeyRange, Scan, UpgradeSample, decode_counter};
-use vatline_value::{Value, split_annotation};
+use vatline_value::{Value, redact_tokens, split_annotation};
 
 use super::stored_types::TypeChecker;
 use crate::{
@@ -60,7 +60,7 @@ impl<'r, 'a> DryRun<'r, 'a> {
             };
             (format_field_name(&String::from_utf8_lossy(column)), value)
         });
-        let mut json = Value::from_object(fields).to_json().to_string();
+        let mut json = redact_tokens(&Value::from_object(fields).to_json().to_string());
         if let Some((end, _)) = json.char_indices().nth(MAX_SAMPLE_CHARACTER_COUNT) {
             json.replace_range(end.., "...");
         }

@@ -139,7 +139,13 @@ mod tests {
             source.rows.insert(get_address(index), create_row(count));
             source.insert_scan(get_address(index).timeline, scan.clone(), Vec::new());
         }
-        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        let mut turn = WorkspaceTurn {
+            workspace: &mut workspace,
+            source: &mut source,
+            wall_time_ms: 0,
+            root_object: None,
+            is_message: false,
+        };
         let observations = std::array::from_fn(|list_index| {
             let end = end.filter(|_| list_index == 1);
             let ends = Vec::from_iter(end.into_iter().flat_map(|end| [SavepointEnd::Release, end]));
@@ -167,7 +173,13 @@ mod tests {
         let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
         source.rows.insert(get_address(0), create_row(1));
         source.vats = vec![(None, TimelineId(7))];
-        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        let mut turn = WorkspaceTurn {
+            workspace: &mut workspace,
+            source: &mut source,
+            wall_time_ms: 0,
+            root_object: None,
+            is_message: false,
+        };
         for _ in 0..2 {
             assert_eq!(turn.claim_vat(None), Ok(TimelineId(7)));
             assert_eq!(turn.read_row(&get_address(0)), Ok(create_row(1)));

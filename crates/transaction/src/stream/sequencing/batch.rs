@@ -72,7 +72,8 @@ impl FormingBatch {
         update_wall_time(invocation, host, true);
         let (timelines, predicted, overlay) = (&mut *host.timelines, &mut self.predicted, &remote.overlay);
         let source = &mut SubmissionSource { submission, leader, timelines, predicted, overlay };
-        let (execution, mut workspace) = execute_turn(host.engine, invocation, Some(claim), source);
+        let (execution, mut workspace) =
+            execute_turn(host.engine, invocation, Some(claim), host.placement.get_root_object(), source);
         let inputs = workspace.list_inputs();
         let verdict = match execution {
             Execution::Returned(result) => Ok(result),
@@ -87,7 +88,7 @@ impl FormingBatch {
             }
         };
         claim.record_verdict(&mut workspace, invocation, &submission.idempotency_key, &verdict);
-        claim.label_lines(&submission.idempotency_key, &mut workspace.console_lines);
+        claim.label_lines(services, &invocation.target, &submission.idempotency_key, &mut workspace.console_lines);
         let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
         let mut footprints: BTreeMap<TimelineId, Footprint> = workspace.into_unversioned_footprints().collect();
