@@ -53,13 +53,13 @@ impl Addition {
         Self { delta, lowest: delta.min(0), highest: delta.max(0), bounds }
     }
 
+    /// The result has bounds only if both have the same, because the bounds of one say nothing of the other's sums.
     pub fn followed_by(self, next: Self) -> Self {
-        let intersect = |a: Bounds, b: Bounds| Bounds { min: a.min.max(b.min), max: a.max.min(b.max) };
         Self {
             delta: self.delta.wrapping_add(next.delta),
             lowest: self.lowest.min(self.delta.saturating_add(next.lowest)),
             highest: self.highest.max(self.delta.saturating_add(next.highest)),
-            bounds: self.bounds.into_iter().chain(next.bounds).reduce(intersect),
+            bounds: self.bounds.filter(|_| self.bounds == next.bounds),
         }
     }
 
@@ -267,13 +267,17 @@ impl RowFootprint {
         self.is_read_whole || self.cells.iter().any(|cell| cell.is_read)
     }
 
-    /// When a bounded addition is overwritten, its success still depends on the cell, which therefore counts as read.
+    /// When an addition loses its bounds, by an overwrite or by an addition with other bounds, its success still depends
+    /// on the cell, which therefore counts as read.
     pub fn write_cell(&mut self, column: &[u8], write: Write) {
         let is_detached = self.base != RowBase::Existing;
         let cell = self.get_or_insert_cell(column);
         cell.write = match (std::mem::take(&mut cell.write), write) {
             (earlier, Write::None) | (earlier @ Write::Put(_), Write::Lock) => earlier,
-            (Write::Add(earlier), Write::Add(later)) => Write::Add(earlier.followed_by(later)),
+            (Write::Add(earlier), Write::Add(later)) => {
+                cell.is_read |= earlier.bounds != later.bounds;
+                Write::Add(earlier.followed_by(later))
+            }
             (Write::Put(value), Write::Add(addition)) => Write::Put(Some(addition.apply(value.as_deref()))),
             (_, Write::Add(addition)) if is_detached => Write::Put(Some(addition.apply(None))),
             (earlier, later) => {
@@ -377,5 +381,54 @@ impl Footprint {
     pub fn to_lock_set(&self, is_exact: impl Fn(&Key) -> bool) -> Self {
         let rows = self.rows.iter().map(|(key, row)| (key.clone(), row.to_lock_set(is_exact(key)))).collect();
         Self { rows, scans: self.scans.clone(), ..Self::default() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+    use vatline_model::{KeySpace, RowAddress, SavepointEnd, Turn};
+
+    use super::*;
+    use crate::cells::{Fetched, Workspace, WorkspaceTurn};
+
+    /// A delta, the `max` of the counter if it is bounded, and whether a savepoint undoes the addition.
+    type Operation = (i64, Option<i64>, bool);
+
+    /// Returns the footprint of `operations` on a cell with `count`, and which of them succeeded.
+    fn execute_additions(operations: &[Operation], count: i64) -> (RowFootprint, Vec<bool>) {
+        let address = RowAddress { timeline: TimelineId(1), key: Key::new(KeySpace::Entry) };
+        let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
+        source.rows.insert(address.clone(), Row::from_value(&encode_counter(count)));
+        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        let add_delta = |&(delta, max, is_undone): &Operation| {
+            turn.create_savepoint();
+            let result = turn.add_to_cell(&address, b"", delta, max.map(|max| Bounds { min: 0, max }));
+            turn.end_savepoint(if is_undone { SavepointEnd::RollBack } else { SavepointEnd::Release });
+            result.is_ok()
+        };
+        let results = operations.iter().map(add_delta).collect();
+        let footprints = workspace.into_footprints();
+        let row = footprints.get(&address.timeline).and_then(|footprint| footprint.get_row(&address.key));
+        (row.cloned().unwrap_or_default(), results)
+    }
+
+    fn passes_validation(footprint: &RowFootprint, count: i64) -> bool {
+        footprint.version == footprint.compute_version(&Row::from_value(&encode_counter(count)))
+            && footprint.iter_additions().all(|(_, addition)| addition.fits(count, count))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::with_cases(4000) })]
+
+        #[test]
+        fn additions_with_different_bounds_pass_validation_on_the_count_that_they_ran_on(
+            operations in vec((-4..9i64, proptest::sample::select(&[None, Some(5), Some(12)][..]), any::<bool>()), 1..5),
+            [count, other_count] in proptest::array::uniform2(0..6i64),
+        ) {
+            let (footprint, results) = execute_additions(&operations, count);
+            prop_assert!(passes_validation(&footprint, count), "footprint={footprint:?}");
+            prop_assert!(!passes_validation(&footprint, other_count) || execute_additions(&operations, other_count).1 == results);
+        }
     }
 }
