@@ -245,6 +245,12 @@ pub trait Timelines {
         now.wall
     }
 
+    /// Returns the time by which timers fire and results expire. It is before [`Self::get_wall_time`] while no second
+    /// clock has confirmed that, and the clocks of the peers are behind it.
+    fn get_reached_time(&self, now: Now) -> Duration {
+        self.get_wall_time(now)
+    }
+
     /// Returns the first time on which three clocks voted, plus the monotonic time since. No later step of any clock affects it.
     fn get_steady_wall_time(&self, _now: Now) -> Option<Duration> {
         None

@@ -5,6 +5,9 @@
 //! bounds, so it never makes a right clock look wrong. They are kept relative to the monotonic clock, so a step of this
 //! node's wall clock is outvoted at once. The agreed time moves only as far as new bounds require, so missing or wide
 //! bounds never make a wrong clock look right.
+//!
+//! The time is **confirmed** once the clocks of two hosts have supported it. Until then nothing irreversible relies on
+//! one clock alone (see [`ClusterClock::get_reached_time`]), and a tie is broken by a peer whose time is confirmed.
 
 use std::time::Duration;
 
@@ -37,6 +40,29 @@ struct OffsetBounds {
 }
 
 impl OffsetBounds {
+    const UNKNOWN: Self = Self { min_us: i64::MIN / 4, max_us: i64::MAX / 4 };
+
+    fn from_time(wall: Duration, now: Now) -> Self {
+        let offset_us = convert_to_us(wall) - convert_to_us(now.monotonic);
+        Self { min_us: offset_us, max_us: offset_us }
+    }
+
+    /// Returns true if every offset within these bounds is within `max_error` of every one within `other`.
+    fn is_near(self, other: Self, max_error: Duration) -> bool {
+        let distance_us = u64::max(self.max_us.abs_diff(other.min_us), other.max_us.abs_diff(self.min_us));
+        Duration::from_micros(distance_us) <= max_error
+    }
+
+    /// Returns true if no offset within these bounds is within `max_error` of one within `other`.
+    fn is_far(self, other: Self, max_error: Duration) -> bool {
+        let gap_us = i64::max(self.min_us - other.max_us, other.min_us - self.max_us);
+        Duration::from_micros(gap_us.max(0) as u64) > max_error
+    }
+
+    fn is_narrow(self, max_error: Duration) -> bool {
+        self.is_near(self, max_error.saturating_mul(2))
+    }
+
     /// Returns the intersection, or else the nearest point of `limits`.
     fn clamp_to(self, limits: Self) -> Self {
         let [min_us, max_us] =
@@ -62,6 +88,15 @@ pub(crate) struct ClusterClock {
     /// The first agreed time in which peers could outvote this node.
     first_agreement: Option<Now>,
     is_outvoted: bool,
+    is_confirmed: bool,
+    /// The confirmed time that a peer has reported since the last count.
+    reported: Option<OffsetBounds>,
+    /// The greatest lower bound of a peer's clock at the last count that had a sample.
+    latest_peer_offset_us: Option<i64>,
+}
+
+fn apply_offset(now: Now, offset_us: i64) -> Duration {
+    Duration::from_micros(i64::max(convert_to_us(now.monotonic) + offset_us, 0) as u64)
 }
 
 fn convert_to_us(duration: Duration) -> i64 {
@@ -72,9 +107,15 @@ impl ClusterClock {
     /// Returns `now.wall`, or the majority's time if the two differ by more than `max_error`.
     pub fn get_wall_time(&self, now: Now, max_error: Duration) -> Duration {
         let Some(OffsetBounds { min_us, max_us }) = self.agreed else { return now.wall };
-        let get_time = |offset_us| Duration::from_micros(i64::max(convert_to_us(now.monotonic) + offset_us, 0) as u64);
-        let agreed_time = now.wall.clamp(get_time(min_us), get_time(max_us));
+        let agreed_time = now.wall.clamp(apply_offset(now, min_us), apply_offset(now, max_us));
         if agreed_time.abs_diff(now.wall) > max_error { agreed_time } else { now.wall }
+    }
+
+    /// Like [`Self::get_wall_time`], but an unconfirmed time is at most `max_error` ahead of some peer's clock.
+    pub fn get_reached_time(&self, now: Now, max_error: Duration) -> Duration {
+        let wall = self.get_wall_time(now, max_error);
+        let peer_offset_us = self.latest_peer_offset_us.filter(|_| !self.is_confirmed);
+        peer_offset_us.map_or(wall, |offset_us| wall.min(apply_offset(now, offset_us).saturating_add(max_error)))
     }
 
     pub fn get_steady_wall_time(&self, now: Now) -> Option<Duration> {
@@ -88,13 +129,33 @@ impl ClusterClock {
         ClockSample { wall_us: convert_to_us(self.now.wall), monotonic_us, recipient_monotonic_us }
     }
 
-    /// It takes effect at the next [`Self::count_votes`].
+    /// Returns a sample of the confirmed time if the clocks of this node and of `recipient` differ.
+    pub fn create_report(&self, recipient: NodeId, max_error: Duration) -> Option<ClockSample> {
+        let peer = self.peers.get(&recipient).filter(|_| self.is_confirmed)?;
+        peer.wall.is_far(OffsetBounds::from_time(self.now.wall, self.now), max_error).then(|| {
+            let wall_us = convert_to_us(self.get_wall_time(self.now, max_error));
+            ClockSample { wall_us, ..self.create_sample(recipient) }
+        })
+    }
+
+    /// Takes the result of a peer's [`Self::create_report`]. It takes effect at the next [`Self::count_votes`].
+    pub fn record_report(&mut self, sample: ClockSample) {
+        self.reported = Some(self.compute_bounds(sample));
+    }
+
+    fn compute_bounds(&self, sample: ClockSample) -> OffsetBounds {
+        let (now_us, earliest_sent_us) = (convert_to_us(self.now.monotonic), sample.recipient_monotonic_us);
+        // The sender's bound stems from an earlier process of this node, or `now` precedes the arrival.
+        if earliest_sent_us > now_us {
+            return OffsetBounds::UNKNOWN;
+        }
+        OffsetBounds { min_us: sample.wall_us - now_us, max_us: sample.wall_us - earliest_sent_us }
+    }
+
+    /// `now` must follow the arrival of `sample`. It takes effect at the next [`Self::count_votes`].
     pub fn record_sample(&mut self, sender: NodeId, sample: ClockSample) {
-        let now_us = convert_to_us(self.now.monotonic);
-        // The sender's bound can stem from an earlier process of this node.
-        let earliest_sent_us = sample.recipient_monotonic_us.min(now_us);
-        let wall = OffsetBounds { min_us: sample.wall_us - now_us, max_us: sample.wall_us - earliest_sent_us };
-        let peer = PeerClock { wall, monotonic_offset_us: sample.monotonic_us - now_us, silent_tick_count: 0 };
+        let monotonic_offset_us = sample.monotonic_us - convert_to_us(self.now.monotonic);
+        let peer = PeerClock { wall: self.compute_bounds(sample), monotonic_offset_us, silent_tick_count: 0 };
         self.peers.insert(sender, peer);
     }
 
@@ -110,7 +171,8 @@ impl ClusterClock {
         *self = Self { now: self.now, ..Self::default() };
     }
 
-    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses. Each host has one clock.
+    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses. If that time is not confirmed,
+    /// a peer's report replaces it. Each host has one clock.
     pub fn count_votes(&mut self, own_node: NodeId, max_error: Duration) {
         let mut peers: Vec<_> = self.peers.iter().filter(|(node, _)| node.host() != own_node.host()).collect();
         peers.sort_unstable_by_key(|&(&node, peer)| (node.host(), peer.silent_tick_count, node));
@@ -118,13 +180,11 @@ impl ClusterClock {
         if peers.is_empty() {
             return;
         }
-        let get_bounds = |wall| {
-            let offset_us = convert_to_us(wall) - convert_to_us(self.now.monotonic);
-            OffsetBounds { min_us: offset_us, max_us: offset_us }
-        };
-        let mut votes: Vec<_> = peers.iter().map(|(_, peer)| peer.wall).chain([get_bounds(self.now.wall)]).collect();
+        let own_vote = OffsetBounds::from_time(self.now.wall, self.now);
+        let reported = self.reported.take().filter(|_| !self.is_confirmed);
+        let mut votes: Vec<_> = peers.iter().map(|(_, peer)| peer.wall).chain([own_vote]).collect();
         if votes.len().is_multiple_of(2) {
-            votes.push(get_bounds(self.get_wall_time(self.now, max_error)));
+            votes.push(reported.unwrap_or(OffsetBounds::from_time(self.get_wall_time(self.now, max_error), self.now)));
         }
         let median_index = votes.len() / 2;
         let min_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.min_us).1.min_us;
@@ -133,6 +193,11 @@ impl ClusterClock {
         self.agreed = Some(self.agreed.map_or(median, |agreed| agreed.clamp_to(median)));
 
         let wall = self.get_wall_time(self.now, max_error);
+        let has_third_vote = peers.len() >= 2 || reported.is_some_and(|bounds| bounds.is_narrow(max_error));
+        let time = OffsetBounds::from_time(wall, self.now);
+        self.is_confirmed |= (has_third_vote && median.is_narrow(max_error))
+            || (wall == self.now.wall && peers.iter().any(|(_, peer)| peer.wall.is_near(time, max_error)));
+        self.latest_peer_offset_us = peers.iter().map(|(_, peer)| peer.wall.min_us).max();
         if peers.len() >= 2 {
             self.first_agreement.get_or_insert(Now { wall, ..self.now });
         }
@@ -203,6 +268,22 @@ mod tests {
             clock.count_votes(NodeId(1), MAX_ERROR);
             assert_eq!(clock.get_wall_time(clock.now, MAX_ERROR), ORIGIN);
         }
+    }
+
+    #[test]
+    fn samples_that_arrived_after_the_time_of_their_input_move_no_clock() {
+        let (mut cluster, stall) = (Cluster::new(3), Duration::from_millis(500));
+        cluster.exchange_samples(&[ORIGIN; 3], DELAY);
+        let now = Now { monotonic: cluster.time + stall, wall: ORIGIN + cluster.time + stall };
+        for sender in [1, 2] {
+            cluster.clocks[sender].now = now;
+            let sample = cluster.clocks[sender].create_sample(NodeId(0));
+            cluster.clocks[0].record_sample(NodeId(sender as u32), sample);
+        }
+        let clock = &mut cluster.clocks[0];
+        clock.now = now;
+        clock.count_votes(NodeId(0), MAX_ERROR);
+        assert_eq!(clock.get_wall_time(now, MAX_ERROR), now.wall);
     }
 
     #[test]

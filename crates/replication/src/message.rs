@@ -72,6 +72,9 @@ pub(crate) enum NodeMessage {
         probe: ProbeId,
         differing: Vec<TimelineId>,
     },
+    /// The time that two clocks have confirmed to the sender, whose own differs from the recipient's. It precedes a
+    /// heartbeat, from cluster version 2 on.
+    ConfirmedTime(ClockSample),
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are

@@ -239,7 +239,7 @@ impl Message {
     pub fn is_periodic(&self) -> bool {
         let is_routine = |(_, message)| matches!(message, ReplicaMessage::Inquiry { is_leaderless: false, .. });
         match &self.0 {
-            NodeMessage::Heartbeat(_) | NodeMessage::Durability { .. } => true,
+            NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) | NodeMessage::Durability { .. } => true,
             NodeMessage::Replicas(bundle) => bundle.messages().all(is_routine),
             _ => false,
         }

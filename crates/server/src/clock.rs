@@ -4,6 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use vatline_model::Now;
 
+const MAX_READING_TIME: Duration = Duration::from_millis(10);
+
 pub fn get_wall_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -20,8 +22,14 @@ impl Clock {
     }
 
     pub fn read_now(&mut self) -> Now {
-        self.latest = Now { monotonic: self.origin.elapsed(), wall: get_wall_time() };
-        self.latest
+        // A pause between the readings would shift the wall time of every later `advance_to`.
+        loop {
+            let (start, wall, monotonic) = (self.origin.elapsed(), get_wall_time(), self.origin.elapsed());
+            if monotonic - start <= MAX_READING_TIME {
+                self.latest = Now { monotonic, wall };
+                return self.latest;
+            }
+        }
     }
 
     /// Advances both clocks to `instant`. The monotonic time never decreases.

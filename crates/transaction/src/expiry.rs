@@ -77,7 +77,7 @@ impl Expiry {
         let own_limit = self.time_limit.advance_to(Now { wall, ..host.now }, retention);
         // This node may have started with its clock behind.
         let limit = own_limit.max(host.timelines.get_steady_wall_time(host.now).unwrap_or_default());
-        wall.min(limit).saturating_sub(retention).as_millis() as u64
+        host.timelines.get_reached_time(host.now).min(limit).saturating_sub(retention).as_millis() as u64
     }
 
     /// Visits one page of a vat that is about to become idle. If it has results, returns the time at which all have expired.

@@ -20,4 +20,4 @@ reads the raw wall clock: its safety needs no agreement, and the simulator's clo
 ## Limits
 
 A cluster of one node has no second opinion. Of two running nodes the one whose clock steps loses, but if they disagree from
-their start, each keeps its own time until a third joins.
+their start, each keeps its own time until a third joins. Meanwhile both fire timers by the [earlier clock](../../bugs/replication/unconfirmed-clock-fires-timers.md).

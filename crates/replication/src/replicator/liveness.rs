@@ -5,7 +5,7 @@
 use std::{borrow::Cow, collections::BTreeSet, mem, time::Duration};
 
 use rustc_hash::FxHashSet;
-use vatline_model::{NodeId, Now, TimelineId};
+use vatline_model::{ClusterVersion, NodeId, Now, TimelineId};
 
 use super::{Replicator, readiness::Consultation};
 use crate::{
@@ -18,6 +18,8 @@ use crate::{
 /// Each tick, this many replicas check their leader and their membership. That repairs the effect of a lost
 /// `Resigned` or `Removed`, and costs no frame, because it shares the heartbeat's.
 const INQUIRIES_PER_TICK: usize = 8;
+/// The number of other hosts that can outvote a clock.
+pub(super) const MIN_CLOCK_PEER_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -25,13 +27,21 @@ pub(super) struct Liveness {
     /// When the deferred messages leave if no tick has come first.
     pub deferral_deadline: Option<Duration>,
     pub clock: ClusterClock,
-    /// The other member of a cluster of two. They share no timeline, and exchange heartbeats to compare their clocks.
-    pub clock_peer: Option<NodeId>,
+    /// The members that follow this host in the cyclic order of ids, up to [`MIN_CLOCK_PEER_COUNT`].
+    pub next_hosts: Vec<NodeId>,
+    /// This node shares timelines with too few hosts, so it exchanges heartbeats with `next_hosts` to compare clocks.
+    needs_clock_peers: bool,
     pub member_hosts: BTreeSet<NodeId>,
     pub consultation: Consultation,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
+}
+
+impl Liveness {
+    fn get_clock_peers(&self) -> &[NodeId] {
+        if self.needs_clock_peers { &self.next_hosts } else { &[] }
+    }
 }
 
 impl Replicator {
@@ -71,10 +81,15 @@ impl Replicator {
             is_healthy: context.is_ready && !context.is_disk_stalled && context.peers.is_heard(peer),
             is_starting: !context.is_ready,
             is_stopping: context.is_stopping,
-            is_watching: peer.is_watched,
+            is_watching: peer.is_watched || self.liveness.get_clock_peers().contains(&node),
             clock: self.liveness.clock.create_sample(node),
             health: context.peers.own_health.report,
         };
+        if context.active_version >= ClusterVersion::SECOND
+            && let Some(sample) = self.liveness.clock.create_report(node, context.config.max_clock_error)
+        {
+            context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::ConfirmedTime(sample));
+        }
         context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::Heartbeat(Box::new(heartbeat)));
     }
 
@@ -222,7 +237,8 @@ impl Replicator {
         self.liveness.clock.expire_samples(self.context.config.suspicion_tick_count);
         self.liveness.clock.count_votes(self.context.config.node, self.context.config.max_clock_error);
         self.update_own_health();
-        if let Some(node) = self.liveness.clock_peer {
+        self.liveness.needs_clock_peers = self.needs_clock_peers();
+        for &node in self.liveness.get_clock_peers() {
             let context = &mut self.context;
             context.peers.get_or_insert(node, &mut context.rng).watcher_tick_count =
                 context.config.suspicion_tick_count;
@@ -260,6 +276,16 @@ impl Replicator {
         self.tick_snapshots();
         self.tick_checkpoints();
         self.expire_pins();
+    }
+
+    /// Returns true in a cluster of two, and if this node has a replica but watches too few other hosts.
+    fn needs_clock_peers(&self) -> bool {
+        let watched = self.context.peers.iter().filter(|(_, peer)| peer.is_watched).map(|(node, _)| node.host());
+        let mut hosts = FxHashSet::default();
+        let other_hosts = watched.filter(|&host| host != self.context.config.node.host() && hosts.insert(host));
+        self.liveness.next_hosts.len() < MIN_CLOCK_PEER_COUNT
+            || (other_hosts.take(MIN_CLOCK_PEER_COUNT).count() < MIN_CLOCK_PEER_COUNT
+                && self.iter_memberships().next().is_some())
     }
 
     fn send_inquiries(&mut self) {

@@ -116,8 +116,10 @@ impl Replicator {
         if !matches!(message.0, NodeMessage::Replicas(_) | NodeMessage::Durability { .. }) {
             self.drain_inbox();
         }
-        if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
-            return self.handle_heartbeat(sender, heartbeat);
+        match &message.0 {
+            NodeMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(sender, heartbeat),
+            NodeMessage::ConfirmedTime(sample) => return self.liveness.clock.record_report(*sample),
+            _ => {}
         }
         let is_suspected = self.context.peers.is_suspected(sender);
         // A peer takes part only after it has had the chance to object to this node's disk.
@@ -127,7 +129,7 @@ impl Replicator {
         }
         match message.0 {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
-            NodeMessage::Heartbeat(_) => {}
+            NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) => {}
             _ if !self.context.is_ready => {}
             NodeMessage::Replicas(bundle) => self.inbox.push((sender, bundle)),
             NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),

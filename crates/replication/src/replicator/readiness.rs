@@ -5,7 +5,7 @@
 
 use vatline_model::NodeId;
 
-use super::Replicator;
+use super::{Replicator, liveness::MIN_CLOCK_PEER_COUNT};
 
 const WARNING_INTERVAL_TICK_COUNT: u32 = 20;
 
@@ -24,8 +24,9 @@ impl Replicator {
     pub fn set_members(&mut self, mapped_nodes: &[NodeId], unmapped_nodes: &[NodeId]) {
         self.liveness.member_hosts = mapped_nodes.iter().chain(unmapped_nodes).map(|node| node.host()).collect();
         let is_other_host = |node: &NodeId| node.shard_index() == 0 && *node != self.context.config.node.host();
-        let mut other_hosts = mapped_nodes.iter().copied().filter(is_other_host);
-        self.liveness.clock_peer = other_hosts.next().filter(|_| other_hosts.next().is_none());
+        let mut other_hosts: Vec<_> = mapped_nodes.iter().copied().filter(is_other_host).collect();
+        other_hosts.sort_unstable_by_key(|&host| (host < self.context.config.node.host(), host));
+        self.liveness.next_hosts = other_hosts.into_iter().take(MIN_CLOCK_PEER_COUNT).collect();
         if self.context.is_ready {
             return;
         }

@@ -273,6 +273,10 @@ impl Timelines for Replicator {
         self.liveness.clock.get_steady_wall_time(now)
     }
 
+    fn get_reached_time(&self, now: Now) -> Duration {
+        self.liveness.clock.get_reached_time(now, self.context.config.max_clock_error)
+    }
+
     fn get_wall_time(&self, now: Now) -> Duration {
         self.liveness.clock.get_wall_time(now, self.context.config.max_clock_error)
     }

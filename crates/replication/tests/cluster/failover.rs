@@ -176,6 +176,20 @@ fn clock_step_is_outvoted_by_the_other_of_two_nodes_that_share_no_timeline() {
 }
 
 #[test]
+fn clock_step_is_outvoted_on_a_node_that_has_only_unreplicated_timelines() {
+    let mut cluster = Cluster::new(1, 3, |_| {});
+    for node in [NODE_1, NODE_2, NODE_3] {
+        cluster.get_replicator(node).set_members(&[NODE_1, NODE_2, NODE_3], &[]);
+    }
+    cluster.create_timelines(1, &[NODE_3]);
+    cluster.run_for(ms(3_000));
+    let now = cluster.get_now();
+    let stepped = vatline_model::Now { wall: now.wall + ms(86_400_000), ..now };
+    let wall_time = vatline_model::Timelines::get_wall_time(cluster.get_replicator(NODE_3), stepped);
+    assert!(wall_time.abs_diff(now.wall) < ms(100), "wall_time={wall_time:?}");
+}
+
+#[test]
 fn elections_are_bounded_and_begin_with_the_requested_timeline() {
     let mut cluster = start_cluster(3, 60, |config| config.max_campaign_count = 4);
     cluster.step_probability = 0.0;

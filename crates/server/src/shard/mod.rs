@@ -100,9 +100,10 @@ pub struct Shard {
 }
 
 impl Shard {
+    /// Reads the clock again, because `_now` can precede the arrival of `frame`, whose sender would then seem ahead.
     #[inline]
-    pub fn handle_frame(&mut self, now: Instant, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        self.node.handle_frame(self.clock.advance_to(now), sender, frame)
+    pub fn handle_frame(&mut self, _now: Instant, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+        self.node.handle_frame(self.clock.advance_to(Instant::now()), sender, frame)
     }
 
     /// See [`Node::find_serving_shard`].

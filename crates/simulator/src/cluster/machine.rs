@@ -188,7 +188,7 @@ impl Machine {
         }
     }
 
-    pub(super) fn read_clocks(&self, time: Duration) -> Now {
+    pub fn read_clocks(&self, time: Duration) -> Now {
         let started_at = self.process.as_ref().map_or(time, |process| process.started_at);
         Now { monotonic: time - started_at, wall: self.wall_clock_origin + time }
     }

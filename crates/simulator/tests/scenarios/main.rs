@@ -9,6 +9,7 @@ mod archive;
 mod backup;
 mod cells;
 mod channels;
+mod clocks;
 mod cold_reads;
 mod commit;
 mod contention;

@@ -30,6 +30,8 @@ const MAX_DELIVERY_BYTES: usize = 1 << 20;
 const MAX_FIRED_TIMERS: u32 = 1024;
 /// The wall clock can step, so a distant timer is checked at this interval.
 const MAX_TIMER_SLEEP: Duration = Duration::from_secs(10);
+/// How often a timer is checked that is due only by a clock that no other has confirmed.
+const MAX_UNCONFIRMED_SLEEP: Duration = Duration::from_millis(250);
 
 /// The value of a row in [`KeySpace::Channel`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -367,8 +369,9 @@ impl Leader {
         if self.next_timer_ms.is_none_or(|next_ms| due_ms < next_ms) {
             self.next_timer_ms = Some(due_ms);
             // Deadlines are rounded up in proportion to their distance, so this approaches the due time in steps.
-            let delay = (Duration::from_millis(due_ms).saturating_sub(host.timelines.get_wall_time(host.now)) * 3 / 4)
-                .min(MAX_TIMER_SLEEP);
+            let get_delay = |time: Duration| Duration::from_millis(due_ms).saturating_sub(time) * 3 / 4;
+            let unconfirmed_delay = get_delay(host.timelines.get_reached_time(host.now)).min(MAX_UNCONFIRMED_SLEEP);
+            let delay = get_delay(host.timelines.get_wall_time(host.now)).clamp(unconfirmed_delay, MAX_TIMER_SLEEP);
             self.schedule(services, host, delay, LeaderTimer::FireTimers(due_ms));
         }
     }
@@ -421,7 +424,7 @@ impl Leader {
 }
 
 fn get_due_timer_scan(host: &Host) -> Scan {
-    let end = get_timer_prefix(host.timelines.get_wall_time(host.now).as_millis() as u64 + 1);
+    let end = get_timer_prefix(host.timelines.get_reached_time(host.now).as_millis() as u64 + 1);
     Scan::forward(KeyRange { start: Key::new(KeySpace::Timer), end }, MAX_FIRED_TIMERS)
 }
 
