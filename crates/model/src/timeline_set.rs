@@ -121,8 +121,18 @@ impl<'de> Deserialize<'de> for TimelineSet {
     }
 }
 
+/// What a vat has in its rows when it becomes idle.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct StoredWork {
+    /// The time since the Unix epoch at which a timer is due or results expire.
+    pub due_time: Option<std::time::Duration>,
+    /// It has undelivered messages, or due timers that cannot fire now.
+    pub needs_retry: bool,
+    pub has_dead_letters: bool,
+}
+
 /// The vats whose replica on one node is idle: its log ends with a committed entry after which the vat has no prepared
-/// attempt, undelivered message or dead letter.
+/// attempt.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct IdleVats(pub Vec<(Electorate, TimelineSet)>);
 

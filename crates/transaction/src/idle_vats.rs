@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
+use vatline_model::{LeaderStatus, StoredWork, TimelineId, TimelineSet};
 
 use crate::{
     ClientRequest, Host, Requester, Transactions,
@@ -40,12 +40,15 @@ impl Transactions {
         &self.inputs.loaded_vats
     }
 
-    /// Returns those of the led `vats` in which this layer has no work, each with the time since the Unix epoch at which
-    /// it will have some.
-    pub fn select_idle_vats(&mut self, host: &mut Host, mut vats: TimelineSet) -> Vec<(TimelineId, Option<Duration>)> {
+    /// Returns those of the led `vats` in which this layer has no work in memory, each with the work in its rows, if any.
+    pub fn select_idle_vats(
+        &mut self,
+        host: &mut Host,
+        mut vats: TimelineSet,
+    ) -> Vec<(TimelineId, Option<StoredWork>)> {
         let loaded_vats = std::mem::take(&mut self.inputs.loaded_vats);
         self.executor.iter_waiting_roots().for_each(|root| _ = vats.remove(root));
-        let find_due_time = |vat| {
+        let find_work = |vat| {
             let has_role = self.sequencers.has_timeline(vat)
                 || self.mirrors.has_work(vat)
                 || self.live_queries.has_work(&self.services, vat);
@@ -62,11 +65,12 @@ impl Transactions {
                     return None;
                 }
             }
-            leader.is_idle(host).then_some(())?;
+            let mut work = leader.find_stored_work(&self.services, host)?;
             let expiry_time = self.expiry.as_mut()?.expire_before_idleness(leader, &mut self.services, host);
-            Some((vat, leader.next_timer_ms.map(Duration::from_millis).into_iter().chain(expiry_time).min()))
+            work.due_time = work.due_time.into_iter().chain(expiry_time).min();
+            Some((vat, (work != StoredWork::default()).then_some(work)))
         };
-        vats.iter().filter_map(find_due_time).collect()
+        vats.iter().filter_map(find_work).collect()
     }
 
     pub(crate) fn handle_or_hold_request(&mut self, host: &mut Host, (requester, request): (Requester, ClientRequest)) {

@@ -78,6 +78,7 @@ impl LeadershipReturn {
                 && !replicator
                     .get_failure_detector()
                     .was_suspected_since(preferred, context.now.saturating_sub(stable_time))
+                && !replicator.is_leadership_temporary(timeline)
                 && replicator.transfer_leadership(timeline, preferred)
             {
                 // A transfer that fails has paused the timeline, so failures must become rare.

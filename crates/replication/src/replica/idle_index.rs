@@ -3,11 +3,12 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use vatline_model::{Electorate, IdleEnds, IdleVats, TimelineId, TimelineSet, Timestamp};
+use vatline_model::{Electorate, IdleEnds, IdleVats, StoredWork, TimelineId, TimelineSet, Timestamp};
 
 use crate::{Membership, entry_log::AppliedState};
 
@@ -24,13 +25,45 @@ impl ActivationTime {
 /// What the last leader of an idle timeline has told its replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct IdleState {
-    pub activation_time: ActivationTime,
+    /// The [`ActivationTime`], alone or with flags. The form with flags needs [`vatline_model::ClusterVersion::SECOND`].
+    packed_time: u64,
     /// That of the last turn.
     pub last_epoch: u64,
 }
 
 impl IdleState {
-    pub const UNKNOWN: Self = Self { activation_time: ActivationTime::UNKNOWN, last_epoch: 0 };
+    pub const UNKNOWN: Self = Self { packed_time: ActivationTime::UNKNOWN.0, last_epoch: 0 };
+    /// The highest two bits of the form with flags. Those of a plain time are 0b00, and those of `NEVER` are 0b11.
+    const FLAGGED_PREFIX: u64 = 0b10;
+    const RETRY_FLAG: u64 = 1 << 61;
+    const DEAD_LETTER_FLAG: u64 = 1 << 60;
+    /// As a time it stands for `NEVER`.
+    const TIME_MASK: u64 = (1 << 60) - 1;
+
+    /// `work.due_time` becomes the activation time.
+    pub fn new(work: StoredWork, last_epoch: u64) -> Self {
+        let time = work.due_time.map_or(Self::TIME_MASK, |time| time.as_millis().min(Self::TIME_MASK.into()) as u64);
+        let flags = (u64::from(work.needs_retry) * Self::RETRY_FLAG)
+            | (u64::from(work.has_dead_letters) * Self::DEAD_LETTER_FLAG);
+        let packed_time = match (flags, time) {
+            (0, Self::TIME_MASK) => ActivationTime::NEVER.0,
+            (0, _) => time,
+            _ => Self::FLAGGED_PREFIX << 62 | flags | time,
+        };
+        Self { packed_time, last_epoch }
+    }
+
+    fn has_flag(self, flag: u64) -> bool {
+        self.packed_time >> 62 == Self::FLAGGED_PREFIX && self.packed_time & flag != 0
+    }
+
+    fn get_activation_time(self) -> ActivationTime {
+        match self.packed_time & Self::TIME_MASK {
+            _ if !self.has_flag(Self::RETRY_FLAG | Self::DEAD_LETTER_FLAG) => ActivationTime(self.packed_time),
+            Self::TIME_MASK => ActivationTime::NEVER,
+            time => ActivationTime(time),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -52,6 +85,9 @@ pub(crate) struct IdleIndex {
     pub loaded: TimelineSet,
     /// Those whose activation time has not been handled yet.
     pub scheduled: BTreeSet<(ActivationTime, TimelineId)>,
+    /// Like `scheduled`, for those that retry stalled work. They can be many for a long time, and must delay no timer.
+    pub retries: BTreeSet<(ActivationTime, TimelineId)>,
+    pub with_dead_letters: TimelineSet,
     /// Those whose activation an operation waits for.
     pub awaited: TimelineSet,
     /// Those that are activated when no other is due.
@@ -60,16 +96,21 @@ pub(crate) struct IdleIndex {
     pub postponed: TimelineSet,
     /// Those that are queued again when the health of a node changes.
     pub without_quorum: TimelineSet,
+    /// The replicas that are no longer idle because a voter with a shorter log has campaigned, each with that time and its
+    /// number of turns.
+    pub woken_for_catch_up: FxHashMap<TimelineId, (Duration, u64)>,
 }
 
 impl IdleIndex {
     /// Returns the shared copy of the membership.
     pub fn insert(&mut self, timeline: TimelineId, applied: &AppliedState, state: IdleState) -> Arc<Membership> {
-        match state.activation_time {
+        match state.get_activation_time() {
             ActivationTime::NEVER => {}
             ActivationTime::UNKNOWN => _ = (self.unexamined.insert(timeline), self.queued.insert(timeline)),
-            time => _ = self.scheduled.insert((time, timeline)),
+            time => _ = self.get_schedule(state).insert((time, timeline)),
         }
+        self.with_dead_letters.extend(state.has_flag(IdleState::DEAD_LETTER_FLAG).then_some(timeline));
+        self.woken_for_catch_up.remove(&timeline);
         self.replica_count += 1;
         self.toggle_end(timeline, applied.turn_count, state);
         self.highest_clock = self.highest_clock.max(applied.clock);
@@ -87,7 +128,7 @@ impl IdleIndex {
         }
         self.toggle_end(timeline, applied.turn_count, state);
         self.replica_count -= 1;
-        self.scheduled.remove(&(state.activation_time, timeline));
+        self.get_schedule(state).remove(&(state.get_activation_time(), timeline));
         for set in [
             &mut self.unexamined,
             &mut self.recovered,
@@ -97,9 +138,14 @@ impl IdleIndex {
             &mut self.queued,
             &mut self.postponed,
             &mut self.without_quorum,
+            &mut self.with_dead_letters,
         ] {
             set.remove(timeline);
         }
+    }
+
+    fn get_schedule(&mut self, state: IdleState) -> &mut BTreeSet<(ActivationTime, TimelineId)> {
+        if state.has_flag(IdleState::RETRY_FLAG) { &mut self.retries } else { &mut self.scheduled }
     }
 
     /// Adds `timeline` to `ends`, or removes it if it is there.
@@ -131,5 +177,31 @@ impl IdleIndex {
         let mut timelines = TimelineSet::default();
         self.groups.iter().filter(|(membership, _)| is_selected(membership)).for_each(|(_, group)| timelines |= group);
         timelines
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_state_keeps_its_time_and_flags_and_the_plain_form_of_release_0_4_0() {
+        for (due_time, expected_ms) in
+            [(Some(Duration::from_secs(9)), 9000), (Some(Duration::MAX), u64::MAX), (None, u64::MAX)]
+        {
+            for (needs_retry, has_dead_letters) in [(false, false), (false, true), (true, false), (true, true)] {
+                let encoded =
+                    postcard::to_stdvec(&IdleState::new(StoredWork { due_time, needs_retry, has_dead_letters }, 7))
+                        .unwrap();
+                let state: IdleState = postcard::from_bytes(&encoded).unwrap();
+                assert_eq!(state.get_activation_time(), ActivationTime(expected_ms));
+                assert_eq!(state.has_flag(IdleState::RETRY_FLAG), needs_retry);
+                assert_eq!(state.has_flag(IdleState::DEAD_LETTER_FLAG), has_dead_letters);
+                assert_eq!(
+                    encoded == postcard::to_stdvec(&(expected_ms, 7u64)).unwrap(),
+                    !needs_retry && !has_dead_letters
+                );
+            }
+        }
     }
 }

@@ -190,6 +190,9 @@ impl Replica {
             {
                 return false;
             }
+            ReplicaMessage::VoteRequest { last, .. } if last < self.get_last_position() => {
+                context.idle.woken_for_catch_up.insert(self.timeline, (context.now, self.log().applied.turn_count));
+            }
             _ => {}
         }
         self.resume_elections(context);

@@ -1,5 +1,8 @@
 //! Gives idle timelines a leader again: at once for a request, and at a bounded rate for timers, repairs and the work that
 //! visits every vat.
+//!
+//! That work names a bounded page of vats at a time. Each [`Cause`] waits while `max_active_replica_count` replicas are
+//! active, except for a reserve of its own, so that neither requests nor another cause can starve it.
 
 use std::{mem, time::Duration};
 
@@ -9,7 +12,7 @@ use super::Replicator;
 use crate::{
     Membership,
     context::Context,
-    replica::{Replica, compute_rank},
+    replica::{Replica, compute_rank, idle_index::IdleState},
 };
 
 /// A timeline is activated this long before its work is due, which covers a tick and an election.
@@ -20,11 +23,31 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_ACTIVATIONS_PER_STEP: usize = 64;
 /// After this time an activation no longer counts, so that stuck ones cannot block the rest.
 const SLOW_ACTIVATION_TIME: Duration = Duration::from_secs(10);
+/// The ratio of `max_active_replica_count` to the size of one reserve.
+const RESERVE_DIVISOR: usize = 4;
+/// It covers the interval between two rounds of deactivations.
+const BACKLOG_TIME: Duration = Duration::from_secs(1);
+/// In order of priority.
+const CAUSES: [Cause; 3] = [Cause::Timer, Cause::Repair, Cause::Retry];
+
+/// Why a timeline is activated although nothing has asked for it.
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    /// Or the expiry of results.
+    Timer,
+    /// Or the examination of a replica with [`IdleState::UNKNOWN`].
+    Repair,
+    Retry,
+}
 
 #[derive(Default)]
 pub(super) struct Activations {
     /// The queued activations whose timeline may still lack a leader or a replica, with their start times.
     running: Vec<(TimelineId, Duration)>,
+    /// For each [`Cause`], the active timelines that it has activated beyond the maximum, with their start times.
+    reserves: [Vec<(TimelineId, Duration)>; CAUSES.len()],
+    /// Until then, activations count as waiting for room.
+    pub backlogged_until: Duration,
     pub next_step_time: Option<Duration>,
 }
 
@@ -69,7 +92,12 @@ impl Replicator {
     /// Moves an unloaded replica to `replicas`. Unless it is activated, it is unloaded again after the next tick.
     pub(super) fn load_replica(&mut self, timeline: TimelineId) {
         if let Some(unloaded) = self.unloaded_replicas.remove(&timeline) {
-            let replica = unloaded.load(&mut self.context, timeline);
+            let mut replica = unloaded.load(&mut self.context, timeline);
+            if unloaded.idle_state == IdleState::UNKNOWN && self.disk.reinstated_timelines.contains(&timeline) {
+                // The record of its reinstatement may not be durable yet.
+                replica.last_sequence = self.context.outbox.last_sequence();
+                replica.begin_rollback_survey();
+            }
             self.pins.values_mut().for_each(|pin| pin.handle_load(&replica));
             self.replicas.insert(timeline, replica);
         }
@@ -114,28 +142,12 @@ impl Replicator {
         });
         let horizon_ms = (self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD).as_millis() as u64;
         for _ in 0..MAX_ACTIVATIONS_PER_STEP {
-            let idle = &mut self.context.idle;
-            let timeline = if let Some(&(_, timeline)) = idle.scheduled.first().filter(|(time, _)| time.0 <= horizon_ms)
-            {
-                idle.scheduled.pop_first();
-                timeline
-            } else if let Some(timeline) = idle.awaited.pop_first() {
-                timeline
-            } else if self.activations.running.len().max(self.context.queues.snapshot_requests.len())
-                >= self.context.config.max_campaign_count
-            {
-                break;
-            } else if let Some(timeline) = idle.queued.pop_first() {
-                if !self.is_first_candidate(timeline) {
-                    self.context.idle.postponed.insert(timeline);
-                    continue;
-                }
-                self.activations.running.push((timeline, now));
-                timeline
-            } else if let Some(timeline) = idle.postponed.pop_first() {
-                self.activations.running.push((timeline, now));
-                timeline
-            } else {
+            let awaited = self.context.idle.awaited.pop_first();
+            let Some(timeline) =
+                awaited.or_else(|| CAUSES.into_iter().find_map(|cause| self.pop_due(cause, horizon_ms)))
+            else {
+                let has_waiting = CAUSES.into_iter().any(|cause| self.has_due(cause, horizon_ms));
+                self.activations.next_step_time = has_waiting.then_some(now + STEP_INTERVAL);
                 return;
             };
             if !self.try_activate(timeline) {
@@ -143,5 +155,68 @@ impl Replicator {
             }
         }
         self.activations.next_step_time = Some(now + STEP_INTERVAL);
+    }
+
+    fn has_due(&self, cause: Cause, horizon_ms: u64) -> bool {
+        let idle = &self.context.idle;
+        match cause {
+            Cause::Timer => idle.scheduled.first().is_some_and(|(time, _)| time.0 <= horizon_ms),
+            Cause::Repair => !idle.queued.is_empty() || !idle.postponed.is_empty(),
+            Cause::Retry => idle.retries.first().is_some_and(|(time, _)| time.0 <= horizon_ms),
+        }
+    }
+
+    /// Takes the next timeline that waits for `cause`, if this node has room for another active replica.
+    fn pop_due(&mut self, cause: Cause, horizon_ms: u64) -> Option<TimelineId> {
+        let (config, now) = (&self.context.config, self.context.now);
+        let is_full = self.count_active_replicas() >= config.max_active_replica_count;
+        // No timer fires and no handler runs without memory, so the replica would only hold more of it.
+        let lacks_memory = config.memory.is_exhausted() && (is_full || cause != Cause::Repair);
+        if !self.has_due(cause, horizon_ms) || lacks_memory {
+            return None;
+        }
+        if is_full {
+            self.activations.backlogged_until = now + BACKLOG_TIME;
+            let reserve_size = config.max_active_replica_count.max(config.max_campaign_count).div_ceil(RESERVE_DIVISOR);
+            if self.activations.reserves[cause as usize].len() >= reserve_size {
+                return None;
+            }
+        }
+        let timeline = match cause {
+            Cause::Timer => self.context.idle.scheduled.pop_first()?.1,
+            Cause::Repair => self.pop_repair()?,
+            Cause::Retry => self.context.idle.retries.pop_first()?.1,
+        };
+        self.activations.reserves[cause as usize].extend(is_full.then_some((timeline, now)));
+        Some(timeline)
+    }
+
+    fn pop_repair(&mut self) -> Option<TimelineId> {
+        let running_count = self.activations.running.len().max(self.context.queues.snapshot_requests.len());
+        if running_count >= self.context.config.max_campaign_count {
+            return None;
+        }
+        for _ in 0..MAX_ACTIVATIONS_PER_STEP {
+            let timeline = match self.context.idle.queued.pop_first() {
+                Some(timeline) if !self.is_first_candidate(timeline) => {
+                    self.context.idle.postponed.insert(timeline);
+                    continue;
+                }
+                Some(timeline) => timeline,
+                None => self.context.idle.postponed.pop_first()?,
+            };
+            self.activations.running.push((timeline, self.context.now));
+            return Some(timeline);
+        }
+        None
+    }
+
+    pub(super) fn release_activation_reserves(&mut self) {
+        for reserve in &mut self.activations.reserves {
+            reserve.retain(|(timeline, start_time)| {
+                self.context.now < *start_time + SLOW_ACTIVATION_TIME
+                    && self.replicas.get(timeline).is_some_and(|replica| !replica.is_idle())
+            });
+        }
     }
 }

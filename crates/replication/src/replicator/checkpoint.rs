@@ -246,6 +246,11 @@ impl Replicator {
             }
             job.replicas
                 .push((timeline, kept.map_or_else(|| replica.to_stored(), |kept| kept.to_stored_with(replica))));
+        } else if let Some(unloaded) = self.unloaded_replicas.get(&timeline) {
+            if is_replaced {
+                wipe_slot(unloaded.row_slot.get_other_slot());
+            }
+            job.replicas.push((timeline, StoredReplica::Idle(unloaded.to_image().into(), unloaded.idle_state)));
         } else if let Some(kept) = kept {
             wipe_slot(kept.get_row_slot().get_other_slot());
             job.replicas.push((timeline, kept.to_stored(tombstone)));

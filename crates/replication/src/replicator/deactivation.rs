@@ -4,19 +4,17 @@
 
 use std::time::Duration;
 
-use vatline_model::{TimelineId, Timelines};
+use vatline_model::{ClusterVersion, StoredWork, TimelineId, Timelines};
 
 use super::{Replicator, activation::ACTIVATION_LEAD};
-use crate::{
-    Config,
-    replica::Replica,
-    replica::idle_index::{ActivationTime, IdleState},
-};
+use crate::{Config, replica::Replica, replica::idle_index::IdleState};
 
 const MAX_EXAMINED_LEADERS_PER_TICK: usize = 8192;
 const MAX_UNLOADS_PER_FLUSH: usize = 256;
 /// The ratio of the longest delay of a deactivation to the shortest.
 const DELAY_RANGE: u32 = 16;
+/// A leadership is temporary for at most this time and the delay of a deactivation.
+const MIN_CATCH_UP_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Deactivations {
@@ -45,28 +43,54 @@ impl Replicator {
         }
     }
 
-    /// Ends the leadership of `timeline`, and elects no leader until one is needed. `due_time` is the time since the Unix
-    /// epoch at which it has work again. It is an input: it can raise events.
-    pub fn deactivate_timeline(&mut self, timeline: TimelineId, due_time: Option<Duration>) {
+    /// Ends the leadership of `timeline`, and elects no leader until one is needed. It is an input: it can raise events.
+    ///
+    /// A leader makes retries sooner and lists dead letters faster, so such `work` keeps it unless active replicas are scarce.
+    pub fn deactivate_timeline(&mut self, timeline: TimelineId, work: Option<StoredWork>) {
+        let (mut work, config) = (work.unwrap_or_default(), &self.context.config);
         let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
-        let activation_time = due_time.map_or(ActivationTime::NEVER, |time| ActivationTime(time.as_millis() as u64));
+        let accepts_flags = self.context.active_version >= ClusterVersion::SECOND
+            && self.count_active_replicas() >= config.max_active_replica_count / 2;
+        if work.due_time.is_some_and(|time| time <= earliest_time)
+            || ((work.needs_retry || work.has_dead_letters) && !accepts_flags)
+        {
+            return;
+        }
+        let retry_time = work.needs_retry.then(|| earliest_time + config.deactivation_delay);
+        work.due_time = work.due_time.into_iter().chain(retry_time).min();
         let Some(end) = self.find_leader_end(timeline) else { return };
         self.with_replica(timeline, |replica, context| {
-            if replica.is_quiescent_leader() && due_time.is_none_or(|time| time > earliest_time) {
-                replica.deactivate(context, IdleState { activation_time, last_epoch: end.last_turn.epoch });
+            if replica.is_quiescent_leader() {
+                replica.deactivate(context, IdleState::new(work, end.last_turn.epoch));
             }
         });
     }
 
-    fn count_active_replicas(&self) -> usize {
+    pub(super) fn count_active_replicas(&self) -> usize {
         self.replicas.len() + self.unloaded_replicas.len() - self.context.idle.replica_count
+    }
+
+    /// Returns how many more replicas can be active. There is no room while activations wait for some.
+    fn count_free_slots(&self) -> usize {
+        let free_count = self.context.config.max_active_replica_count.saturating_sub(self.count_active_replicas());
+        if self.context.now < self.activations.backlogged_until { 0 } else { free_count }
+    }
+
+    /// Returns true if this node leads `timeline` only to update a voter, and will soon deactivate it. The preferred leader
+    /// may be unable to reach that voter, whose campaigns would then end the idleness again and again.
+    pub fn is_leadership_temporary(&self, timeline: TimelineId) -> bool {
+        let woken = self.context.idle.woken_for_catch_up.get(&timeline).zip(self.replicas.get(&timeline));
+        self.count_active_replicas() > self.context.config.min_active_replica_count
+            && woken.is_some_and(|(&(_, turn_count), replica)| {
+                replica.log().applied.turn_count == turn_count && replica.used_until <= self.context.now
+            })
     }
 
     fn is_unused(&self, replica: &Replica) -> bool {
         let Config {
             min_active_replica_count: min_count, max_active_replica_count: max_count, deactivation_delay, ..
         } = self.context.config;
-        let (context, free_count) = (&self.context, max_count.saturating_sub(self.count_active_replicas()));
+        let (context, free_count) = (&self.context, self.count_free_slots());
         let free_share = (DELAY_RANGE as usize * free_count / max_count.saturating_sub(min_count).max(1)) as u32;
         context.now >= replica.used_until + deactivation_delay * free_share.clamp(1, DELAY_RANGE) / DELAY_RANGE
             && self.can_deactivate(replica)
@@ -81,7 +105,7 @@ impl Replicator {
 
     fn can_deactivate(&self, replica: &Replica) -> bool {
         let context = &self.context;
-        let is_full = self.count_active_replicas() >= context.config.max_active_replica_count;
+        let is_full = self.count_free_slots() == 0;
         replica.timeline != TimelineId::DIRECTORY
             && replica.is_quiescent_leader()
             // Unloading drops the entries, so such a follower will need a snapshot.
@@ -90,6 +114,9 @@ impl Replicator {
     }
 
     pub(super) fn tick_deactivations(&mut self) {
+        self.release_activation_reserves();
+        let (now, max_age) = (self.context.now, MIN_CATCH_UP_TIME + self.context.config.deactivation_delay);
+        self.context.idle.woken_for_catch_up.retain(|_, (time, _)| now < *time + max_age);
         let (config, idle, leaders) = (&self.context.config, &self.context.idle, &self.context.queues.eviction_order);
         self.deactivations.unload_cursor = self.deactivations.unload_cursor.or(idle.loaded.first());
         if self.count_active_replicas() <= config.min_active_replica_count || !self.deactivations.candidates.is_empty()

@@ -25,12 +25,12 @@ use vatline_model::{
 };
 use vatline_storage::DiskCondition;
 
-use super::{Replicator, ancestry::Ancestry};
+use super::{Replicator, ancestry::Ancestry, recovery::can_stay_unloaded};
 use crate::{
     GroupMember, Incarnation,
     identity::{BootHistory, Witness},
-    record::Record,
-    replica::Replica,
+    record::{Record, ReplicaImage},
+    replica::{Replica, UnloadedReplica, idle_index::IdleState},
 };
 
 /// Stored as a node value.
@@ -48,6 +48,9 @@ pub(super) struct StoredDiskState {
     pub accepting_nodes: Vec<NodeId>,
     /// The timelines whose replica was hosted again, and has not caught up with a leader since.
     pub reinstated_timelines: BTreeSet<TimelineId>,
+    /// How many have left `reinstated_timelines` since it was stored.
+    #[serde(skip)]
+    unstored_count: usize,
     #[serde(skip)]
     pub has_unreported_revocation: bool,
 }
@@ -205,11 +208,17 @@ impl Replicator {
 
     /// Trusts the disk once each former replica is replaced or removed, and stores which reinstated replicas have caught up.
     pub(super) fn review_disk_state(&mut self) {
-        let has_caught_up =
-            |timeline: &_| self.replicas.get(timeline).is_none_or(|replica| !replica.has_rollback_survey());
+        let has_caught_up = |timeline: &_| {
+            !self.context.idle.unexamined.contains(*timeline)
+                && self.replicas.get(timeline).is_none_or(|replica| !replica.has_rollback_survey())
+        };
         let caught_up_count = self.disk.reinstated_timelines.extract_if(.., has_caught_up).count();
+        self.disk.unstored_count += caught_up_count;
+        // Each write has the whole list. A replica that is still listed after a restart only repeats its survey.
+        let is_write_due = self.disk.unstored_count > 0
+            && (caught_up_count == 0 || self.disk.unstored_count > self.disk.reinstated_timelines.len() / 16);
         self.prune_min_log_ends();
-        if self.prune_ancestry() || caught_up_count > 0 {
+        if self.prune_ancestry() || is_write_due {
             self.set_disk_state(self.disk.state);
         }
         if self.disk.state != DiskState::Trusted
@@ -261,12 +270,10 @@ impl Replicator {
         tracing::warn!(replica_count = timelines.len(), nodes = ?acceptance.nodes, "the operator has accepted a rollback");
         for timeline in timelines {
             let kept = self.refuted_replicas.remove(&timeline).expect("a withheld replica is kept");
-            let mut replica = Replica::new(&mut self.context, timeline, kept.to_image());
-            replica.last_sequence = self.context.outbox.append_record(&Record::Reinstated { timeline });
-            replica.mark_dirty(&mut self.context);
-            replica.begin_rollback_survey();
+            let sequence = self.context.outbox.append_record(&Record::Reinstated { timeline });
             self.creations.cancel(timeline);
-            self.replicas.insert(timeline, replica);
+            self.host_reinstated_replica(timeline, kept.to_image());
+            self.with_replica(timeline, |replica, _| replica.last_sequence = sequence);
         }
         self.disk.former_history = None;
         self.log.abandon_other_copies();
@@ -277,8 +284,26 @@ impl Replicator {
         Ok(())
     }
 
+    /// Beyond `max_active_replica_count` the replica stays unloaded, until its turn in the queue of activations.
+    pub(super) fn host_reinstated_replica(&mut self, timeline: TimelineId, image: ReplicaImage) {
+        let context = &mut self.context;
+        let is_surplus = self.replicas.len() > context.config.max_active_replica_count;
+        if is_surplus && timeline != TimelineId::DIRECTORY && can_stay_unloaded(&image) {
+            context.peers.watch_membership(&image.run.base.membership);
+            context.queues.dirty_replicas.push(timeline);
+            let unloaded = UnloadedReplica::new(&mut context.idle, timeline, image, IdleState::UNKNOWN);
+            self.unloaded_replicas.insert(timeline, unloaded);
+        } else {
+            let mut replica = Replica::new(context, timeline, image);
+            replica.mark_dirty(context);
+            replica.begin_rollback_survey();
+            self.replicas.insert(timeline, replica);
+        }
+    }
+
     pub(super) fn set_disk_state(&mut self, state: DiskState) {
         let has_changed = std::mem::replace(&mut self.disk.state, state) != state;
+        self.disk.unstored_count = 0;
         let encoded = postcard::to_stdvec(&self.disk).expect("the disk state is serializable");
         self.put_node_value(StoredDiskState::get_key(), Some(encoded.into()));
         if has_changed {

@@ -56,7 +56,7 @@ pub(crate) fn decode_metadata<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, 
     Ok(postcard::from_bytes(remaining)?)
 }
 
-fn can_stay_unloaded(image: &ReplicaImage) -> bool {
+pub(super) fn can_stay_unloaded(image: &ReplicaImage) -> bool {
     let base = &image.run.base;
     image.has_rows()
         && image.run.last_index() == base.index
@@ -280,10 +280,9 @@ impl Replicator {
                 .filter_map(|(key, row)| Some((key, bytes::Bytes::copy_from_slice(row.get_value()?))))
                 .collect(),
         };
-        let context = &mut replicator.context;
-        context.peers.accepting_nodes.clone_from(&replicator.disk.accepting_nodes);
+        replicator.context.peers.accepting_nodes.clone_from(&replicator.disk.accepting_nodes);
         for (timeline, (stored, is_changed)) in replicas {
-            context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
+            replicator.context.queues.dirty_replicas.extend(is_changed.then_some(timeline));
             let (hosted, kept, tombstone) = match stored {
                 StoredReplica::Hosted(image) | StoredReplica::Idle(image, _) => (Some(image), None, None),
                 StoredReplica::Receiving { hosted, previous } => (Some(hosted), Some(previous), None),
@@ -296,13 +295,19 @@ impl Replicator {
             };
             replicator.tombstones.extend(tombstone.map(|tombstone| (timeline, tombstone)));
             replicator.refuted_replicas.extend(kept.map(|image| (timeline, RefutedReplica::from_image(image).into())));
-            if let Some(image) = hosted {
-                let mut replica = Replica::new(context, timeline, *image);
+            let Some(image) = hosted else { continue };
+            if replicator.disk.reinstated_timelines.contains(&timeline) {
+                replicator.host_reinstated_replica(timeline, *image);
+            } else {
+                let mut replica = Replica::new(&mut replicator.context, timeline, *image);
                 replica.begin_survey();
                 replicator.replicas.insert(timeline, replica);
             }
         }
         for timeline in replicator.disk.reinstated_timelines.clone() {
+            if replicator.context.idle.unexamined.contains(timeline) {
+                continue;
+            }
             replicator.load_replica(timeline);
             replicator.with_replica(timeline, |replica, context| {
                 replica.end_idleness(context);

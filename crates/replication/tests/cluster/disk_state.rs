@@ -123,6 +123,44 @@ fn most_recent_copy_wins_although_nodes_restart_during_the_acceptance() {
 }
 
 #[test]
+fn acceptance_loads_few_replicas_at_a_time_and_the_most_recent_copy_of_each_wins() {
+    const TIMELINE_COUNT: u32 = 20;
+    // The reinstatement is replayed from the log after the first delay, and read from a checkpoint after the second.
+    for restart_delay in [None, Some(ms(100)), Some(ms(2_000))] {
+        let mut cluster = start_idle_cluster(3, TIMELINE_COUNT, |config| {
+            (config.max_active_replica_count, config.max_campaign_count) = (4, 24);
+        });
+        let copies = [NODE_1, NODE_2, NODE_3].map(|node| {
+            commit_steps(&mut cluster);
+            (node, copy_disk(&mut cluster, node))
+        });
+        let step_counts = Vec::from_iter(cluster.timelines.values().map(|history| history.acknowledged_step_count));
+        commit_steps(&mut cluster);
+        copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+        cluster.heal_faults();
+        assert_leaderless(&mut cluster);
+        cluster.timelines.values_mut().zip(&step_counts).for_each(|(history, &count)| history.roll_back(count));
+        cluster.accept_rollback();
+        if let Some(delay) = restart_delay {
+            cluster.run_for(delay);
+            [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+            cluster.heal_faults();
+        }
+        let idle_count = cluster.sum_counter(|report| report.idle_replica_count);
+        assert!(idle_count >= 3 * 5, "idle_count={idle_count} restart_delay={restart_delay:?}");
+        cluster.wait_until_settled(ms(60_000));
+        for (timeline, step_count) in (0..).map(TimelineId).zip(step_counts) {
+            assert_eq!(
+                cluster.describe_replica(cluster.find_leader(timeline).unwrap(), timeline).turn_count,
+                step_count
+            );
+        }
+        cluster.step_probability = 0.05;
+        cluster.verify_replicas();
+    }
+}
+
+#[test]
 fn node_that_crashes_during_the_acceptance_is_awaited_until_the_operator_omits_it() {
     for is_omitted in [false, true] {
         let (mut cluster, step_count) = start_cluster_on_three_copies();

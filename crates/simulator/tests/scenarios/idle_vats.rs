@@ -1,5 +1,7 @@
 //! Everything that must reach a vat although it has no leader and no request.
 
+mod bounds;
+
 use std::time::Duration;
 
 use vatline_model::{

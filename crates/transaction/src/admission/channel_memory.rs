@@ -9,6 +9,8 @@ use crate::{Settings, channel::ChannelId};
 
 /// Shipments up to this size may use each bound twice over, so that large messages do not delay ordinary ones.
 pub(crate) const MAX_SMALL_SHIPMENT_BYTES: usize = 16 << 10;
+const RETRY_SPACING: Duration = Duration::from_millis(4);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct ChannelMemory {
@@ -19,6 +21,8 @@ pub(crate) struct ChannelMemory {
     /// The monotonic time of the latest step that fired timers, and the size of their messages.
     fired_at: Duration,
     fired_bytes: usize,
+    /// The result of the latest [`Self::reserve_retry_time`].
+    last_retry_at: Duration,
 }
 
 fn get_max_inbox_bytes(settings: &Settings) -> usize {
@@ -34,6 +38,14 @@ impl ChannelMemory {
     pub fn record_fired_timers(&mut self, now: Duration, byte_count: usize) {
         let earlier_bytes = if now > self.fired_at { 0 } else { self.fired_bytes };
         (self.fired_at, self.fired_bytes) = (now, earlier_bytes + byte_count);
+    }
+
+    /// Returns the monotonic time, at least `min_delay` from `now`, at which to repeat a handler that needs a lost timeline.
+    ///
+    /// The delay grows with the number of such retries, so that their vats become idle in between.
+    pub fn reserve_retry_time(&mut self, now: Duration, min_delay: Duration) -> Duration {
+        self.last_retry_at = (self.last_retry_at + RETRY_SPACING).clamp(now, now + MAX_RETRY_DELAY);
+        self.last_retry_at.max(now + min_delay)
     }
 
     /// Returns true if a shipment need not wait in `queued_channels`.

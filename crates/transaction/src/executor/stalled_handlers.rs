@@ -59,7 +59,12 @@ impl Executor {
             let spaced_at = leader.last_timer_retry_at + spacing.clamp(MIN_RETRY_SPACING, TIMER_RETRY_DELAY);
             // Retries that became due behind a backlog would lose their spacing.
             let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(ChannelId::for_timers(root));
-            leader.last_timer_retry_at = spaced_at.max(now + TIMER_RETRY_DELAY + backlog_time);
+            // The further timers of a vat follow its first.
+            let earliest_time = match leader.last_timer_retry_at < now + TIMER_RETRY_DELAY / 2 {
+                true => context.services.channel_memory.reserve_retry_time(now, TIMER_RETRY_DELAY),
+                false => now + TIMER_RETRY_DELAY,
+            };
+            leader.last_timer_retry_at = spaced_at.max(earliest_time + backlog_time);
             let due_time = context.host.timelines.get_wall_time(context.host.now) + (leader.last_timer_retry_at - now);
             let schedule = Schedule::Timer { due_ms: due_time.as_millis() as u64 };
             let timer = Sending { message, schedule, is_from_call: false };

@@ -58,8 +58,8 @@ use vatline_commit::{
     stream::{Envelope, Participant, SequencerMessage},
 };
 use vatline_model::{
-    ConsoleLine, Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, TimelineId, Timestamp, Urgency,
-    admin::transaction::DeadLetterCount, client::ResponseBody,
+    ConsoleLine, Epoch, Key, KeyRange, KeySpace, LogEntryNumber, NodeId, Row, Scan, StoredWork, TimelineId, Timestamp,
+    Urgency, admin::transaction::DeadLetterCount, client::ResponseBody,
 };
 
 use self::{contention::Contention, history::History, inbox::Inbox, locks::Locks, outbox::Channel};
@@ -76,6 +76,8 @@ use crate::{
 
 /// A request can wait this long for its first turn, before which it leaves no other trace in its vat.
 const MIN_IDLE_TIME: Duration = Duration::from_millis(200);
+/// A vat with undelivered messages stays active until it has had no acknowledgement for this many delivery intervals.
+const STALLED_DELIVERY_INTERVAL_COUNT: u32 = 4;
 
 /// The timelines that this node serves.
 pub(crate) type Leaders = FxHashMap<TimelineId, Box<Leader>>;
@@ -238,17 +240,27 @@ impl Leader {
         self.needed_until = self.needed_until.max(now + MIN_IDLE_TIME);
     }
 
-    /// Returns true if nothing depends on this leader, and a successor would have no work but timers and results.
-    pub fn is_idle(&mut self, host: &mut Host) -> bool {
-        host.now.monotonic >= self.needed_until
+    /// Returns the work of a successor apart from the expiry of results, or `None` if anything depends on this leader.
+    pub fn find_stored_work(&mut self, services: &Services, host: &mut Host) -> Option<StoredWork> {
+        let ack_timeout = services.timeouts().delivery_interval * STALLED_DELIVERY_INTERVAL_COUNT;
+        let is_idle = host.now.monotonic >= self.needed_until
             && !self.is_busy()
             && self.gated.is_empty()
             && self.get_acceptor_record_count() == 0
             && self.branches.iter_attempts().next().is_none()
-            && self.channels.is_empty()
+            && (self.channels.is_empty() || host.now.monotonic >= self.needed_until + ack_timeout)
             && self.inboxes.is_empty()
             && self.purge_cursor.is_none()
-            && self.count_dead_letters(host).count == 0
+            && self.count_dead_letters(host).count == 0;
+        is_idle.then_some(())?;
+        let due_time = self.next_timer_ms.map(Duration::from_millis);
+        let is_timer_stalled = due_time.is_some_and(|time| time <= host.timelines.get_wall_time(host.now))
+            && (services.settings.memory.is_exhausted() || host.placement.is_cluster_closed() == Some(true));
+        Some(StoredWork {
+            due_time: due_time.filter(|_| !is_timer_stalled),
+            needs_retry: is_timer_stalled || !self.channels.is_empty(),
+            has_dead_letters: false,
+        })
     }
 
     pub fn handle_commit(&mut self, services: &mut Services, host: &mut Host, entry: LogEntryNumber) {
