@@ -14,24 +14,16 @@ pub mod faults;
 pub mod migration;
 mod queue;
 pub mod scenario;
+mod seed_sweep;
 mod simulation;
 mod verification;
 pub mod workload;
 
-use std::{ops::Range, panic::resume_unwind, thread, time::Duration};
+use std::time::Duration;
 
 use rand::{Rng, rngs::SmallRng};
+pub use seed_sweep::{check_seeds, measure_seeds, repeat_scenario};
 pub use simulation::{Simulation, get_deploy_request};
-
-/// Runs `measure` with each of `seeds`, on a thread each. A figure that depends on the placement or on a tail needs
-/// several seeds, because any new message changes what one seed does.
-pub fn measure_seeds<T: Send>(seeds: Range<u64>, measure: impl Fn(u64) -> T + Sync) -> Vec<T> {
-    thread::scope(|scope| {
-        let measure = &measure;
-        let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || measure(seed))));
-        threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
-    })
-}
 
 /// Draws from a log-uniform distribution, so that every order of magnitude is equally likely.
 pub(crate) fn draw_duration(rng: &mut SmallRng, min: Duration, max: Duration) -> Duration {

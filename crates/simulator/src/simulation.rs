@@ -51,7 +51,7 @@ impl Simulation {
         options: ClusterOptions,
         create_cluster: impl FnOnce(SmallRng, ClusterOptions) -> Cluster,
     ) -> Self {
-        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut rng = SmallRng::seed_from_u64(seed + crate::seed_sweep::SEED_OFFSET.get());
         let mut clients = Clients::new(SmallRng::from_rng(&mut rng));
         clients.can_results_expire = options.settings.transaction.result_retention < Duration::from_secs(24 * 3600);
         Self {

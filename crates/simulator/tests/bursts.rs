@@ -5,11 +5,10 @@ use std::time::Duration;
 use rand::{Rng, seq::IndexedRandom};
 use vatline_model::{TimelineId, client::ResponseBody};
 use vatline_simulator::{
-    Simulation,
+    Simulation, check_seeds,
     checker::Violation,
     clients::{Clients, TaskId},
     cluster::{ClusterOptions, Processor},
-    measure_seeds,
     workload::{Field, ObjectAddress, Step},
 };
 
@@ -81,16 +80,11 @@ fn known_issue_calls_before_a_burst_end_within_250_ms() -> Result<(), Violation>
 
 #[test]
 fn burst_causes_no_recovery_and_its_backlog_ends_within_2_s() -> Result<(), Violation> {
-    let mut late_counts = measure_seeds(1..6, run_burst).into_iter().collect::<Result<Vec<_>, _>>()?;
-    late_counts.sort();
-    // The calls that are late on some seeds are a known issue.
-    assert!(late_counts[2] == 0 && late_counts[4] <= 6, "late_counts={late_counts:?}");
-    Ok(())
+    check_seeds("late calls or recoveries", run_burst)
 }
 
-/// Returns how many of 1,200 calls, from the first second and from 2 s after the burst, have taken over 250 ms.
-fn run_burst(seed: u64) -> Result<usize, Violation> {
-    let (mut simulation, timelines) = start_small_machines(seed, 24)?;
+fn run_burst() -> Result<(), Violation> {
+    let (mut simulation, timelines) = start_small_machines(1, 24)?;
     let mut tasks = Vec::new();
     // The second phase keeps the burst from delaying the last calls of the first.
     for (rate, seconds) in [(600, 1), (600, 1), (9000, 2), (600, 2), (600, 1)] {
@@ -104,10 +98,11 @@ fn run_burst(seed: u64) -> Result<usize, Violation> {
     let burst_count = count_commits(&simulation, &tasks[2], 2 * SECOND);
     assert_eq!(count_commits(&simulation, &tasks[1], SECOND), 600);
     assert!(count_commits(&simulation, &tasks[1], SECOND / 4) >= 585);
-    assert_eq!(recovery_count, 0, "seed={seed}");
-    assert!(burst_count >= 4000, "seed={seed} burst_count={burst_count}");
+    assert!(burst_count >= 4000, "burst_count={burst_count}");
     simulation.verify()?;
-    Ok(1200 - before - after)
+    assert!(before + after >= 1194, "before={before} after={after}");
+    assert_eq!((before, after, recovery_count), (600, 600, 0), "late calls or recoveries");
+    Ok(())
 }
 
 #[test]

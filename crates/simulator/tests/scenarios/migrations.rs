@@ -357,19 +357,22 @@ fn restored_cluster_continues_the_backfill() -> TestResult {
 
 #[test]
 fn node_with_many_vats_runs_a_bounded_number_of_tasks() -> TestResult {
-    let mut options = ClusterOptions::new(3);
-    options.network_latency = Duration::from_millis(20);
-    let mut cluster = MigrationSimulation::start(1, options, &[20; 150])?;
-    let deploy = cluster.submit_deploy(Code::new(2), DeployOptions::default());
-    let mut max_task_count = 0;
-    cluster.simulation.run_until(Duration::from_millis(500), |simulation| {
-        let task_count = simulation.cluster.get_report(NodeId(1)).unwrap().transactions.running_transaction_count;
-        max_task_count = task_count.max(max_task_count);
-        false
-    })?;
-    assert_eq!(max_task_count, 128);
-    assert_eq!(cluster.wait_for_deploy(deploy)?.unwrap().dry_run.unwrap().checked_count, 3000);
-    cluster.verify().map(drop)
+    vatline_simulator::check_seeds("no dry run", || {
+        let mut options = ClusterOptions::new(3);
+        options.network_latency = Duration::from_millis(20);
+        let mut cluster = MigrationSimulation::start(1, options, &[20; 150])?;
+        let deploy = cluster.submit_deploy(Code::new(2), DeployOptions::default());
+        let mut max_task_count = 0;
+        cluster.simulation.run_until(Duration::from_millis(500), |simulation| {
+            let task_count = simulation.cluster.get_report(NodeId(1)).unwrap().transactions.running_transaction_count;
+            max_task_count = task_count.max(max_task_count);
+            false
+        })?;
+        assert_eq!(max_task_count, 128);
+        let answer = cluster.wait_for_deploy(deploy)?.unwrap();
+        assert_eq!(answer.dry_run.expect("the answer has no dry run").checked_count, 3000);
+        cluster.verify().map(drop)
+    })
 }
 
 #[test]

@@ -190,14 +190,16 @@ fn check_mirror_faults(indexes: Range<usize>, limit: Duration) -> TestResult {
 
 #[test]
 fn failed_follower_of_the_mirror_costs_no_timeout_and_its_leader_or_all_its_nodes_less_than_a_second() -> TestResult {
-    [1..2, 2..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, 50 * MILLISECOND))?;
-    [0..1, 0..2, 0..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, SECOND))
+    vatline_simulator::check_seeds("exceeds limit=50ms", || {
+        [1..2, 2..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, 50 * MILLISECOND))?;
+        [0..1, 0..2, 0..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, SECOND))
+    })
 }
 
 #[test]
 #[should_panic(expected = "exceeds limit=50ms")]
 fn known_issue_failed_mirror_leader_costs_no_timeout() {
-    check_mirror_faults(0..1, 50 * MILLISECOND).unwrap();
+    vatline_simulator::repeat_scenario(|| check_mirror_faults(0..1, 50 * MILLISECOND).unwrap());
 }
 
 /// With the hot timeline, its calls must go on. Without it, the other cells of those calls must be released.
@@ -415,23 +417,25 @@ fn call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer()
 
 #[test]
 fn calls_that_wait_for_a_lost_timeline_leave_the_window_of_their_stream() -> TestResult {
-    let [root, payee] = get_parties(0);
-    for (lost_timeline, step) in
-        [(DIRECTORY, Step::CreateVat { replica_count: None }), (payee, Step::ListRecords(payee))]
-    {
-        println!("lost_timeline={lost_timeline}");
-        let mut simulation = start_separated_cluster()?;
-        let tasks = submit_calls(&mut simulation, 1500, CALL_INTERVAL, |index| {
-            (root, vec![append(HOT, 0), append(root, index)])
-        });
-        simulation.run_for(100 * MILLISECOND)?;
-        get_replicas(&simulation, lost_timeline).into_iter().for_each(|node| simulation.cluster.isolate_node(node));
-        submit_calls(&mut simulation, 300, MILLISECOND / 10, |_| (root, vec![append(HOT, 0), step.clone()]));
-        expect_commits_within(&mut simulation, &tasks, SECOND)?;
-        expect_commits_within(&mut simulation, &tasks[500..], 100 * MILLISECOND)?;
-        simulation.verify()?;
-    }
-    Ok(())
+    vatline_simulator::check_seeds("exceeds limit=100ms", || {
+        let [root, payee] = get_parties(0);
+        for (lost_timeline, step) in
+            [(DIRECTORY, Step::CreateVat { replica_count: None }), (payee, Step::ListRecords(payee))]
+        {
+            println!("lost_timeline={lost_timeline}");
+            let mut simulation = start_separated_cluster()?;
+            let tasks = submit_calls(&mut simulation, 1500, CALL_INTERVAL, |index| {
+                (root, vec![append(HOT, 0), append(root, index)])
+            });
+            simulation.run_for(100 * MILLISECOND)?;
+            get_replicas(&simulation, lost_timeline).into_iter().for_each(|node| simulation.cluster.isolate_node(node));
+            submit_calls(&mut simulation, 300, MILLISECOND / 10, |_| (root, vec![append(HOT, 0), step.clone()]));
+            expect_commits_within(&mut simulation, &tasks, SECOND)?;
+            expect_commits_within(&mut simulation, &tasks[500..], 100 * MILLISECOND)?;
+            simulation.verify()?;
+        }
+        Ok(())
+    })
 }
 
 /// The paused leader opens its stream after its successor has, so the roots prefer it.
@@ -667,7 +671,7 @@ fn failed_relay_is_replaced() -> TestResult {
 #[test]
 #[should_panic(expected = "exceeds limit=")]
 fn known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node() {
-    check_relay_faults(false, 1500 * MILLISECOND, 100 * MILLISECOND).unwrap();
+    vatline_simulator::repeat_scenario(|| check_relay_faults(false, 1500 * MILLISECOND, 100 * MILLISECOND).unwrap());
 }
 
 /// Bounds that issue, and verifies the histories that its expected failure does not reach.

@@ -182,7 +182,9 @@ fn query_waits_for_the_entry_that_chooses_a_batch_with_its_participants() -> Tes
     let is_applied =
         |simulation: &Simulation| simulation.cluster.get_report(leader).unwrap().transactions.prepared_count == 0;
     assert!(simulation.run_until(TIMEOUT, is_applied)?);
-    hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
+    let followers = Vec::from_iter(hot_nodes.iter().copied().filter(|&node| node != leader));
+    // The entry reaches no follower, and the leader returns last.
+    cut_power(&mut simulation, &followers);
     simulation.run_for(50 * MILLISECOND)?;
     let report = simulation.cluster.get_report(leader).unwrap();
     assert_eq!(report.transactions.prepared_count, 0, "a pending batch still blocks the query");
@@ -192,11 +194,9 @@ fn query_waits_for_the_entry_that_chooses_a_batch_with_its_participants() -> Tes
     let buyer_nodes = [0, 1].map(|index| get_replicas(&simulation, get_buyer(index))).concat();
     restart_without(&mut simulation, &[&hot_nodes[..], &buyer_nodes].concat());
     assert!(simulation.run_until(30 * SECOND, |simulation| count_closures(simulation) > 0)?);
-    for &node in &hot_nodes {
-        simulation.cluster.set_disk_stalled(node, false);
-        simulation.cluster.start_node(node);
-    }
+    followers.iter().for_each(|&node| simulation.cluster.start_node(node));
     simulation.run_for(4 * SECOND)?;
+    simulation.cluster.start_node(leader);
     assert!(sum_reports(&simulation, None, |report| report.refused_batches_total) > 0);
     verify_purchases(&mut simulation)
 }
