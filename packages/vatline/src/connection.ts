@@ -120,6 +120,12 @@ export class Connection {
     return this.#status !== "ready" && this.#detour?.isOpen === true;
   }
 
+  /** The connection to which requests are now written: this one or a relay. It is absent unless this node is ready. */
+  get firstHop(): Connection | undefined {
+    if (this.hasDetour) return this.#detour?.relay;
+    return this.isReady ? this : undefined;
+  }
+
   get outstandingCount(): number {
     return this.#handlers.size;
   }

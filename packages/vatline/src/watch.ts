@@ -1,22 +1,24 @@
 // Live queries.
 //
-// A request without a digest is answered promptly, so it finds the leader as a query does. One with a digest is held, and goes only
-// to that leader. Each request is sent when the reader asks for a value, so a slow reader skips values.
+// A request without the digest of a result is answered promptly, so it finds the leader as a query does. One with it is held, and goes
+// only to that leader. Each request is sent when the reader asks for a value, so a slow reader skips values.
 
 import { computeRetryDelay, sleepUnlessAborted, waitForCallback } from "./cancellation.js";
 import type { Connection } from "./connection.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
-import { RefusedError, VatlineError } from "./errors.js";
+import { RefusedError, VatlineError, parseRetryDelay } from "./errors.js";
 import { encodeWatch, type Invocation, type Response } from "./protocol.js";
 import type { Router } from "./router.js";
 
 /** A node holds a request for up to 30 s. */
 const HOLD_TIMEOUT_MS = 35_000;
 const CONNECTION_CHECK_INTERVAL_MS = 100;
+/** That of no result. A watch that has had a value sends it for a prompt answer, so that it is not refused as a new watch. */
+const UNKNOWN_DIGEST = Buffer.alloc(16);
 
 export class Watches {
-  /** What interrupts each held request. */
-  readonly #interruptions = new Map<Connection, Set<() => void>>();
+  /** What interrupts each held request, by the ids of its node and of its first hop. */
+  readonly #interruptions = new Map<string, Set<() => void>>();
 
   constructor(
     private readonly router: Router,
@@ -30,7 +32,7 @@ export class Watches {
       const answer =
         digest && failureCount === 0
           ? await this.#waitForChange(invocation, timeoutMs, digest, signal)
-          : await this.#fetchResult(invocation, timeoutMs, signal);
+          : await this.#fetchResult(invocation, timeoutMs, digest !== undefined, signal);
       if (signal.aborted || this.router.isClosed) return;
       if (answer instanceof Error) {
         if (!(digest && answer instanceof VatlineError && answer.isRetryable)) throw answer;
@@ -44,20 +46,22 @@ export class Watches {
       } else if (answer?.type === "aborted") {
         throw convertFailedResponse(answer);
       } else if (answer?.type !== "done") {
-        await sleepUnlessAborted(computeRetryDelay(++failureCount), signal);
+        const hintMs = answer?.type === "refused" ? parseRetryDelay(answer.failure) : undefined;
+        await sleepUnlessAborted(Math.max(hintMs ?? 0, computeRetryDelay(++failureCount)), signal);
       }
     }
   }
 
-  #fetchResult(invocation: Invocation, timeoutMs: number, signal: AbortSignal): Promise<Response | Error | undefined> {
-    const request = { timeline: invocation.target.timeline, body: encodeWatch(invocation, timeoutMs) };
+  #fetchResult(invocation: Invocation, timeoutMs: number, hasValue: boolean, signal: AbortSignal): Promise<Response | Error | undefined> {
+    const body = encodeWatch(invocation, timeoutMs, hasValue ? UNKNOWN_DIGEST : undefined);
+    const request = { timeline: invocation.target.timeline, body };
     return waitForCallback(Infinity, signal, (finish) => deliverRequest(this.router, request, timeoutMs).then(finish, finish));
   }
 
   async #waitForChange(invocation: Invocation, timeoutMs: number, digest: Buffer, signal: AbortSignal) {
     const { leader } = this.router.getRoute(invocation.target.timeline);
-    if (!leader) return undefined;
-    const interruptions = this.#interruptions.get(leader) ?? this.#monitorConnection(leader);
+    if (!leader?.firstHop) return undefined;
+    const interruptions = this.#monitorPath(leader, leader.firstHop);
     let interrupt = () => {};
     const response = await waitForCallback<Response>(HOLD_TIMEOUT_MS, signal, (finish) => {
       interruptions.add((interrupt = finish));
@@ -67,16 +71,18 @@ export class Watches {
     return response;
   }
 
-  /** Interrupts the held requests of `connection` when it is no longer ready. One timer checks that for all. */
-  #monitorConnection(connection: Connection): Set<() => void> {
+  /** Interrupts the held requests of `connection` when it no longer uses `firstHop`. One timer checks that for all. */
+  #monitorPath(connection: Connection, firstHop: Connection): Set<() => void> {
+    const path = `${connection.node} ${firstHop.node}`;
+    if (this.#interruptions.has(path)) return this.#interruptions.get(path)!;
     const interruptions = new Set<() => void>();
     const timer = setInterval(() => {
-      if (connection.isReady && interruptions.size > 0) return;
+      if (connection.firstHop === firstHop && interruptions.size > 0) return;
       clearInterval(timer);
-      this.#interruptions.delete(connection);
+      this.#interruptions.delete(path);
       for (const interrupt of interruptions) interrupt();
     }, CONNECTION_CHECK_INTERVAL_MS).unref();
-    this.#interruptions.set(connection, interruptions);
+    this.#interruptions.set(path, interruptions);
     return interruptions;
   }
 }

@@ -73,6 +73,10 @@ export default class Bank extends Persistent {
     return flattened.map((value) => flattened.indexOf(value));
   }
 
+  readAmbientInputs() {
+    return `${Date.now()} ${Math.random()}`;
+  }
+
   echo<Value>(value: Value) {
     return value;
   }

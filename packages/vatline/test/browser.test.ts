@@ -15,6 +15,7 @@ import { chromium, type Browser, type Page } from "playwright-core";
 import type { BrowserClient, Ref } from "vatline/browser";
 
 import type Bank from "./application.js";
+import type { Account } from "./application.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
 // The globals of the page.
@@ -39,13 +40,13 @@ function getOrigin(host: string): string {
   return `http://${host}:${(pageServer.address() as AddressInfo).port}`;
 }
 
-async function openPage(host: string): Promise<Page> {
+async function openPage(host: string, context: { newPage(): Promise<Page> } = browser): Promise<Page> {
   const contents = `
     import * as vatline from "vatline/browser";
     const client = new vatline.BrowserClient({ urls: ${JSON.stringify(nodes.map((node) => `http://${node.http_address}`))}, timeoutMs: 60_000 });
     Object.assign(globalThis, { vatline, client, bank: client.getRef("${root}") });`;
   const bundle = buildSync({ stdin: { contents, resolveDir: "." }, bundle: true, minify: true, write: false });
-  const page = await browser.newPage();
+  const page = await context.newPage();
   await page.goto(getOrigin(host));
   await page.addScriptTag({ content: bundle.outputFiles[0]!.text });
   return page;
@@ -161,6 +162,25 @@ test("a page of another origin starts no call", async () => {
     return call.deposit(1).send().catch((error: Error) => error.name);
   }, token);
   assert.deepEqual([message, runVatline("query", token, "getBalance")], ["TimeoutError", { result: 0 }]);
+});
+
+test("eight pages with watches on one URL leave a connection for calls", async (testContext) => {
+  const context = await browser.newContext();
+  testContext.after(() => context.close());
+  const token = await page.evaluate(async () => vatline.getToken(await bank.openAccount("ada")));
+  const readers = [];
+  for (let index = 0; index < 8; index++) {
+    const reader = await (await openPage("127.0.0.1", context)).evaluateHandle(async ([url, token]) => {
+      const client = new vatline.BrowserClient({ urls: [url!], timeoutMs: 60_000 });
+      const account = client.getRef<Account>(token!);
+      const values = client.watch(account).getBalance();
+      await values.next();
+      return { account, values };
+    }, [`http://${nodes[0]!.http_address}`, token]);
+    readers.push(reader);
+  }
+  await readers[0]!.evaluate(({ account }) => account.deposit(1));
+  for (const reader of readers) assert.equal(await reader.evaluate(async ({ values }) => (await values.next()).value), 1);
 });
 
 test("watches share one request, and outlast a paused and a killed node", async () => {

@@ -268,6 +268,17 @@ test("a watch skips to the latest value, follows a paused leader, and ends with 
   await Promise.all([assert.rejects(values.next(), { code: "reference_revoked" }), account.replaceViewer()]);
 });
 
+test("a late reader of a watch gets the result that the others have, without causing another", async () => {
+  // The repetition of the query, every 20 to 30 s, can separate one pair.
+  const pairs = [];
+  for (let index = 0; index < 3; index++) {
+    const [late, joined] = [client.watch(bank).readAmbientInputs(), client.watch(bank).readAmbientInputs()];
+    await late.next();
+    pairs.push([(await joined.next()).value, (await late.next()).value]);
+  }
+  assert.ok(pairs.some(([first, second]) => first === second), inspect(pairs));
+});
+
 test("errors name their cause", async () => {
   const account = await openFundedAccount(1);
   const applicationError = {

@@ -7,8 +7,10 @@ import type { ErrorCode } from "../../types/index.js";
 import { computeRetryDelay, waitForCallback } from "../cancellation.js";
 import { isTransient, parseRetryDelay, type Failure } from "../errors.js";
 
-/** After this long without an answer, the next node gets a copy. */
+/** After this long without a part of an answer, the next node gets a copy. */
 const HEDGE_DELAY_MS = 1000;
+/** `fetch` does not report the progress of an upload, so a large request first gets the time for this rate. */
+const MIN_UPLOAD_BYTES_PER_MS = 200;
 /** A request fails when this many nodes have found its timeline unavailable. One alone may be cut off. */
 const MAX_REFUSING_NODE_COUNT = 3;
 export const MAX_HTTP_TIMEOUT_MS = 3_600_000;
@@ -84,6 +86,8 @@ export class Transport {
     const [controller, deadline] = [new AbortController(), performance.now() + timeoutMs];
     const [outstanding, arrivals] = [new Set<string>(), [] as [string, Answer | Error][]];
     let [sendTime, failureCount, refusalCount, cause, wake] = [0, 0, 0, "", () => {}];
+    const uploadMs = Math.min(JSON.stringify(fields).length / MIN_UPLOAD_BYTES_PER_MS, timeoutMs / 2);
+    const delayCopy = () => (sendTime = Math.max(sendTime, performance.now() + HEDGE_DELAY_MS));
     this.#controllers.add(controller);
     try {
       for (let now = performance.now(); now < deadline && !this.signal.aborted; now = performance.now()) {
@@ -105,12 +109,12 @@ export class Transport {
           if (!outstanding.has(url)) {
             const body = { ...fields, timeout_ms: Math.min(Math.ceil(deadline - now), MAX_HTTP_TIMEOUT_MS) };
             outstanding.add(url);
-            void this.#fetchAnswer(url + path, body, controller.signal).then((answer) => {
+            void this.#fetchAnswer(url + path, body, controller.signal, delayCopy).then((answer) => {
               arrivals.push([url, answer]);
               wake();
             });
           }
-          sendTime = now + HEDGE_DELAY_MS * outstanding.size;
+          sendTime = now + (HEDGE_DELAY_MS + uploadMs) * outstanding.size;
         }
         await waitForCallback(Math.min(sendTime, deadline) - now, controller.signal, (finish) => (wake = finish));
       }
@@ -122,9 +126,16 @@ export class Transport {
     }
   }
 
-  async #fetchAnswer(url: string, body: object, signal: AbortSignal): Promise<Answer | Error> {
+  async #fetchAnswer(url: string, body: object, signal: AbortSignal, handleProgress: () => void): Promise<Answer | Error> {
     try {
-      return await readAnswer(await this.postJson(url, body, signal));
+      const response = await this.postJson(url, body, signal);
+      const monitor = new TransformStream<Uint8Array, Uint8Array>({
+        transform(chunk, output) {
+          handleProgress();
+          output.enqueue(chunk);
+        },
+      });
+      return await readAnswer(new Response(response.body?.pipeThrough(monitor), { status: response.status }));
     } catch (error) {
       return new Error((error as Error).message);
     }

@@ -1,0 +1,121 @@
+// The browser client on slow links and with nodes that refuse or withhold answers, against a mock `fetch`.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { BrowserClient } from "vatline/browser";
+
+import { formatToken } from "../dist/token.js";
+import type { Account } from "./application.js";
+
+const TOKEN = formatToken({ timeline: 1, object: Buffer.alloc(12), classId: 1, facet: undefined, mac: Buffer.alloc(16) });
+const OPTIONS = { timeout: 60_000 };
+
+interface MockRequest {
+  url: URL;
+  body: unknown[];
+  signal: AbortSignal;
+}
+
+function createClient(context: TestContext, urlCount: number, answerRequest: (request: MockRequest) => Response | Promise<Response>) {
+  const requests: MockRequest[] = [];
+  context.mock.method(globalThis, "fetch", async (url: string, { body, signal }: { body: string; signal: AbortSignal }) => {
+    requests.push({ url: new URL(url), body: JSON.parse(body), signal });
+    return answerRequest(requests.at(-1)!);
+  });
+  const urls = Array.from({ length: urlCount }, (_, index) => `http://node-${index}.invalid`);
+  const client = new BrowserClient({ urls, timeoutMs: 50_000 });
+  context.after(() => client.close());
+  return { client, requests, account: client.getRef<Account>(TOKEN) };
+}
+
+/** Returns a response with the chunks of `generate`, which fails when `signal` is aborted. */
+function streamChunks(signal: AbortSignal, generate: () => AsyncGenerator<string>): Response {
+  const chunks = generate();
+  return new Response(
+    new ReadableStream({
+      start: (controller) => signal.addEventListener("abort", () => controller.error(signal.reason)),
+      async pull(controller) {
+        const { value, done } = await chunks.next();
+        if (done) controller.close();
+        else controller.enqueue(Buffer.from(value));
+      },
+    }),
+  );
+}
+
+/** Sends the value of `getResult` for each watch after `delayMs`, unless it is undefined, and then heartbeats until `isEnded`. */
+function streamEvents({ body, signal }: MockRequest, getResult: () => unknown, delayMs = 0, isEnded = () => false): Response {
+  return streamChunks(signal, async function* () {
+    await sleep(delayMs);
+    const result = getResult();
+    if (result !== undefined) yield body.map((_, index) => `id: ${index}\ndata: ${JSON.stringify({ result })}\n\n`).join("");
+    for (; !isEnded(); await sleep(20)) yield ":\n\n";
+  });
+}
+
+test("values arrive on a slow link while the page keeps starting watches", OPTIONS, async (context) => {
+  let balance = 1;
+  const { client, account } = createClient(context, 1, (request) => streamEvents(request, () => balance, 600));
+  const values = client.watch(account).getBalance();
+  assert.equal((await values.next()).value, 1);
+  const timer = setInterval(() => void client.watch(account, { signal: AbortSignal.timeout(300) }).getBalance().next(), 100);
+  context.after(() => clearInterval(timer));
+  balance = 2;
+  assert.equal((await values.next()).value, 2);
+});
+
+test("an established watch gets values while the node refuses its request", OPTIONS, async (context) => {
+  let balance = 1;
+  const { client, account } = createClient(context, 1, (request) => {
+    if (request.url.pathname === "/v1/query") return Response.json({ result: balance });
+    if (request.body.length === 1) return streamEvents(request, () => balance);
+    return Response.json({ error: { code: "overloaded", message: "" } }, { status: 429 });
+  });
+  const values = client.watch(account).getBalance();
+  assert.equal((await values.next()).value, 1);
+  const refused = client.watch(account, { timeoutMs: 3_600_000 }).getBalance().next();
+  for (balance = 2; balance <= 3; balance++) assert.equal((await values.next()).value, balance);
+  await client.close();
+  assert.equal((await refused).done, true);
+});
+
+test("watches leave a node that sends only heartbeats", OPTIONS, async (context) => {
+  let balance = 1;
+  const { client, account, requests } = createClient(context, 3, (request) => {
+    const hasLeader = requests.length !== 2 && request.url.host !== requests[1]?.url.host;
+    return streamEvents(request, () => (hasLeader ? balance : undefined), 0, () => request === requests[0] && balance === 2);
+  });
+  const values = client.watch(account).getBalance();
+  assert.equal((await values.next()).value, 1);
+  balance = 2;
+  assert.equal((await values.next()).value, 2);
+  assert.ok(new Set(requests.map(({ url }) => url.host)).size === 3);
+});
+
+for (const method of ["signal", "close"]) {
+  test(`a watch whose reader is not waiting ends with method=${method}`, OPTIONS, async (context) => {
+    const { client, account, requests } = createClient(context, 1, (request) => streamEvents(request, () => 1));
+    const controller = new AbortController();
+    await client.watch(account, { signal: controller.signal }).getBalance().next();
+    if (method === "close") await client.close();
+    else controller.abort();
+    while (!requests[0]!.signal.aborted) await sleep(10, undefined, { signal: context.signal });
+    await sleep(100);
+    assert.equal(requests.length, 1);
+  });
+}
+
+test("no copy of a request is sent while its response is arriving", OPTIONS, async (context) => {
+  let time = 0;
+  context.mock.method(performance, "now", () => time);
+  const { client, account, requests } = createClient(context, 3, ({ signal }) =>
+    streamChunks(signal, async function* () {
+      for (let index = 0; index < 30; index++, time += 100, await sleep(50)) yield " ";
+      yield '{"result":1}';
+    }),
+  );
+  assert.equal(await client.query(account).getBalance(), 1);
+  assert.equal(requests.length, 1);
+});
