@@ -154,7 +154,7 @@ impl Transaction {
         self.console_lines.clear();
         // With a new time, the keys that it derives from the time would be outside its reservations again.
         let is_repeated = self.reservations.get_round_count() > 1;
-        if !(is_repeated && self.is_query()) {
+        if !(is_repeated && self.is_query() || self.is_live_replay()) {
             update_wall_time(&mut self.invocation, host, is_repeated || self.reads.is_continuation());
         }
         self.reads.begin_execution();

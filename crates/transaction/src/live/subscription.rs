@@ -35,10 +35,14 @@ pub(crate) struct LiveExecution {
     /// The snapshot of its result.
     pub timestamp: Timestamp,
     pub reads: Footprints,
+    /// Those of its result.
+    pub inputs: AmbientInputs,
+    /// It only recomputes the last result for late readers. New inputs would outdate the digests of the others.
+    pub is_replay: bool,
 }
 
 /// What determines `Date.now()` and `Math.random()` in an execution.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct AmbientInputs {
     pub wall_time_ms: u64,
     pub seed: [u8; 16],
@@ -61,10 +65,8 @@ pub(super) struct Subscription {
     pub execution_number: u64,
     /// Set while that execution runs.
     started_at: Option<Duration>,
-    /// Those of that execution.
+    /// Those of the last result.
     inputs: AmbientInputs,
-    /// That execution only recomputes the last result for late readers. A new time would outdate the digests of the others.
-    is_replay: bool,
     /// That of the last result.
     digest: Option<ResultDigest>,
     /// Another execution may have a different result.
@@ -96,7 +98,6 @@ impl Subscription {
             execution_number: 0,
             started_at: None,
             inputs: AmbientInputs::default(),
-            is_replay: false,
             digest: None,
             is_stale: true,
             held: Vec::new(),
@@ -166,14 +167,13 @@ impl Subscription {
         }
         if now >= self.next_start_at && self.needs_execution() {
             let has_value = |waiter: &Waiter| waiter.known_digest.is_some_and(|known| known != ResultDigest::UNKNOWN);
-            self.is_replay = !self.is_stale && self.queued.iter().all(has_value);
+            let replayed_inputs = (!self.is_stale && self.queued.iter().all(has_value)).then_some(self.inputs);
             (self.execution_number, self.started_at, self.is_stale) = (id.number, Some(now), false);
             self.included = mem::take(&mut self.queued);
             self.forget_registrations();
             let (method, arguments) = (self.method.clone(), self.arguments.clone());
             let target = Target { kind: InvocationKind::Query, reference: self.target, method, arguments };
-            let replayed_inputs = self.is_replay.then_some(self.inputs);
-            self.inputs = executor.start_live_query(context, id, target, self.timeout, replayed_inputs);
+            executor.start_live_query(context, id, target, self.timeout, replayed_inputs);
         }
         true
     }
@@ -201,11 +201,12 @@ impl Subscription {
             ResponseBody::QueryResult(result) => Some(ResultDigest(Digest::compute([Some(&result[..])]).0)),
             _ => None,
         };
-        if self.is_replay && digest != self.digest {
+        if execution.is_replay && digest != self.digest {
             // The report of a change may be on its way, and a changed result needs the current time.
             self.queued.append(&mut self.included);
             self.is_stale = true;
         } else if let (Some(digest), ResponseBody::QueryResult(result)) = (digest, &body) {
+            self.inputs = execution.inputs;
             self.publish_result(digest, result, answers);
             if !self.is_polled {
                 self.register_reads(context, execution);
@@ -282,7 +283,7 @@ impl Subscription {
         answers.extend(mem::take(&mut self.included).into_iter().map(|waiter| create_answer(waiter.requester)));
     }
 
-    fn register_reads(&mut self, context: &mut Context, LiveExecution { id, timestamp, reads }: LiveExecution) {
+    fn register_reads(&mut self, context: &mut Context, LiveExecution { id, timestamp, reads, .. }: LiveExecution) {
         self.registration_deadline = context.host.now.monotonic + context.services.timeouts().recovery;
         for (timeline, reads) in reads {
             self.unconfirmed_timelines.push(timeline);
