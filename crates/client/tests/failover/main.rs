@@ -2,6 +2,7 @@
 
 mod mock;
 mod record;
+mod watches;
 
 use std::time::Duration;
 

@@ -65,6 +65,9 @@ pub struct State {
     /// Added to the clock of every node.
     pub clock_offset_ms: u64,
     pub expired_call_count: usize,
+    /// The result of every watch. A request that is held is never answered.
+    pub watched_value: u8,
+    pub held_request_count: usize,
     /// The addresses that the nodes advertise.
     pub seeds: Vec<Seed>,
 }
@@ -232,6 +235,15 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
             state.acknowledged.extend(numbers);
             state.leader_probe_count += 1;
             ResponseBody::Done
+        }
+        (_, RequestBody::Watch { known_digest, .. }) => {
+            let digest = vatline_model::client::ResultDigest([state.watched_value; 16]);
+            if known_digest == Some(digest) {
+                state.held_request_count += 1;
+                return None;
+            }
+            let result = vatline_client::Value::from(i32::from(state.watched_value)).encode().unwrap();
+            ResponseBody::WatchResult { digest, result }
         }
         (_, RequestBody::Admin(_)) => ResponseBody::Admin(node.to_string()),
         (_, request) => panic!("the mock does not support {request:?}"),
