@@ -400,7 +400,13 @@ mod tests {
         let address = RowAddress { timeline: TimelineId(1), key: Key::new(KeySpace::Entry) };
         let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
         source.rows.insert(address.clone(), Row::from_value(&encode_counter(count)));
-        let mut turn = WorkspaceTurn { workspace: &mut workspace, source: &mut source, wall_time_ms: 0 };
+        let mut turn = WorkspaceTurn {
+            workspace: &mut workspace,
+            source: &mut source,
+            wall_time_ms: 0,
+            root_object: None,
+            is_message: false,
+        };
         let add_delta = |&(delta, max, is_undone): &Operation| {
             turn.create_savepoint();
             let result = turn.add_to_cell(&address, b"", delta, max.map(|max| Bounds { min: 0, max }));
