@@ -187,6 +187,11 @@ pub trait Engine {
         None
     }
 
+    /// Returns true if a class of the installed deploy declares the field in `column`. Any other name can be a user's text.
+    fn is_field_declared(&self, _column: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the number of the installed deploy, or 0.
     fn get_deploy(&self) -> DeployNumber;
 

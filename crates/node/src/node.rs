@@ -7,7 +7,8 @@ use std::{collections::BTreeSet, time::Duration};
 use vatline_directory::{CredentialId, Directory, NodeProfile, UnknownVatRequest};
 use vatline_model::{
     ClusterVersion, ConnectionId, DeployNumber, Engine, ErrorCode, Failure, LeaderStatus, NodeId, Now, ObjectId,
-    Placement, ProcessorScore, SupportedVersions, TimelineEvent, TimelineId, TimelineSet, Timelines, Timestamp,
+    Placement, ProcessorScore, Reference, SessionId, SupportedVersions, TimelineEvent, TimelineId, TimelineSet,
+    Timelines, Timestamp,
     admin::{
         backup::BackupRequest,
         directory::CLOSED_CLUSTER_MESSAGE,
@@ -293,8 +294,11 @@ impl Node {
     }
 
     /// A node that has been down or cut off may not have the token's key yet. So the refusal, which is final, is left to
-    /// the leader of the `vat`.
+    /// the leader of the `vat`, unless that is idle: only a valid token may activate it.
     fn refuse_token(&self, vat: Option<TimelineId>, failure: Failure) -> ResponseBody {
+        if vat.is_some_and(|vat| self.replicator.is_idle(vat)) && self.is_ready() {
+            return ResponseBody::Refused(failure);
+        }
         match vat.map_or(LeaderStatus::NotHosted, |vat| self.replicator.get_leader_status(vat)) {
             LeaderStatus::Known(leader) if leader != self.id => ResponseBody::NotLeader { leader: Some(leader) },
             LeaderStatus::Known(_) => ResponseBody::Refused(failure),
@@ -347,6 +351,11 @@ impl Node {
     pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
         self.keys.set_keys(key_ring);
         self.transactions.set_token_keys(self.keys.copy_accepted_keys());
+    }
+
+    /// Sets the function that converts a numbered id for logs and console lines. It must reveal no session.
+    pub fn set_id_sealer(&mut self, seal_id: impl Fn(&Reference, SessionId, u64) -> String + Send + 'static) {
+        self.transactions.set_id_sealer(Box::new(seal_id));
     }
 
     /// See [`Directory::set_accepted_credentials`].
@@ -441,7 +450,7 @@ impl Node {
         self.directory.flush(
             now,
             &mut self.replicator,
-            || self.transactions.get_report(now),
+            || self.transactions.get_report(now, self.engine.as_ref()),
             vatline_transaction::decode_stored_message,
             &self.transactions,
             is_busy,
@@ -620,7 +629,7 @@ impl Node {
             frames: self.outbox.report.clone(),
             replication: self.replicator.get_report(),
             directory: self.directory.get_report(),
-            transactions: self.transactions.get_report(now),
+            transactions: self.transactions.get_report(now, self.engine.as_ref()),
             methods: self.transactions.list_method_times(self.engine.as_ref()),
         }
     }

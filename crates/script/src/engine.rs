@@ -170,6 +170,13 @@ impl Engine for ScriptEngine {
         self.application.as_ref()?.classes.iter().find(|class| class.id == id).map(|class| class.name.clone())
     }
 
+    fn is_field_declared(&self, column: &[u8]) -> bool {
+        self.application
+            .iter()
+            .flat_map(|application| &application.classes)
+            .any(|class| class.find_field(column).is_some())
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.application.as_ref().map_or(DeployNumber(0), |application| application.deploy)
     }

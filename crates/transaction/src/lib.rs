@@ -28,6 +28,7 @@ mod context;
 mod executor;
 mod expiry;
 mod fetch_backlog;
+mod field_names;
 mod idle_vats;
 mod leader;
 mod live;
@@ -267,8 +268,9 @@ impl Transactions {
         self.migrations.handle_command(&mut self.executor, now.monotonic, command);
     }
 
-    pub fn get_report(&self, now: Now) -> TransactionReport {
+    pub fn get_report(&self, now: Now, engine: &dyn Engine) -> TransactionReport {
         let mut report = admin::create_report(&self.services, &self.leaders, &self.executor, now);
+        field_names::hide_undeclared_fields(&mut report.contended_cells, |column| engine.is_field_declared(column));
         report.acceptor_record_count +=
             self.attempt_witness.as_ref().map_or(0, AttemptWitness::get_record_count) as u64;
         self.live_queries.extend_report(&self.services, &mut report);

@@ -14,7 +14,7 @@ The gateway's client created a route and fetched a page of the topology for each
 ## Fix
 
 The gateway verifies a token with the node's keys. If that fails, it confirms its secrets, as a shard does, and verifies again. So an invalid token reaches no client.
-For a backend that passes its users' tokens on, the Rust client keeps at most 4,096 routes without placement.
+For a backend that passes its users' tokens on, each client keeps at most 4,096 routes without placement.
 
 ## Test
 

@@ -16,6 +16,8 @@ import { encodeAcknowledgement, encodeHello, encodeTopologyRequest, type Respons
 import { sleep, waitAtMost } from "./timing.js";
 
 const TOPOLOGY_PAGE_SIZE = 1024;
+/** The routes without placement that are kept between searches. An invalid token can name any timeline. */
+const MAX_UNKNOWN_ROUTE_COUNT = 4096;
 /** The time that a topology request waits for one node before it tries the next. */
 const TOPOLOGY_NODE_TIMEOUT_MS = 250;
 /** A timeline that stays leaderless may have moved, so its placement is fetched again at this interval. */
@@ -106,6 +108,8 @@ export class Router {
   readonly #session: Buffer;
   readonly #connections = new Map<number, Connection>();
   readonly #routes = new Map<number, Route>();
+  /** Those of the latest searches that have found no placement. */
+  readonly #unknownRoutes: Route[] = [];
   /** The fetches in progress, by the first timeline of their page. */
   readonly #fetches = new Map<number, Promise<void>>();
   /** Those for which `#checkRoutes` is running. */
@@ -211,8 +215,16 @@ export class Router {
 
   /** Joins the search for the leader, starting one if there is none. The result never rejects. */
   joinSearch(route: Route): Promise<void> {
-    route.search ??= this.#searchLeader(route).finally(() => (route.search = undefined));
+    route.search ??= this.#searchLeader(route).finally(() => this.#endSearch(route));
     return route.search;
+  }
+
+  /** Also drops an old route without placement, which a request that was abandoned before its refusal has left. */
+  #endSearch(route: Route): void {
+    route.search = undefined;
+    if (route.replicas.length > 0 || this.#unknownRoutes.push(route) <= MAX_UNKNOWN_ROUTE_COUNT) return;
+    const oldest = this.#unknownRoutes.shift()!;
+    if (oldest.search === undefined && this.#routes.get(oldest.timeline) === oldest) this.forgetUnknownRoute(oldest);
   }
 
   /**

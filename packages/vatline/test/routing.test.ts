@@ -5,11 +5,12 @@ import { test, type Mock, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { rootCertificates } from "node:tls";
 
-import { Client } from "vatline/client";
+import { Client, TimeoutError } from "vatline/client";
 
 import { SentKeys } from "../dist/call-progress.js";
 import { Connection } from "../dist/connection.js";
 import type { Response } from "../dist/protocol.js";
+import { Router } from "../dist/router.js";
 import { formatToken, parseToken } from "../dist/token.js";
 import type { Account } from "./application.js";
 
@@ -213,4 +214,19 @@ test("a search does not wait for a connection to a leader that has failed", asyn
   });
   assert.equal(await account.deposit(1), 7);
   assert.equal(failedConnectCount, 1, "only the probe, which is concurrent with that of node 1, connects");
+});
+
+test("searches for unknown timelines leave a bounded number of routes", async (context) => {
+  createClient(context, { answerRequest: () => NO_LEADER });
+  const router = new Router({ seeds: [NODES[0]!], ca_certificate: rootCertificates[0]! }, Buffer.alloc(16), undefined);
+  const routes = Array.from({ length: 5000 }, (_, index) => router.getRoute(1 + index));
+  await Promise.all(routes.map((route) => router.joinSearch(route)));
+  const keptRoutes = routes.filter((route) => router.getRoute(route.timeline) === route);
+  assert.deepEqual([keptRoutes.length, keptRoutes[0]!.timeline], [4097, 1]);
+});
+
+test("the message of an error has no session", () => {
+  const id = `vts1_${"ab".repeat(16)}_7`;
+  const { message, id: actualId } = new TimeoutError("no answer", id);
+  assert.deepEqual([message, actualId], ["no answer: the call may commit", id]);
 });

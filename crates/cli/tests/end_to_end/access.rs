@@ -1,6 +1,6 @@
 //! What a caller can learn and do without the operator's credential.
 
-use std::{fs, io::Write, net::TcpStream};
+use std::{fs, io::Write, net::TcpStream, thread};
 
 use serde_json::json;
 use vatline_client::{format_token, parse_token};
@@ -8,7 +8,7 @@ use vatline_client::{format_token, parse_token};
 use crate::harness::{TestCluster, wait_until};
 
 const SOURCE: &str = r#"
-import { Persistent, create, send } from "vatline";
+import { Persistent, create, send, type Ref } from "vatline";
 
 export class Account extends Persistent {
   link = "";
@@ -16,6 +16,10 @@ export class Account extends Persistent {
   setLink(link: string) { this.link = link; send(this).failWith(link); }
   failWith(link: string) { throw new Error(link); }
   measureText(text: string) { return text.length; }
+  [name: string]: unknown;
+  visitCount = 0;
+  addVisit(name: string) { this.visitCount += 1; this[name] = ((this[name] as number | undefined) ?? 0) + 1; }
+  async visitAccount(other: Ref<Account>, name: string) { this.link = name; await other.addVisit(name); }
   logLine() { console.log("line"); }
 }
 export default class Root extends Persistent { createAccount() { return create(Account, [], { newVat: true }); } }
@@ -48,6 +52,38 @@ fn samples_and_dead_letters_hide_the_tokens_in_strings() {
     }
 }
 
+#[test]
+fn console_lines_have_a_sealed_id_that_the_record_resolves() {
+    let (cluster, account) = start_cluster(1);
+    let id = cluster.call(1, &account, "logLine", json!([])).1["id"].as_str().unwrap().to_owned();
+    cluster.run(&["call", &account, "logLine"]);
+    let lines = cluster.run_json(&["logs"]);
+    let logged_ids = Vec::from_iter(lines.as_array().unwrap().iter().map(|line| line["call_id"].as_str().unwrap()));
+    assert_eq!((logged_ids.len(), logged_ids[0]), (2, id.as_str()));
+    for id in logged_ids {
+        assert!(id.starts_with("vth1_"), "{id}");
+        assert!(cluster.run(&["record", "--id", id]).contains("logLine"));
+        assert!(cluster.run(&["outcome", &account, id]).contains("committed"));
+    }
+}
+
+#[test]
+fn metrics_name_only_declared_fields() {
+    let (cluster, account) = start_cluster(3);
+    let visitors = [(); 8].map(|()| cluster.run(&["call", "root", "createAccount"]));
+    let visit_account = |visitor| {
+        for name in ["ada@shop.example", "bob@shop.example"].repeat(10) {
+            cluster.call(1, visitor, "visitAccount", json!([{"$ref": account}, name]));
+        }
+    };
+    wait_until(|| {
+        thread::scope(|scope| visitors.iter().for_each(|visitor| drop(scope.spawn(|| visit_account(visitor)))));
+        let metrics = String::from_iter((1..=3).map(|node| cluster.send_http(node, "GET", "/metrics", b"").unwrap().1));
+        assert!(!(metrics.clone() + &cluster.run(&["status"])).contains("shop.example"), "{metrics}");
+        metrics.contains(r#"field="visitCount""#) && metrics.contains(r#"field="(undeclared)""#)
+    });
+}
+
 /// Returns a token for `timeline` whose code is wrong.
 pub fn forge_token(valid_token: &str, timeline: u32) -> String {
     let mut token = parse_token(valid_token).unwrap();
@@ -68,10 +104,12 @@ fn the_gateway_routes_no_invalid_token() {
     let request_count = read_metric(&cluster, "client_requests_total");
     for timeline in 1000..1000 + TIMELINE_COUNT {
         let request = json!({"ref": forge_token(&account, timeline), "method": "logLine", "id": "key"});
-        for path in ["/v1/call", "/v1/query", "/v1/outcome"] {
+        for path in ["/v1/call", "/v1/query", "/v1/outcome", "/v1/watch"] {
             let (status, document) = cluster.post(1, path, request.clone());
             assert_eq!((status, &document["error"]["code"]), (403, &json!("invalid_reference")), "path={path}");
         }
+        let events = cluster.send_http(1, "POST", "/v1/watches", json!([request]).to_string().as_bytes()).unwrap().1;
+        assert!(events.contains("invalid_reference"), "{events}");
     }
     let added_count = read_metric(&cluster, "client_requests_total") - request_count;
     assert!(added_count < TIMELINE_COUNT.into(), "added_count={added_count}");

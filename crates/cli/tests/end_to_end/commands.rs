@@ -154,6 +154,11 @@ fn slow_call_is_logged() {
     let expected = ["slow call", "spin", r#""order\n7 vt1_"#];
     wait_until(|| cluster.read_node_log(1).lines().any(|line| expected.iter().all(|text| line.contains(text))));
     assert!(!cluster.read_node_log(1).contains(&token));
+    cluster.assert_failure(&["call", "root", "spin", "1e15", "--timeout-ms", "120000"], "limit_exceeded");
+    wait_until(|| {
+        cluster.read_node_log(1).matches("slow call").count() >= 2 && cluster.read_node_log(1).contains("vth1_")
+    });
+    assert!(!cluster.read_node_log(1).contains("vts1_"));
     assert!(!cluster.read_node_log(1).contains('\x1b'), "the log has an ANSI escape sequence");
 }
 

@@ -19,7 +19,11 @@ use vatline_client::DEFAULT_TIMEOUT;
 use vatline_model::{ErrorCode, Failure, MemoryPressure, Token, TransactionId};
 use vatline_value::{check_number_literals, encode_json, parse_token, parse_transaction_id};
 
-use super::{Gateway, outline::Outline};
+use super::{
+    Gateway,
+    credential::{confirm_unknown_tokens, verify_token, verify_with_current_keys},
+    outline::Outline,
+};
 
 /// Holds the largest value, 16 MiB, in base64.
 const MAX_BODY_BYTES: usize = 24 << 20;
@@ -84,6 +88,16 @@ fn describe_lost_body(message: String) -> Failure {
 
 /// Returns the request with its share of the body budget, which the caller holds until it has answered.
 pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, SemaphorePermit<'_>), BodyError> {
+    let (request, permit) = read_unverified_request(body, gateway).await?;
+    verify_token(gateway, &request.target).await?;
+    Ok((request, permit))
+}
+
+/// Like [`read_request`], but the caller must pass the target to [`verify_token`].
+pub async fn read_unverified_request(
+    body: Body,
+    gateway: &Gateway,
+) -> Result<(ApiRequest, SemaphorePermit<'_>), BodyError> {
     let (bytes, permit) = read_body(body, gateway).await?;
     Ok((run_parser(parse_request, &bytes)?, permit))
 }
@@ -91,7 +105,10 @@ pub async fn read_request(body: Body, gateway: &Gateway) -> Result<(ApiRequest, 
 /// Reads an array of requests, each of which can be refused alone.
 pub async fn read_requests(body: Body, gateway: &Gateway) -> Result<Vec<Result<ApiRequest, Failure>>, BodyError> {
     let (bytes, _permit) = read_body(body, gateway).await?;
-    Ok(run_parser(parse_requests, &bytes)?)
+    let requests = run_parser(parse_requests, &bytes)?;
+    confirm_unknown_tokens(gateway, &Vec::from_iter(requests.iter().flatten().map(|request| request.target))).await?;
+    let verify_request = |request: ApiRequest| verify_with_current_keys(gateway, &request.target).map(|()| request);
+    Ok(requests.into_iter().map(|request| request.and_then(verify_request)).collect())
 }
 
 fn run_parser<T>(parse: fn(&[u8]) -> T, bytes: &[u8]) -> T {

@@ -38,7 +38,13 @@ pub async fn verify_token(gateway: &Gateway, token: &Token) -> Result<(), Failur
     verify_with_current_keys(gateway, token)
 }
 
-fn verify_with_current_keys(gateway: &Gateway, token: &Token) -> Result<(), Failure> {
+/// Must precede [`verify_with_current_keys`] for `tokens`, which then share one confirmation.
+pub async fn confirm_unknown_tokens(gateway: &Gateway, tokens: &[Token]) -> Result<(), Failure> {
+    let secrets = gateway.get_secrets();
+    if tokens.iter().all(|token| secrets.is_token_accepted(token)) { Ok(()) } else { confirm_secrets(gateway).await }
+}
+
+pub fn verify_with_current_keys(gateway: &Gateway, token: &Token) -> Result<(), Failure> {
     if gateway.get_secrets().is_token_accepted(token) { Ok(()) } else { Err(ValueError::ForgedToken.into()) }
 }
 

@@ -32,6 +32,8 @@ impl Shard {
             self.node.set_accepted_credentials(secrets.operator_digests.iter().map(|&digest| digest.into()).collect());
             self.id_keys = secrets.key_ring.iter_all_keys().map(|key| IdKey::new(key.secret())).collect();
             self.id_keys.dedup();
+            let id_key = IdKey::new(secrets.key_ring.current().secret());
+            self.node.set_id_sealer(move |target, session, number| id_key.seal_id(target, session, number));
         }
         self.secrets = state;
     }

@@ -56,6 +56,10 @@ impl Engine for MeteredEngine {
         self.inner.get_class_name(class)
     }
 
+    fn is_field_declared(&self, column: &[u8]) -> bool {
+        self.inner.is_field_declared(column)
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.inner.get_deploy()
     }

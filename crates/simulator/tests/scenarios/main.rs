@@ -5,6 +5,7 @@
 //! with all the checkers.
 
 mod admission;
+mod anonymous_requests;
 mod archive;
 mod backup;
 mod cells;

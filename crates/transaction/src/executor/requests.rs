@@ -96,7 +96,7 @@ impl Executor {
         }
     }
 
-    /// The request has no token, so it must neither start a probe of an invented timeline nor write for an invented
+    /// The request has no token, so it must not activate a vat, keep one active, start a probe or write for an invented
     /// session.
     fn handle_acknowledgement(
         &mut self,
@@ -106,12 +106,20 @@ impl Executor {
         session: SessionId,
         numbers: &[u64],
     ) {
-        if !context.leaders.contains_key(&timeline) && context.host.placement.get_replicas(timeline).is_empty() {
-            context.host.placement.request_refresh();
-            return context.services.respond(requester, ResponseBody::NotLeader { leader: None });
-        }
-        if context.require_leadership(requester, timeline).is_none() {
-            return;
+        if !context.leaders.contains_key(&timeline) {
+            if context.host.placement.get_replicas(timeline).is_empty() {
+                context.host.placement.request_refresh();
+            }
+            let timelines = &*context.host.timelines;
+            // A client that searches for the leader then sends its request here, whose token activates the vat. The results
+            // that `numbers` name expire instead.
+            let body = if timelines.is_idle(timeline) && timelines.get_leader_status(timeline) == LeaderStatus::Electing
+            {
+                ResponseBody::Done
+            } else {
+                ResponseBody::NotLeader { leader: context.find_other_leader(timeline) }
+            };
+            return context.services.respond(requester, body);
         }
         if !numbers.is_empty() && context.leaders[&timeline].open_outcomes(context.host).has_session(session) {
             if context.host.timelines.is_backlogged(timeline) {

@@ -63,6 +63,10 @@ impl Engine for DevelopmentEngine {
         self.engine.classify_object(row)
     }
 
+    fn is_field_declared(&self, column: &[u8]) -> bool {
+        self.engine.is_field_declared(column)
+    }
+
     fn get_deploy(&self) -> DeployNumber {
         self.engine.get_deploy()
     }
