@@ -2,7 +2,7 @@
 
 Snapshots are throttled, so that writes overlap them. The source and each restored backup are checked against the history.
 """
-import argparse, asyncio, collections, json, random, shutil, signal
+import argparse, asyncio, collections, random, shutil, signal
 from time import monotonic
 import backup_load
 from backup_load import *

@@ -8,7 +8,7 @@ from pathlib import Path
 from time import monotonic
 import harness
 from backup_load import CELLS_PER_VAT, KIND_WEIGHTS, SOURCE, VAT_COUNT, Load
-from harness import BINARY, FINAL_STATUSES, WORK_DIRECTORY, create_cluster, restore_cluster, run_program, run_script
+from harness import BINARY, FINAL_STATUSES, WORK_DIRECTORY, create_cluster, restore_cluster, run_script
 
 KIND_WEIGHTS.update(large=0.2, vat=2)
 parser = argparse.ArgumentParser(description=__doc__)

@@ -4,12 +4,13 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-packages=(iproute2 nftables python3)
+packages=(chromium iproute2 libfaketime nftables python3 strace)
 if ! dpkg -s "${packages[@]}" >/dev/null 2>&1; then
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq "${packages[@]}"
 fi
 
+npm run build
 cargo build --workspace --locked --bin vatline --bin vatline-faults
 export VATLINE_BINARY=$target_directory/debug/vatline
 python3 -B reproductions/harness_cuts_links.py

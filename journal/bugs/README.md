@@ -7,6 +7,7 @@
 - [Near the capacity, a backlog of conflicts outlasts a short fault (open)](admission/backlog-after-fault.md)
 - [Calls on healthy vats were refused for a window that a lost timeline had filled](admission/calls-shed-for-lost-stream-window.md)
 - [After a burst, transactions that shared a counter or a read committed almost nothing](admission/collapse-after-burst.md)
+- [A hot object starved in an overload of other vats, and a burst caused recoveries](admission/hot-vat-pays-for-its-node.md)
 - [Large prepares flooded a link](admission/large-prepares-flood-link.md)
 - [Large writers delayed a quiet vat](admission/large-writers-delay-quiet-vat.md)
 - [An overloaded node refused the repeat of a call that committed](admission/overloaded-repeat-refused.md)
@@ -18,6 +19,7 @@
 
 ## backup
 
+- [A node that had missed a rollback made every later backup unrecoverable](backup/absent-node-fails-recovery.md)
 - [Does a backup just after an outage stall commits?](backup/backup-after-outage.md)
 - [Backups failed although every timeline was available](backup/backup-blocked-by-unfinished-move.md)
 - [A backup held a client's later calls without its earlier ones](backup/backup-call-order.md)
@@ -25,11 +27,19 @@
 - [One cut link between the command and a node prevented every backup](backup/backup-needs-link-to-every-node.md)
 - [A backup held executions that the cluster had aborted](backup/backup-with-aborted-attempt.md)
 - [A backup stored a key that the cluster no longer used](backup/backup-with-outdated-key.md)
+- [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
+- [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
+- [A missing object from before the backup made a recovery return only the backup](backup/missing-object-before-backup.md)
 - [The `backup` command of 0.1.0 never ended](backup/old-backup-command.md)
 - [Release 0.2.0 restored a later backup, and corrupted it](backup/old-release-restores-new-backup.md)
 - [A backup with `--omit-cluster-key` could contain the key](backup/omitted-key-in-backup.md)
+- [Ordinary buckets, images and volumes stopped a backup](backup/ordinary-buckets-and-volumes.md)
 - [An object that 0.2.0 grew above 24 MiB failed every backup](backup/oversized-object-fails-backup.md)
+- [`archive prune` deleted the objects of a later history](backup/prune-deletes-later-history.md)
+- [A recovery forgot a replica count that had changed after the backup](backup/recovery-forgets-replica-count.md)
+- [After an undetected rollback, a recovery returned the abandoned history](backup/recovery-mixes-histories.md)
+- [A recovery trusted the reports of an idle vat's former nodes](backup/recovery-trusts-false-proof.md)
 - [After a restore, a reference into a newer vat blocked a channel for good](backup/reference-into-vat-newer-than-backup.md)
 - [Archived objects were overwritten, and a complete backup was reported as failed](backup/repeated-object-writes.md)
 - [A host's files of another cluster took effect](backup/restored-node-keeps-old-secrets.md)
@@ -47,19 +57,25 @@
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+- [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
 
 ## clients
 
 - [The TypeScript client split shared objects and dropped hidden data](clients/argument-identity-and-hidden-data.md)
 - [A repeat with an assigned id was refused, and the call committed](clients/assigned-id-repeat-refused.md)
 - [An assigned id that a node could not unseal ran again](clients/assigned-id-without-key.md)
+- [The browser client leaked, duplicated and exhausted connections](clients/browser-connections.md)
+- [The browser client reported a committed call as refused](clients/browser-refuses-committed-call.md)
+- [A page that kept changing its watches, or got 429, got no values](clients/changing-watches-starve.md)
 - [A client that reached no replica refused a healthy vat](clients/client-cut-off-from-all-replicas.md)
 - [One cut link made HTTP or a client refuse a healthy timeline](clients/client-cut-off-from-leader.md)
 - [Clients reported a healthy timeline as unavailable](clients/client-gives-up-on-healthy-timeline.md)
+- [A client refused every call to a moved vat while its former leader was cut off](clients/client-stays-with-isolated-leader.md)
 - [The TypeScript client and the command line changed arguments](clients/clients-change-arguments.md)
 - [On a slow uplink, a deploy was uploaded again and again](clients/deploy-on-slow-uplink.md)
 - [After an outage whose end a client had missed, a failover refused calls at once](clients/failover-after-outage.md)
 - [The HTTP gateways counted toward `max_client_connections`](clients/gateways-count-as-clients.md)
+- [A watch waited for the timeout of a request that was lost on a detour](clients/held-request-lost-on-detour.md)
 - [An HTTP call without an id has no outcome if its response is lost](clients/http-call-without-id.md)
 - [A key that another gateway had sent was refused, and committed](clients/key-refused-by-other-gateway.md)
 - [On a slow uplink, the TypeScript client repeated a large call until its timeout](clients/large-call-on-slow-uplink.md)
@@ -70,9 +86,11 @@
 - [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
 - [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
 - [The TypeScript client kept its process alive, or ended it](clients/typescript-client-and-its-process.md)
+- [HTTP watches kept old values on a node that was cut off from its peers](clients/watch-stalls-on-isolated-node.md)
 
 ## concurrency
 
+- [An earlier `set` of a map overwrote a later one](concurrency/earlier-map-write-overwrites-later-one.md)
 - [Three concurrent updates of a map entry lost one](concurrency/early-map-write-loses-update.md)
 - [Equal labels accepted a race that the counts had rejected](concurrency/equal-labels-hide-local-value.md)
 - [A harmless local flag in a migration aborted the call that started it](concurrency/harmless-race-aborts-migration.md)
@@ -104,11 +122,13 @@
 - [A deleted field returned after a rollback with a higher version](deploys/deleted-field-returns-after-higher-version.md)
 - [A deleted field returned after a rollback](deploys/deleted-field-returns-after-rollback.md)
 - [An unrelated deploy restored a deleted field](deploys/deleted-field-returns.md)
+- [A deploy changed the method of a running job or of a pending task](deploys/deploy-changes-method-of-job-or-task.md)
 - [A deploy recreated a destroyed root](deploys/deploy-revives-root.md)
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
 - [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
 - [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
+- [Nodes ran earlier code on the data of a later deploy, and after `deploy` had returned](deploys/earlier-code-follows-later-code.md)
 - [An idle object ran a computed initializer with a later constant](deploys/edited-constant-changes-initializer.md)
 - [An edited constant changes an old step through a condition or a variable](deploys/edited-constant-in-old-condition.md)
 - [An old step called a method that a later version had changed](deploys/edited-helper-changes-old-step.md)
@@ -117,6 +137,7 @@
 - [An old step calls an edited method through a reference](deploys/edited-remote-method-changes-old-step.md)
 - [An idle object ran an old step or initializer with a later rate](deploys/edited-static-field-changes-idle-object.md)
 - [A caught exception in an old step skipped a later step](deploys/exception-in-old-step-skips-new-step.md)
+- [A node that once failed to load a deploy kept its old code, or none, for good](deploys/failed-load-is-never-repeated.md)
 - [An array that is filled with an enum member hides a renumbering](deploys/filled-array-hides-renumbered-enum.md)
 - [Nothing enforced the deploy of the unchanged source](deploys/first-deploy-after-upgrade.md)
 - [The first deploy after an upgrade missed edited imports, and refused unchanged sources](deploys/first-deploy-comparison.md)
@@ -132,9 +153,11 @@
 - [An idle object missed a step, and the deploy was accepted](deploys/idle-object-skips-step.md)
 - [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
 - [A new initializer read a field that the same deploy converts](deploys/initializer-reads-field-of-same-deploy.md)
+- [A migration that another one caused read a third object between two of that one's changes](deploys/inner-migration-reads-unfinished-one.md)
 - [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
+- [A migration ran within the transaction of its first caller](deploys/migration-runs-within-caller.md)
 - [A migration moved a renumbered enum member without converting it](deploys/moved-enum-member-is-misread.md)
 - [A moved enum member passed for a converted one](deploys/moved-enum-member-passes-for-converted.md)
 - [A migration ran twice after it moved within a hierarchy](deploys/moved-migration-runs-twice.md)
@@ -192,6 +215,7 @@
 - [A drain counted the time of its moves as silence](directory/drain-ignores-answers-during-moves.md)
 - [A drain or a move was accepted and never ended](directory/drain-or-move-never-ends.md)
 - [A drain or a repair waited for recovering disks that it did not need](directory/drain-waits-for-recovering-disks.md)
+- [A node with an empty disk announced one shard](directory/empty-disk-announces-one-shard.md)
 - [A failed `node add` left a joining member](directory/failed-add-leaves-member.md)
 - [Vats kept two replicas in one failure domain](directory/failure-domains-not-restored.md)
 - [An interrupted `node add` applied after the drain of its node](directory/interrupted-add-applies-after-drain.md)
@@ -202,6 +226,7 @@
 - [A move waited for as long as the link from its leader to a destination was cut](directory/move-waits-for-cut-link.md)
 - [A vat that was created while a node was down needed both other nodes](directory/new-vat-needs-both-founders.md)
 - [New vats need the directory's majority](directory/new-vats-without-directory.md)
+- [`/ready` became true for good before a node had its data](directory/ready-before-catch-up.md)
 - [A repair kept a destination that no replica reached](directory/repair-keeps-blocked-destination.md)
 - [A returned node deleted a removed replica that had become the last copy](directory/returned-node-deletes-last-copy.md)
 - [A successor's older copy made a node delete the newest one](directory/stale-successor.md)
@@ -210,6 +235,7 @@
 
 ## disks
 
+- [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
@@ -218,21 +244,28 @@
 - [An old copy of a disk voted without the voters that had joined later](disks/copy-votes-after-old-snapshot.md)
 - [A flipped bit in the last log write lost a commit](disks/corrupt-last-log-write.md)
 - [A node refused its current data after its boot record was damaged](disks/damaged-boot-record-refuses-data.md)
+- [A deleted surplus shard made its node count as unreachable](disks/deleted-shard-blocks-rollback.md)
 - [A disk error named no file, or ended the node with SIGABRT](disks/disk-error-messages.md)
 - [An empty disk confirmed an old copy](disks/empty-disk-confirms-old-copy.md)
 - [An empty disk confirmed an old copy with unreplicated vats](disks/empty-disk-confirms-unreplicated-copy.md)
+- [With equally slow disks, a node declared itself degraded](disks/equally-slow-disk-seems-degraded.md)
 - [A former copy waited for a discarded disk](disks/former-copy-awaits-discarded-disk.md)
 - [A disk that once was a copy refused its vote in later vats](disks/former-copy-refuses-new-vat.md)
 - [Founders that got their permits back started an empty cluster](disks/founding-again-with-permits.md)
 - [A damaged node moved the only copy of its vats aside](disks/joining-node-counts-as-replica.md)
+- [Containers on new volumes founded existing vats again](disks/mounted-permits-found-cluster-again.md)
 - [An old release opened an upgraded data directory](disks/old-binary-opens-upgraded-directory.md)
 - [A disk from before the cluster grew led beside the real leaders](disks/old-disk-leads-after-growth.md)
 - [An old disk made a healthy node discard its replicas](disks/old-disk-refutes-healthy-node.md)
+- [A founding permit that was mounted as one file stopped its node](disks/permit-is-mount-point.md)
 - [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
 - [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
 - [Returning the original data directories emptied new vats](disks/returned-directories-lose-new-vats.md)
 - [The return of a missing disk lost the vats that were created meanwhile](disks/returned-disk-loses-new-vats.md)
+- [Disks that returned at the upgrade from 0.1.0 vouched for a vat of their replacements](disks/returned-disks-found-vat-again.md)
+- [A rollback to copies from different times left transactions partial, and listed none](disks/rollback-hides-partial-transactions.md)
+- [Accepted copies elected each other beside a later replica, or got no leader](disks/rollback-ignores-latest-replica.md)
 - [Three rollbacks passed an intact witness](disks/rollbacks-that-passed-the-witness.md)
 - [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
 - [A start on an old snapshot hid the next rollback](disks/second-rollback-passes-witness.md)
@@ -245,14 +278,19 @@
 
 ## memory
 
+- [Many vats became active together and stayed so, and the cluster refused every call](memory/active-vats-exhaust-memory.md)
 - [The memory budget did not cap the block cache](memory/block-cache-exceeds-budget.md)
 - [TLS state and spare capacity escaped the memory budget](memory/connection-state-exceeds-budget.md)
 - [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
+- [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
 - [Inboxes and queued handlers held the memory that they waited for](memory/queues-exhaust-memory.md)
 - [Requests without a token took a node far beyond its memory budget](memory/requests-exceed-memory-budget.md)
 - [The memory of other work turned a large message into a dead letter](memory/shortage-fails-handler.md)
 - [Connections that sent nothing escaped the memory budget](memory/silent-connections.md)
+- [Stalled HTTP uploads exceeded the memory budget, and left no room for valid calls](memory/stalled-uploads.md)
+- [With several shards, topology requests without a token took gigabytes](memory/topology-responses.md)
 - [Uploads of parts and waiting repeats had no bound in bytes](memory/uploads-and-repeats-without-bound.md)
+- [One change copied a large result into the buffers of all its watchers](memory/watch-answers-copied-at-once.md)
 
 ## messages
 
@@ -279,6 +317,7 @@
 - [Datagrams kept dead TCP connections alive](network/dead-tcp-connection.md)
 - [A hot leader kept its timeline while a partition spread around it](network/hub-hides-cut-links.md)
 - [Hosts with only IPv6 addresses formed no cluster](network/ipv6-host-names.md)
+- [A late IPv6 name or a half-closed connection got no answer](network/listeners-miss-ordinary-clients.md)
 - [A debug assertion of the QUIC library ended a node](network/quic-debug-assertion.md)
 - [A relay's cut link lost a share of a hub's messages, and a failed relay closed a healthy stream](network/relay-with-cut-link.md)
 - [Saturated nodes were degraded for cut links that were only slow](network/saturated-links-count-as-cut.md)
@@ -287,6 +326,8 @@
 
 ## queries
 
+- [A leader at its limit for live queries stopped the watches that it had accepted](queries/full-leader-stalls-watches.md)
+- [A query of many large rows stalled its node](queries/large-rows-stall-node.md)
 - [A late upgrade of a failed round ended the query's next round](queries/late-upgrade-ends-next-round.md)
 - [A long query restarted until its timeout](queries/long-query-outlives-history.md)
 - [A query was an uncounted trial of a login](queries/query-bypasses-attempt-limit.md)
@@ -294,6 +335,8 @@
 - [A query saw a client's second transaction without its first](queries/query-order.md)
 - [A query that followed changing references restarted until it timed out](queries/query-restarts-without-bound.md)
 - [A query showed calls of a hot object that then aborted](queries/query-sees-unchosen-batch.md)
+- [A watch kept a replaced token in its result](queries/watch-keeps-replaced-token.md)
+- [Watchers of a query that read the time updated each other for ever](queries/watchers-of-time-update-each-other.md)
 
 ## record
 
@@ -307,13 +350,16 @@
 - [Readers got turns that a rollback had discarded](record/discarded-turns.md)
 - [A drain removed a running node without its record](record/drain-removes-node-without-copy.md)
 - [The last turns of an archive that ended were never uploaded](record/drain-strands-adopted-archive-spools.md)
+- [The test of a drain's upload failed now and then, and a drain could leave entries behind](record/drain-test-expects-empty-spool.md)
 - [Draining a timeline's nodes in turn lost its record](record/drained-record.md)
 - [Concurrent drains told followers to skip turns](record/drains-report-turns-as-expired.md)
 - [An empty disk confirmed a deposed leader's end of the record](record/empty-disk-confirms-leader.md)
+- [Uploads that could never succeed were reported as resumed](record/failing-uploads-reported-as-resumed.md)
 - [A node's first upload went to the mount point of a missing volume](record/first-upload-to-mount-point.md)
 - [A follower accepted timelines that do not exist](record/follower-accepts-unknown-timelines.md)
 - [A TypeScript follower never learned that a seed had moved](record/follower-keeps-old-seed-address.md)
 - [After a return to old data directories, a follower skipped new turns](record/follower-skips-turns-after-rollback.md)
+- [Followers of the record never got the turns of idle vats](record/followers-miss-idle-vats.md)
 - [An object's history omitted transactions of release 0.1.0](record/history-omits-first-release.md)
 - [An object's history succeeded without the turns of stopped nodes](record/history-omits-stopped-nodes.md)
 - [A stopped node that was draining or joining blocked `skip_to_end`](record/inactive-node-blocks-skip-to-end.md)
@@ -330,6 +376,8 @@
 - [A search by id denied calls that it could not see](record/record-search-by-id.md)
 - [The record presented the hybrid clock as a date](record/record-times.md)
 - [A node that was behind served turns with `class: null`](record/record-unknown-class.md)
+- [A replaced archive had no restorable point for up to 256 uploads](record/replaced-archive-continues-series.md)
+- [The age of the restorable point was too high on a node with several shards](record/restorable-age-sums-shards.md)
 - [A return to old data directories lost the new turns of the archive](record/rollback-loses-archived-turns.md)
 - [A search by id omitted a call that had left the nodes](record/search-by-id-hides-expired-turns.md)
 - [A read error removed turns from the archive's spool](record/spool-read-error.md)
@@ -340,13 +388,17 @@
 
 ## replication
 
+- [A vat that became idle kept two replicas](replication/deactivation-skips-repair.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
+- [During a move, one failure domain held half or most of the voters](replication/move-gives-domain-a-majority.md)
 - [A cluster whose disks were all slow stopped committing](replication/slow-syncs.md)
 - [A snapshot replaced a refuted replica that had later commits](replication/snapshot-replaces-newer-replica.md)
+- [A stalled shard moved its clock ahead by the stall](replication/stall-moves-clock-ahead.md)
 - [A node with a stalled checkpoint kept leading, and refused all writes](replication/stalled-checkpoint.md)
 - [A cluster of two nodes did not detect the step of a clock](replication/two-node-clock-step.md)
 - [A timeline with two voters never recovered from the loss of one](replication/two-voters.md)
+- [A wrong clock that only one peer contradicted fired timers](replication/unconfirmed-clock-fires-timers.md)
 - [The start of a snapshot deleted the replica that it would replace](replication/unfinished-snapshot.md)
 - [A wrong clock counted again after an outage](replication/wrong-clock-after-outage.md)
 
@@ -356,9 +408,14 @@
 - [The polls of array searches took a program beyond its CPU limit](runtime/array-search-exceeds-cpu-limit.md)
 - [A built-in function blocked the protocol thread](runtime/builtin-blocks-protocol-thread.md)
 - [A call missed a queued `PersistentMap.set`](runtime/call-misses-queued-write.md)
+- [A call copied an object once for each argument that shared it](runtime/call-splits-shared-arguments.md)
 - [A compiled class had callable private methods and no guards](runtime/compiled-class-exposes-private-method.md)
 - [A namespace failed to load, and static constants were shared](runtime/constants-beside-libraries.md)
+- [The data types of `vatline` refused every argument](runtime/data-types-without-guards.md)
 - [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
+- [A changed copy of an entry was lost after two writes, and a stored one was reported as lost](runtime/entry-copy-has-wrong-source.md)
+- [A cursor escaped the range of `listPage`, and `{ ...this }` returned an index's own reference](runtime/index-gives-excess-authority.md)
+- [The token of `job run` allowed the job's internal methods, and other objects than the root could start a job](runtime/job-gives-excess-authority.md)
 - [Objects shared a mutable constant that a library had returned](runtime/library-constant-shared.md)
 - [A library with state aborted the nodes under `RLIMIT_DATA`](runtime/library-under-data-limit.md)
 - [Two objects shared an array that was nested in a zod default](runtime/library-value-shared.md)
@@ -380,6 +437,7 @@
 - [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
 - [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
 - [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
+- [The HTTP gateway routed tokens before anything had verified them](secrets/gateway-routes-invalid-tokens.md)
 - [An interrupted `node add` blocked rotations of the certificates](secrets/interrupted-add-blocks-rotation.md)
 - [One lost secrets file made a replaced token commit again](secrets/lost-secrets-file-revives-token.md)
 - [A deeply nested field blocked `rotate token`](secrets/nested-field-blocks-rotation.md)
@@ -398,6 +456,7 @@
 - [A rotation of the certificates locked out a node that was being added](secrets/rotation-omits-added-node.md)
 - [A rotation made running commands report a false refusal](secrets/rotation-reports-false-refusal.md)
 - [A rotation took a restarted node's older version for the stored one](secrets/rotation-trusts-restarted-node.md)
+- [`deploy --check` and `dead-letters list` printed the tokens in strings](secrets/samples-show-tokens.md)
 - [A rotation of the credential succeeded and left the leaked one working](secrets/second-credential-rotation.md)
 - [Logs, errors and the record showed tokens](secrets/tokens-in-output.md)
 
@@ -415,6 +474,8 @@
 - [The benchmark reported false violations after a long outage](testing/benchmark-unresolved-calls.md)
 - [The availability check blamed an outage for a refusal after it](testing/checker-refusal-after-outage.md)
 - [The fault tests stalled their own proxies](testing/fault-proxies-stall.md)
+- [One seed decided marginal figures of the simulator](testing/one-seed-decides-marginal-figures.md)
+- [The loads' partitions dropped no packet between nodes](testing/partitions-dropped-no-packets.md)
 - [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
 
@@ -422,6 +483,7 @@
 
 - [A timeline's page named another cause on each load](tools/console-error-depends-on-reply-order.md)
 - [The console miscounted dead letters](tools/console-miscounts-dead-letters.md)
+- [`import` dropped, misread or repeated rows, and exited with 0](tools/import-reads-other-rows.md)
 - [`inspect` failed on a deeply nested field](tools/inspect-deep-value.md)
 - [`inspect` could not list large entries](tools/inspect-large-entries.md)
 - [`status` was clean while a replica needed a snapshot](tools/status-hides-lag.md)
@@ -445,4 +507,5 @@
 - [A small scan failed for rows that it had not asked for](transactions/scan-limits.md)
 - [Two fixes made transactions with large scans hang](transactions/scan-validation.md)
 - [A long call, a long query, sending calls and a query's upgrades starved](transactions/starvation.md)
+- [The bounds of an undone counter made a call conflict for ever](transactions/undone-counter-bounds-hang-call.md)
 - [Calls failed for good on rows that no committed state had](transactions/unvalidated-failures.md)

@@ -161,6 +161,7 @@
 - [The simulator](testing/simulator.md)
 - [An independent test of concurrent functions and of `static queries`](testing/testing-concurrency-and-queries.md)
 - [Testing idle vats, shards, rolling upgrades and point-in-time recovery](testing/testing-idle-vats-shards-and-recovery.md)
+- [The unreleased work after 0.4.0](testing/unreleased-work.md)
 
 ## tools
 
