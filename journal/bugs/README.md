@@ -434,12 +434,15 @@
 
 ## secrets
 
+- [Requests without a valid token activated idle vats](secrets/anonymous-requests-activate-vats.md)
 - [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
 - [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
 - [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
 - [The HTTP gateway routed tokens before anything had verified them](secrets/gateway-routes-invalid-tokens.md)
 - [An interrupted `node add` blocked rotations of the certificates](secrets/interrupted-add-blocks-rotation.md)
+- [Logs had the session of a numbered id, with which one caller could decide the outcomes of others](secrets/logs-show-sessions.md)
 - [One lost secrets file made a replaced token commit again](secrets/lost-secrets-file-revives-token.md)
+- [`/metrics` showed arguments that an application had used as field names](secrets/metrics-show-field-names.md)
 - [A deeply nested field blocked `rotate token`](secrets/nested-field-blocks-rotation.md)
 - [A node that had missed a rotation trusted its own secrets](secrets/node-with-outdated-secrets.md)
 - [The command of 0.2.0 converted a replaced token into the live one](secrets/old-command-converts-replaced-token.md)
