@@ -372,7 +372,8 @@ test("a call that was refused during an outage can be sent again", async () => {
   const call = other.prepareCall(account).deposit(1);
   await assert.rejects(call.send(), { name: "RefusedError", code: "timeline_unavailable", isRetryable: true });
   runVatline("cluster", "start");
-  for (let attemptCount = 1; ; attemptCount++) {
+  // A refusal is immediate while the last failed search is recent, so attempts without a delay can all precede the next one.
+  for (let attemptCount = 1; ; attemptCount++, await sleep(100)) {
     const error = await call.send().catch((error) => error);
     if (error === undefined) break;
     assert.ok(error.isRetryable && attemptCount < 100, error);
