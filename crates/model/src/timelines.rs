@@ -211,6 +211,11 @@ pub trait Timelines {
         IdleVats::default()
     }
 
+    /// Returns those of [`Self::list_idle_vats`] that have dead letters.
+    fn list_idle_vats_with_dead_letters(&self) -> crate::TimelineSet {
+        crate::TimelineSet::default()
+    }
+
     /// Returns true if no execution may start on `timeline`, because too many bytes wait for the disk or for followers,
     /// or because the node's [`crate::MemoryBudget`] is exhausted.
     fn is_backlogged(&self, timeline: TimelineId) -> bool;

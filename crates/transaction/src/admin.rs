@@ -22,6 +22,7 @@ use crate::{
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORTED_CELLS: usize = 10;
+const MAX_COUNTED_IDLE_VATS: usize = 100_000;
 
 fn encode_answer(answer: &impl Serialize) -> ResponseBody {
     ResponseBody::Admin(serde_json::to_string(answer).expect("operator answers have only string keys"))
@@ -62,8 +63,11 @@ pub(crate) fn handle_admin_request(
             answer_with_dead_letters(context, requester, timeline, after_id.as_deref(), limit, |letters| letters);
         }
         TransactionRequest::ListNodeDeadLetters { limit, after_id } => {
-            let (timelines, idle_vats) =
+            let (timelines, mut idle_vats) =
                 (context.leaders.keys().copied().collect(), context.host.timelines.list_idle_vats());
+            // The client asks the leader of each vat that no answer covers.
+            let unlisted_vats = context.host.timelines.list_idle_vats_with_dead_letters();
+            idle_vats.0.iter_mut().for_each(|(_, vats)| *vats -= &unlisted_vats);
             answer_with_dead_letters(context, requester, None, after_id.as_deref(), limit, |letters| NodeDeadLetters {
                 letters,
                 timelines,
@@ -71,8 +75,9 @@ pub(crate) fn handle_admin_request(
             });
         }
         TransactionRequest::CountDeadLetters => {
+            let idle_count = count_idle_dead_letters(context);
             let counts = context.leaders.values_mut().map(|leader| leader.count_dead_letters(context.host));
-            let body = encode_answer(&counts.sum::<DeadLetterCount>());
+            let body = encode_answer(&counts.chain([idle_count]).sum::<DeadLetterCount>());
             let response = JointResponse::new(requester, body);
             // The successor of a deposed leader counts the same letters. A count of 0 adds nothing, and needs no confirmation.
             for leader in context.leaders.values_mut() {
@@ -125,6 +130,18 @@ impl Transactions {
         }
         response.release(&mut self.services);
     }
+}
+
+/// Counts one letter for each idle vat that has any, and whose first reachable replica is on this node.
+fn count_idle_dead_letters(context: &Context) -> DeadLetterCount {
+    let (vats, detector) =
+        (context.host.timelines.list_idle_vats_with_dead_letters(), context.host.timelines.get_failure_detector());
+    let is_counted_here = |vat: &TimelineId| {
+        let mut nodes = context.host.placement.get_replicas(*vat).iter();
+        nodes.find(|&&node| !detector.is_suspected(node)) == Some(&context.services.node)
+    };
+    let count = vats.iter().take(MAX_COUNTED_IDLE_VATS).filter(is_counted_here).count();
+    DeadLetterCount { count, is_partial: !vats.is_empty() }
 }
 
 fn answer_with_dead_letters<Answer: Serialize>(

@@ -9,18 +9,19 @@ So the active replicas held the memory that they waited for, also without any lo
 |---|---|---|
 | `stress/due_timers_of_idle_vats_stop_cluster` | Due vats were activated at 6,400 a second, whatever the number of active replicas | Timers, repairs and retries wait while `max_active_replica_count` replicas are active, or the memory is exhausted. A vat whose due timer cannot fire becomes idle, with a retry time |
 | `stress/messages_to_lost_vat_stop_all_vats` | An undelivered message kept its sender active | From half of the maximum on, a sender without acknowledgements becomes idle, with a retry time |
+| `stress/dead_letters_of_many_vats_stop_node` | A dead letter kept its vat active, because the list took idle vats for empty | From half of the maximum on, the vat becomes idle with a flag. Its replicas leave it out of their answers, so the client asks its leader |
 | `replication/accept_rollback_activates_all_idle_vats` | The acceptance, and each later start, loaded every reinstated replica | The surplus stays unloaded, and begins its survey when the queue of activations reaches it. The list of such replicas is stored after each sixteenth, not at each tick |
 | `partitions/cut_link_keeps_idle_vats_active` | The voter behind the cut link woke the third node, which won and returned the leadership to the preferred node. That one again deactivated the vat without the voter | A leader that such a campaign has woken keeps an unused vat until it is idle |
 
-**The same mistake elsewhere.** The due timers of a closed cluster kept their vats active. A timer whose handler needs a lost vat was stored again every 2 s, which also did:
-a shard now spaces the retries of different vats 4 ms apart, up to a minute.
+**The same mistake elsewhere.** The due timers of a closed cluster kept their vats active. A timer whose handler needs a lost vat was stored again every 2 s, which also did, and such a message was sent
+again every 2.7 s. A shard now spaces these retries 4 ms apart, up to a minute.
 
 **Why the bound has reserves.** Calls can keep more than the maximum active for hours, and a plain bound would then fire no timer of an idle vat. Each cause can
 therefore hold a further quarter of the maximum. While a node is down only a full shard deactivates, so a shard counts as full while activations wait.
 
-**Format.** The flags of stalled work are bits of the stored activation time, in a range that no time reaches. They are written from cluster version 2 on.
+**Format.** The flags of stalled work and of dead letters are bits of the stored activation time, in a range that no time reaches. They are written from cluster version 2 on.
 
-**Cost.** Above half of the maximum, stalled work continues up to 30 s after its obstacle has gone, and a deferred timer up to 60 s. Before `upgrade finalize`, stalled work
-still keeps its vat active. The commit path has no extra work.
+**Cost.** Above half of the maximum, stalled work continues up to 30 s after its obstacle has gone, and a deferred timer up to 60 s. Each page of the list of dead letters
+activates all idle vats that have any, and the console's count is then a lower bound. Before `upgrade finalize`, stalled work and dead letters still keep their vat active. The commit path has no extra work.
 
-**Tests.** `idle_vats/bounds.rs` of the simulator, and `acceptance_loads_few_replicas_at_a_time_and_the_most_recent_copy_of_each_wins`.
+**Tests.** `idle_vats/bounds.rs` of the simulator, `dead_letters_of_idle_vats_are_listed_and_discarded`, and `acceptance_loads_few_replicas_at_a_time_and_the_most_recent_copy_of_each_wins`.

@@ -17,6 +17,7 @@ mod disk_state;
 mod founding;
 mod harness;
 mod http_api;
+mod idle_dead_letters;
 mod idle_objects;
 mod idle_vats;
 mod import;

@@ -22,7 +22,7 @@ pub enum TransactionRequest {
     },
     /// Like `ListDeadLetters` for every timeline that the node leads, but answered with [`NodeDeadLetters`].
     ListNodeDeadLetters { limit: u32, after_id: Option<String> },
-    /// Answered with the [`DeadLetterCount`] of the timelines that the node leads.
+    /// Answered with the [`DeadLetterCount`] of the timelines that the node leads, and of its share of the idle vats.
     CountDeadLetters,
     /// Answered with [`super::call_times::NodeCallTimes`].
     GetCallTimes,
@@ -129,6 +129,7 @@ pub struct NodeDeadLetters {
     pub letters: Vec<DeadLetter>,
     /// The timelines that were searched.
     pub timelines: std::collections::BTreeSet<TimelineId>,
+    /// Only those without dead letters.
     #[serde(default)]
     pub idle_vats: crate::IdleVats,
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 use smallvec::SmallVec;
 use vatline_model::{
     FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, ReadTicket, Row, RowAddress, Scan,
-    ScanPage, StoreRead, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
+    ScanPage, StoreRead, TimelineId, TimelineSet, Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -250,6 +250,10 @@ impl Timelines for Replicator {
 
     fn list_idle_vats(&self) -> IdleVats {
         if self.context.is_ready { self.context.idle.list_examined() } else { IdleVats::default() }
+    }
+
+    fn list_idle_vats_with_dead_letters(&self) -> TimelineSet {
+        if self.context.is_ready { self.context.idle.with_dead_letters.clone() } else { TimelineSet::default() }
     }
 
     fn activate_timeline(&mut self, timeline: TimelineId) {

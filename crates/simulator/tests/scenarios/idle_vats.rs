@@ -5,10 +5,11 @@ mod bounds;
 use std::time::Duration;
 
 use vatline_model::{
-    ErrorCode, NodeId, TimelineId,
+    ErrorCode, IdleVats, NodeId, TimelineId,
     admin::{
         AdminRequest,
         replication::{ReplicaDescription, ReplicationReport, ReplicationRequest},
+        transaction::{DeadLetterCount, NodeDeadLetters, TransactionRequest},
     },
 };
 use vatline_simulator::{
@@ -127,14 +128,29 @@ fn idle_vats_survive_the_loss_of_each_disk_in_turn() -> TestResult {
 }
 
 #[test]
-fn vat_with_a_dead_letter_stays_active() -> TestResult {
+fn vat_with_a_dead_letter_becomes_idle_and_is_still_counted_and_never_reported_as_empty() -> TestResult {
     let mut simulation = start_idle_cluster()?;
     let handler = simulation.generator.create_program(vec![Step::Throw]);
     simulation.generator.throwing_handlers.push(handler.id);
     simulation
         .submit_call(A, vec![Step::Send { sender: get_field(A, 0).object, destination: B, delay_ms: 0, handler }]);
-    simulation.run_for(TIMEOUT)?;
-    assert_eq!(sum_counts(&simulation, |report| report.leader_count), 2);
+    wait_until_idle(&mut simulation)?;
+    restart_all_nodes(&mut simulation);
+    simulation.run_for(3 * SECOND)?;
+    let (mut counts, mut idle_reports) = (Vec::new(), Vec::new());
+    for route in NODES.map(Route::Node) {
+        let [count, list] = [
+            TransactionRequest::CountDeadLetters,
+            TransactionRequest::ListNodeDeadLetters { limit: 1, after_id: None },
+        ]
+        .map(AdminRequest::Transaction);
+        counts.push(simulation.request_admin::<DeadLetterCount>(route, &count)?);
+        idle_reports.push(simulation.request_admin::<NodeDeadLetters>(route, &list)?.idle_vats);
+    }
+    assert_eq!(counts.into_iter().sum::<DeadLetterCount>(), DeadLetterCount { count: 1, is_partial: true });
+    let empty_vats = IdleVats::find_confirmed(&idle_reports);
+    assert!(empty_vats.contains(A) && !empty_vats.contains(B), "empty_vats={empty_vats:?}");
+    assert_eq!(sum_counts(&simulation, |report| report.leader_count), 1);
     simulation.verify()
 }
 

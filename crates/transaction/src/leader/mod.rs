@@ -250,8 +250,7 @@ impl Leader {
             && self.branches.iter_attempts().next().is_none()
             && (self.channels.is_empty() || host.now.monotonic >= self.needed_until + ack_timeout)
             && self.inboxes.is_empty()
-            && self.purge_cursor.is_none()
-            && self.count_dead_letters(host).count == 0;
+            && self.purge_cursor.is_none();
         is_idle.then_some(())?;
         let due_time = self.next_timer_ms.map(Duration::from_millis);
         let is_timer_stalled = due_time.is_some_and(|time| time <= host.timelines.get_wall_time(host.now))
@@ -259,7 +258,7 @@ impl Leader {
         Some(StoredWork {
             due_time: due_time.filter(|_| !is_timer_stalled),
             needs_retry: is_timer_stalled || !self.channels.is_empty(),
-            has_dead_letters: false,
+            has_dead_letters: self.count_dead_letters(host).count > 0,
         })
     }
 

@@ -325,7 +325,10 @@ impl Leader {
         if messages.is_empty() {
             return;
         }
-        let timeout = get_reship_timeout(services, channel);
+        let mut timeout = get_reship_timeout(services, channel);
+        if channel.needs_lost_timeline {
+            timeout = services.channel_memory.reserve_retry_time(host.now.monotonic, timeout) - host.now.monotonic;
+        }
         channel.reship_at = host.now.monotonic + timeout;
         let (share, transit_time) =
             (services.channel_memory.shipments.create_share(page.byte_count), services.timeouts().delivery_interval);

@@ -185,6 +185,41 @@ fn vats_whose_timers_need_a_lost_vat_become_idle_between_their_retries() -> Test
 }
 
 #[test]
+fn vats_whose_messages_need_a_lost_vat_become_idle_between_their_retries() -> TestResult {
+    const MESSAGE_COUNT: usize = 3000;
+    let (mut simulation, vats) = start_cluster_with_vats(ClusterOptions::new(5), MESSAGE_COUNT)?;
+    lose_vat(&mut simulation)?;
+    for page in vats.chunks(200) {
+        let create_send = |&destination: &TimelineId| {
+            let handler = simulation.generator.create_program(vec![append(destination, 1), read(C, 1)]);
+            Step::Send { sender: get_field(vats[0], 0).object, destination, delay_ms: 0, handler }
+        };
+        let steps = page.iter().map(create_send).collect();
+        let (_, task) = simulation.submit_call(vats[0], steps);
+        expect_commit(&mut simulation, task)?;
+    }
+    simulation.run_for(2 * TIMEOUT)?;
+    let end_time = simulation.time() + TIMEOUT;
+    let peak_count = measure_peak_until(&mut simulation, MINUTE, |simulation| simulation.time() >= end_time)?;
+    assert!(peak_count < MESSAGE_COUNT / 2, "peak_count={peak_count}");
+    simulation.cluster.start_node(NodeId(4));
+    wait_for_deliveries(&mut simulation, MESSAGE_COUNT).map(drop)
+}
+
+#[test]
+fn vats_with_dead_letters_stay_active_only_below_half_of_the_maximum() -> TestResult {
+    let (mut simulation, vats) = start_cluster_with_vats(ClusterOptions::new(3), VAT_COUNT)?;
+    simulation.run_for(MINUTE)?;
+    for (page, expected_counts) in [(&vats[..3], 4..=6), (&vats[3..], 1..=MAX_ACTIVE_COUNT / 2)] {
+        send_from_each(&mut simulation, page, None, Duration::ZERO, &[Step::Throw])?;
+        simulation.run_for(MINUTE)?;
+        let active_count = count_active_replicas(&simulation);
+        assert!(expected_counts.contains(&active_count), "active_count={active_count}");
+    }
+    simulation.verify()
+}
+
+#[test]
 fn vats_become_idle_although_their_preferred_leader_cannot_reach_a_voter() -> TestResult {
     let (mut simulation, vats) = start_cluster_with_vats(ClusterOptions::new(3), 1200)?;
     simulation.cluster.network.block_link(NODES[0], NODES[2]);
