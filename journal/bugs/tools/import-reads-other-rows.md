@@ -19,10 +19,14 @@
 - A refusal that an argument can cause is settled by an outcome request, and the batch is then split like an aborted one.
 - One marker is scoped to the object instead of the revision of its reference. A repeat through another revision finds it, and is refused. `job run --id` had the same fault, and uses the same marker.
 
+**The first version had two faults,** which a tester, a model, found. An attempt with an already replaced token took that marker, and blocked the current token; the command now first checks its reference
+(`reproductions/revoked_token_blocks_later_import`). And only the first two records decided the separator, so two title lines or an empty first row were misread (`reproductions/import_misreads_file_with_two_title_lines`).
+The first row with text now decides, and in a file of one column every value with a separator needs quotes. A holder of a replaced token who guesses the id can still take the marker by a raw call; a new `--id` helps.
+
 **Rejected.** Scoping all keys of an import to the object would let it continue through the new reference. But the holder of the replaced one could then read the results of later batches, or abort them.
 A private copy of the file is simpler than digests, but needs as much temporary space.
 
-**Cost.** One more aborted call for each run. The content's digest has changed for files with tokens, empty rows or another separator, so an unfinished import of such a file must end with the earlier command.
+**Cost.** Two more aborted calls for each run. The content's digest has changed for files with tokens, empty rows or another separator, so an unfinished import of such a file must end with the earlier command.
 A new facet is another holder, and keeps a scope of its own. A title that fills every column cannot be told from a header.
 
-**Tests.** Four in `end_to_end/import.rs`, which fail with the binary of 0.4.0. `content.rs` tries every truncation of a file, and `csv_records.rs` every text of up to six special characters.
+**Tests.** Five in `end_to_end/import.rs`, each of which fails without its fix. `content.rs` tries every truncation of a file, and `csv_records.rs` every text of up to six special characters.

@@ -22,6 +22,12 @@ pub struct KeyedCalls {
 impl KeyedCalls {
     /// Returns false if `key_prefix` was first used with another revision of the target's reference, whose keys are out of reach.
     pub async fn bind_to_reference(&self) -> anyhow::Result<bool> {
+        // A replaced reference must not take the marker of all revisions.
+        if let Some(failure) = self.send_call("reference", self.marker_method, Value::Undefined).await?
+            && failure.code == ErrorCode::ReferenceRevoked
+        {
+            bail!(failure);
+        }
         let revision_digest = blake3::hash(&self.target.reference.encode_facet());
         self.store_value(format!("{OBJECT_SCOPED_KEY_PREFIX}{}", self.key_prefix), revision_digest.to_string()).await
     }

@@ -7,8 +7,12 @@ use serde_json::{Value as Json, json};
 
 use crate::harness::{TestCluster, wait_until};
 
-const SOURCE: &str = "import { Counter, Persistent, PersistentMap, create } from 'vatline';
-    export class Owner extends Persistent { visit() {} }
+const SOURCE: &str = "import { Counter, Persistent, PersistentMap, create, replaceRef } from 'vatline';
+    export class Owner extends Persistent {
+      visit() {}
+      addRows(rows: unknown[]) {}
+      resetAccess() { return replaceRef(this); }
+    }
     export default class Catalog extends Persistent {
       titles = new PersistentMap<string, string>();
       rowCount = new Counter();
@@ -71,6 +75,7 @@ fn bad_rows_are_named_and_a_changed_file_is_refused() {
         ("quotes.csv", "id,title\nc,\"d\ne,\"f\"\n", "line 2: text follows the closing quote"),
         ("title.csv", "Tracks,\nid,title\na,b\n", "if that line is a title"),
         ("short-title.csv", "Tracks\nid;title\na;b\n", "remove a title"),
+        ("titles.csv", "Tracks\nMarch\nid;title\na;b\n", "remove a title"),
         ("separators.csv", "id;title;price, EUR\na;b;1,50\n", "put quotes around each name"),
         ("utf16.csv", "i\0d\0\n\0a\0", "UTF-8"),
         ("tracks.txt", "", "--format"),
@@ -99,6 +104,7 @@ fn files_of_spreadsheets_give_the_rows_of_a_clean_one() {
     let cluster = start_catalog(1);
     for (index, text) in [
         "id;title\r\na;1,50\r\n",
+        "\t\nid,title\na,\"1,50\"\n",
         "id\ttitle\n  \na\t1,50\n",
         ",,,\nid,title,,\n,,,\na,\"1,50\",,\n,,,\n",
         "id;title;\"price, EUR\"\na;1,50;2,50\n",
@@ -150,4 +156,14 @@ fn import_and_job_are_not_repeated_through_a_replaced_reference() {
     cluster.run(&["job", "run", "Owner", "visit", "--id=second"]);
     cluster.run(&["import", "root", "addRows", &write_file(&cluster, "rows.jsonl", "3\n"), "--id=rest"]);
     assert_eq!(query_root(&cluster, "getCounts")[0], 3);
+}
+
+#[test]
+fn attempt_through_a_replaced_reference_blocks_no_later_import() {
+    let cluster = start_catalog(1);
+    let replaced = cluster.run(&["call", "root", "createOwner"]);
+    let current = cluster.run(&["call", &replaced, "resetAccess"]);
+    let path = write_file(&cluster, "rows.jsonl", "1\n2\n");
+    cluster.assert_failure(&["import", &replaced, "addRows", &path], "reference_revoked");
+    assert_eq!(cluster.run_json(&["import", &current, "addRows", &path])["imported_count"], 2);
 }

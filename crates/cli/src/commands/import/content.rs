@@ -2,7 +2,7 @@
 
 use std::{fs::File, io::Seek, iter, path::Path};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use blake3::{Hash, Hasher};
 use vatline_client::Value;
 
@@ -67,7 +67,8 @@ fn split_rows(mut rows: Rows, batch_size: usize) -> impl Iterator<Item = anyhow:
 fn compute_digest(batch: &[Row]) -> anyhow::Result<Hash> {
     let mut hasher = Hasher::new();
     for row in batch {
-        hasher.update(&row.row_number.to_le_bytes()).update(&row.value.encode()?);
+        let encoded = row.value.encode().with_context(|| format!("line {}", row.line_number))?;
+        hasher.update(&row.row_number.to_le_bytes()).update(&encoded);
     }
     Ok(hasher.finalize())
 }

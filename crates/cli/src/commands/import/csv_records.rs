@@ -13,11 +13,18 @@ pub struct Record {
     pub fields: Vec<String>,
 }
 
+impl Record {
+    pub fn is_empty(&self) -> bool {
+        self.fields.iter().all(|field| field.trim().is_empty())
+    }
+}
+
 pub struct RecordReader<R: BufRead> {
     bytes: Peekable<io::Bytes<R>>,
     line_number: u64,
-    record_count: u64,
-    /// That of the first record. Without one there, it is `None` until the second record has shown that there is none.
+    /// A record that is not empty has been read.
+    has_header: bool,
+    /// That of the header. It stays `None` in a file of one column, whose unquoted values must have no separator.
     separator: Option<u8>,
 }
 
@@ -26,7 +33,7 @@ impl<R: BufRead> RecordReader<R> {
         if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
             input.consume(BYTE_ORDER_MARK.len());
         }
-        Ok(Self { bytes: input.bytes().peekable(), line_number: 1, record_count: 0, separator: None })
+        Ok(Self { bytes: input.bytes().peekable(), line_number: 1, has_header: false, separator: None })
     }
 
     /// Skips blank lines.
@@ -39,11 +46,10 @@ impl<R: BufRead> RecordReader<R> {
         }
         let line_number = self.line_number;
         let fields = self.read_fields().with_context(|| format!("line {line_number}"))?;
-        self.record_count += 1;
-        if self.record_count == 2 {
-            self.separator.get_or_insert(b',');
-        }
-        Ok(Some(Record { line_number, fields }))
+        let record = Record { line_number, fields };
+        self.has_header |= !record.is_empty();
+        self.separator = self.separator.filter(|_| self.has_header);
+        Ok(Some(record))
     }
 
     fn read_fields(&mut self) -> anyhow::Result<Vec<String>> {
@@ -87,10 +93,10 @@ impl<R: BufRead> RecordReader<R> {
         let character = char::from(byte);
         match self.separator {
             _ if !SEPARATORS.contains(&byte) => Ok(false),
-            None if self.record_count > 0 => bail!(
+            None if self.has_header => bail!(
                 "it has {character:?}, but the first line has one column; remove a title above the header, or quote this value"
             ),
-            Some(separator) if self.record_count == 0 && separator != byte => bail!(
+            Some(separator) if !self.has_header && separator != byte => bail!(
                 "the header has both {:?} and {character:?}; put quotes around each name that contains one",
                 char::from(separator)
             ),

@@ -68,9 +68,9 @@ fn read_json_lines(file: File) -> Rows {
 /// Skips the rows without any text, which a spreadsheet writes for formatted cells.
 fn read_csv(file: File) -> anyhow::Result<Rows> {
     let mut reader = RecordReader::new(BufReader::new(file))?;
-    let mut records = (1..).zip(std::iter::from_fn(move || reader.read_record().transpose())).filter(|(_, record)| {
-        !record.as_ref().is_ok_and(|record| record.fields.iter().all(|field| field.trim().is_empty()))
-    });
+    let mut records = (1..)
+        .zip(std::iter::from_fn(move || reader.read_record().transpose()))
+        .filter(|(_, record)| !record.as_ref().is_ok_and(Record::is_empty));
     let Some(header) = records.next().map(|(_, record)| record).transpose()? else {
         return Ok(Box::new(std::iter::empty()));
     };
