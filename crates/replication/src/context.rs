@@ -9,7 +9,7 @@ use std::{
 
 use indexmap::IndexSet;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use vatline_model::{
     ByteReserve, ClusterVersion, MemoryPressure, NodeId, StoreRead, TimelineEvent, TimelineId, Timestamp,
     admin::replication::ReplicationReport,
@@ -78,6 +78,8 @@ pub(crate) struct Context {
     pub is_stopping: bool,
     /// Leaders that have stepped down. They take reads and writes until their `LeadershipLost` has been delivered.
     pub deposed_leaders: FxHashMap<TimelineId, Box<Leader>>,
+    /// One copy of each membership that a tombstone has. Some can be unused.
+    pub tombstone_memberships: FxHashSet<Arc<Membership>>,
     /// Buffers are shared by all timelines, so that they stay in the CPU cache and an idle timeline has none.
     pub spare_batches: Vec<WriteBatch>,
     pub encode_buffer: Vec<u8>,
@@ -165,6 +167,7 @@ impl Context {
             archive_fence: Timestamp::default(),
             is_stopping: false,
             deposed_leaders: FxHashMap::default(),
+            tombstone_memberships: FxHashSet::default(),
             spare_batches: Vec::new(),
             encode_buffer: Vec::new(),
             spare_raft_messages: Vec::new(),

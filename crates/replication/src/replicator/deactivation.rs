@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use vatline_model::{ClusterVersion, StoredWork, TimelineId, Timelines};
+use vatline_model::{ClusterVersion, MemoryPressure, StoredWork, TimelineId, Timelines};
 
 use super::{Replicator, activation::ACTIVATION_LEAD};
 use crate::{Config, replica::Replica, replica::idle_index::IdleState};
@@ -13,6 +13,8 @@ const MAX_EXAMINED_LEADERS_PER_TICK: usize = 8192;
 const MAX_UNLOADS_PER_FLUSH: usize = 256;
 /// The ratio of the longest delay of a deactivation to the shortest.
 const DELAY_RANGE: u32 = 16;
+/// The memory is short when less than this part of the budget is left until it is exhausted.
+const MEMORY_MARGIN_DIVISOR: usize = 8;
 /// A leadership is temporary for at most this time and the delay of a deactivation.
 const MIN_CATCH_UP_TIME: Duration = Duration::from_secs(30);
 
@@ -50,7 +52,7 @@ impl Replicator {
         let (mut work, config) = (work.unwrap_or_default(), &self.context.config);
         let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
         let accepts_flags = self.context.active_version >= ClusterVersion::SECOND
-            && self.count_active_replicas() >= config.max_active_replica_count / 2;
+            && self.count_free_slots() <= config.max_active_replica_count / 2;
         if work.due_time.is_some_and(|time| time <= earliest_time)
             || ((work.needs_retry || work.has_dead_letters) && !accepts_flags)
         {
@@ -70,10 +72,15 @@ impl Replicator {
         self.replicas.len() + self.unloaded_replicas.len() - self.context.idle.replica_count
     }
 
-    /// Returns how many more replicas can be active. There is no room while activations wait for some.
+    /// Returns how many more replicas can be active. There is no room while activations wait for some, or the memory is short.
     fn count_free_slots(&self) -> usize {
         let free_count = self.context.config.max_active_replica_count.saturating_sub(self.count_active_replicas());
-        if self.context.now < self.activations.backlogged_until { 0 } else { free_count }
+        if self.context.now < self.activations.backlogged_until || self.is_memory_short() { 0 } else { free_count }
+    }
+
+    fn is_memory_short(&self) -> bool {
+        let memory = &self.context.config.memory;
+        memory.predict_pressure(memory.get_limit_bytes() / MEMORY_MARGIN_DIVISOR) == MemoryPressure::Exhausted
     }
 
     /// Returns true if this node leads `timeline` only to update a voter, and will soon deactivate it. The preferred leader

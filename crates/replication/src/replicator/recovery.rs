@@ -293,7 +293,7 @@ impl Replicator {
                     (None, Some(image), Some(tombstone))
                 }
             };
-            replicator.tombstones.extend(tombstone.map(|tombstone| (timeline, tombstone)));
+            tombstone.into_iter().for_each(|tombstone| replicator.insert_tombstone(timeline, tombstone));
             replicator.refuted_replicas.extend(kept.map(|image| (timeline, RefutedReplica::from_image(image).into())));
             let Some(image) = hosted else { continue };
             if replicator.disk.reinstated_timelines.contains(&timeline) {

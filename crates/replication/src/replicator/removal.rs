@@ -15,11 +15,23 @@ use crate::{
 };
 
 impl Replicator {
+    /// Timelines that move together have equal memberships, and a copy for each would be larger than an idle replica.
+    pub(super) fn insert_tombstone(&mut self, timeline: TimelineId, Tombstone { serial, membership }: Tombstone) {
+        let shared = &mut self.context.tombstone_memberships;
+        if shared.len() == shared.capacity() {
+            shared.retain(|membership| Arc::strong_count(membership) > 1);
+            shared.reserve(shared.len());
+        }
+        let membership = shared.get(&membership).cloned().unwrap_or(membership);
+        shared.insert(membership.clone());
+        self.tombstones.insert(timeline, Tombstone { serial, membership });
+    }
+
     pub(super) fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>, successors: &[NodeId]) {
         let Some(replica) = self.replicas.get(&timeline) else { return };
         let tombstone = Tombstone { serial: replica.member.id.serial, membership };
         let has_copy = replica.get_live_leader(&self.context).is_some_and(|leader| successors.contains(&leader.node));
-        self.tombstones.insert(timeline, tombstone.clone());
+        self.insert_tombstone(timeline, tombstone.clone());
         if has_copy {
             self.refuted_replicas.remove(&timeline);
         } else {
@@ -48,7 +60,7 @@ impl Replicator {
                 Arc::new(Membership { version: 0, members: [member].into_iter().collect(), ..(*membership).clone() });
         }
         let tombstone = Tombstone { serial: member.id.serial, membership };
-        self.tombstones.insert(timeline, tombstone.clone());
+        self.insert_tombstone(timeline, tombstone.clone());
         self.successors.insert(timeline, successors.to_vec());
         self.context.outbox.append_record(&Record::Superseded { timeline, tombstone });
         self.context.queues.dirty_replicas.push(timeline);
@@ -94,5 +106,40 @@ impl Replicator {
             self.context.queues.dirty_replicas.push(timeline);
             self.context.peers.is_watch_set_stale = true;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::Now;
+    use vatline_storage::{LogOptions, MemoryStore, SimulatedDisk, StateReader, open_log};
+
+    use super::*;
+    use crate::{
+        Config, GroupMember, ReplicaId,
+        entry_log::{AppliedState, EntryRun},
+        record::{ReplicaImage, RowSlot},
+        replica::Replica,
+    };
+
+    #[test]
+    fn tombstones_of_equal_memberships_share_one_copy() {
+        let (node, store) = (NodeId(1), Arc::new(MemoryStore::new()));
+        let log_start = store.get_log_start().unwrap();
+        let log = open_log(SimulatedDisk::new(1).share(), LogOptions::for_simulation(1), log_start).unwrap();
+        let mut replicator = Replicator::open(Now::default(), Config::new(node, 1), store, &log.get_handle()).unwrap();
+        let (id, incarnation) = (ReplicaId { node, serial: 0 }, replicator.get_incarnation());
+        let member = GroupMember { id, incarnation, is_voter: true, generation: 0, joint_role: Default::default() };
+        for timeline in (1..=100).map(TimelineId) {
+            let (members, target) = ([member].into_iter().collect(), [node].into_iter().collect());
+            let term = u64::from(timeline.0 % 2);
+            let membership = Arc::new(Membership { version: 0, term, members, target, generation: 0 });
+            let run = EntryRun::new(AppliedState::new(membership.clone()));
+            let image = ReplicaImage { member, hard_state: Default::default(), row_slot: RowSlot::None, run };
+            replicator.replicas.insert(timeline, Replica::new(&mut replicator.context, timeline, image));
+            replicator.delete_replica(timeline, membership, &[]);
+        }
+        let copies = replicator.tombstones.values().map(|tombstone| Arc::as_ptr(&tombstone.membership));
+        assert_eq!((replicator.tombstones.len(), std::collections::BTreeSet::from_iter(copies).len()), (100, 2));
     }
 }

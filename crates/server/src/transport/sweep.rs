@@ -11,6 +11,8 @@ use super::{HANDSHAKE_TIMEOUT, Role, Transport, build_timeout_error, get_index};
 /// The limit of Linux.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(200);
 const BUFFER_RELEASE_INTERVAL: Duration = Duration::from_secs(2);
+/// The ratio of `max_client_buffer_bytes` to the unused capacity that the connections of peers may keep together.
+const PEER_SPARE_DIVISOR: usize = 8;
 /// While datagrams show that the other side is alive, TCP's keepalive only refreshes the state of middleboxes.
 const ACTIVE_KEEPALIVE_FACTOR: u32 = 8;
 
@@ -43,11 +45,16 @@ impl Transport {
         });
     }
 
-    fn sweep_connections(&mut self) {
+    pub(super) fn sweep_connections(&mut self) {
         let (mut expired, mut uploading) = (Vec::new(), Vec::new());
+        // Heartbeats keep these connections from ever being idle, so each would hold the size of its largest burst.
+        let is_peer = |role| matches!(role, Role::Peer(_));
+        let peers = self.connections.iter().filter(|(_, connection)| is_peer(connection.role));
+        let has_peer_surplus = peers.map(|(_, connection)| connection.stream.get_spare_bytes()).sum::<usize>()
+            > self.config.max_client_buffer_bytes / PEER_SPARE_DIVISOR;
         for (_, connection) in &mut self.connections {
             let idle_time = self.now - connection.last_received_at;
-            if idle_time >= BUFFER_RELEASE_INTERVAL {
+            if idle_time >= BUFFER_RELEASE_INTERVAL || (has_peer_surplus && is_peer(connection.role)) {
                 connection.stream.release_buffers();
             } else if matches!(connection.role, Role::Client { .. }) && connection.stream.has_partial_frame() {
                 uploading.push(connection.id);

@@ -132,6 +132,19 @@ fn delivers_small_and_large_frames_in_order_to_a_host_name() {
 }
 
 #[test]
+fn busy_peer_connections_release_the_capacity_of_a_burst() {
+    let mut endpoints = create_mesh(2, &NetworkConfig { max_client_buffer_bytes: 8 << 20, ..build_on_demand_config() });
+    endpoints[0].transport.send_frame(NodeId(2), &vec![1; 4 << 20]);
+    run_until(&mut endpoints, |endpoints| endpoints[1].recorder.frames.len() == 1);
+    for Endpoint { transport, .. } in &mut endpoints {
+        transport.connections.iter_mut().for_each(|(_, connection)| connection.last_received_at = transport.now);
+        transport.sweep_connections();
+        let spare_bytes: usize = transport.connections.iter().map(|(_, peer)| peer.stream.get_spare_bytes()).sum();
+        assert!(spare_bytes <= 1 << 20, "spare_bytes={spare_bytes}");
+    }
+}
+
+#[test]
 fn simultaneous_dials_converge_on_one_connection_without_a_reset() {
     let mut endpoints = create_mesh(2, &build_on_demand_config());
     endpoints[0].transport.send_frame(NodeId(2), b"from 1");

@@ -231,3 +231,15 @@ fn vats_become_idle_although_their_preferred_leader_cannot_reach_a_voter() -> Te
     measure_peak_until(&mut simulation, MINUTE, |simulation| count_active_replicas(simulation) <= 2 * MAX_ACTIVE_COUNT)
         .map(drop)
 }
+
+#[test]
+fn unused_vats_become_idle_early_shortly_before_the_memory_is_exhausted() -> TestResult {
+    let mut options = ClusterOptions::new(3);
+    options.settings.replication.memory = MemoryBudget::new(1 << 40, || (1 << 40) / 10 * 6);
+    let (mut simulation, vats) = start_cluster_with_vats(options, VAT_COUNT)?;
+    simulation.run_for(MINUTE)?;
+    vats[..4].iter().for_each(|&vat| _ = simulation.submit_call(vat, vec![append(vat, 0)]));
+    simulation.run_for(SECOND)?;
+    assert!(count_active_replicas(&simulation) > 4);
+    measure_peak_until(&mut simulation, 4 * SECOND, |simulation| count_active_replicas(simulation) <= 2).map(drop)
+}
