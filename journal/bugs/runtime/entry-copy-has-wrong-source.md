@@ -22,5 +22,7 @@ last copy that was read, which may have been converted, unless another copy expl
 
 ## Costs and limits
 
+[A later fix](entry-copy-rule-loses-and-refuses-changes.md) has replaced this rule.
+
 `set(key, { ...copy }); copy.count++` used to commit without the increment, and now aborts. Replaced copies stay in memory, and are encoded once more at the end.
 Values show no provenance: a change counts as stored if a helper happens to store the same value. Checking every copy at every `set` would take quadratic time in a loop of updates.

@@ -1,9 +1,11 @@
 //! Detects lost writes to collections. The application works on copies of entries, which only `set` and `append` store.
 //!
-//! Each mutable copy that was read or stored is kept with its encoding, until its entry is deleted. A change of a copy is
-//! lost, and aborts the transaction, unless the copy is stored again or a later value of its entry derives from it. A new
-//! value derives from each copy whose changes it has. It is also presumed to derive from the last copy that was read,
-//! whose properties it may have converted.
+//! Each mutable copy that was read or stored is kept with its encoding. A change of a copy is lost, and aborts the
+//! transaction, unless the copy is stored again or a later value of its entry derives from it.
+//!
+//! Each `set` has one **source** among the copies since the previous `set`, and the others must be unchanged. The source is
+//! the value itself if that is a copy. Otherwise it is the only changed copy, if the value has all its changes, or else the
+//! last copy. The source of a new value is no longer checked, because the application can convert or consume it.
 
 use std::{
     cell::RefCell,
@@ -16,7 +18,7 @@ use smallvec::SmallVec;
 use vatline_model::{CellValue, ErrorCode, Key, KeyRange, KeySpace};
 use vatline_value::split_annotation;
 
-use super::{Runner, counters::Attachment, entry_changes::ChangeSummary, objects::Instance};
+use super::{Runner, counters::Attachment, entry_changes::has_all_changes, objects::Instance};
 use crate::{
     layout::{self, CollectionId, Descriptor},
     quickjs::{JsResult, Thrown, Value},
@@ -50,10 +52,14 @@ type Copies = SmallVec<[Rc<EntryCopy>; 1]>;
 struct Entry {
     /// The value of the last `set` and the copies that were read since, in that order.
     current: Copies,
-    /// All others. Only the end of the transaction checks them, so that a loop of updates takes linear time.
+    /// The others, except for sources. Only the end of the transaction checks them, so that a loop of updates takes linear time.
     replaced: Vec<Rc<EntryCopy>>,
-    /// The last of `replaced` that was read.
-    presumed_source: Option<Rc<EntryCopy>>,
+    /// Whether the entry was read since the last `set`.
+    has_read: bool,
+    /// How many of `replaced` precede a new value that follows no read, and so may derive from any of them.
+    released_count: usize,
+    /// The source of the last `set`, if a later copy had been read without its changes. A value made from that one loses them.
+    early_source: Option<Rc<EntryCopy>>,
     /// The value of each `set`, or `None` if that was a copy which had been read, and so derives from no other.
     writes: Vec<Option<CellValue>>,
 }
@@ -73,8 +79,8 @@ impl EntryCopy {
     }
 
     /// `cell` is the current encoding of the copy.
-    fn summarize_changes(&self, cell: &Option<CellValue>, stored: &[u8]) -> ChangeSummary {
-        ChangeSummary::new(self.baseline.borrow().cell.as_deref(), cell.as_deref(), stored)
+    fn is_stored(&self, cell: &Option<CellValue>, stored: &[u8]) -> bool {
+        has_all_changes(self.baseline.borrow().cell.as_deref(), cell.as_deref(), stored)
     }
 }
 
@@ -106,7 +112,14 @@ impl Runner<'_> {
         self.set_baseline(&copy, Some(CellValue::copy_from_slice(cell)), entry.writes.len());
         if entry.current.last().is_none_or(|last| !Rc::ptr_eq(last, &copy)) {
             entry.current.push(copy);
-            self.record_entry_undo(key, || |entry: &mut Entry| drop(entry.current.pop()));
+            let had_read = entry.has_read;
+            entry.has_read |= origin == CopyOrigin::Read;
+            self.record_entry_undo(key, || {
+                move |entry: &mut Entry| {
+                    entry.current.pop();
+                    entry.has_read = had_read;
+                }
+            });
         }
         Ok(())
     }
@@ -146,47 +159,48 @@ impl Runner<'_> {
         let Some(EntryCopies { entries, replaced_identities, .. }) = copies.as_deref_mut() else { return Ok(()) };
         let Some(entry) = entries.get_mut(key) else { return Ok(()) };
         self.record_entry_undo(key, || {
-            let (current, presumed_source) = (entry.current.clone(), entry.presumed_source.clone());
+            let previous = (entry.current.clone(), entry.has_read, entry.released_count, entry.early_source.clone());
             let (replaced_count, write_count) = (entry.replaced.len(), entry.writes.len());
             move |entry: &mut Entry| {
-                (entry.current, entry.presumed_source) = (current, presumed_source);
+                (entry.current, entry.has_read, entry.released_count, entry.early_source) = previous;
                 entry.replaced.truncate(replaced_count);
                 entry.writes.truncate(write_count);
             }
         });
-        let (same, others): (Copies, Copies) = entry.current.drain(..).partition(|copy| copy.value.is_same(value));
         let is_read = |copy: &Rc<EntryCopy>| copy.origin == CopyOrigin::Read;
-        let (is_new, may_derive) = (same.is_empty(), !same.iter().any(is_read));
+        let (same, mut others): (Copies, Copies) = entry.current.drain(..).partition(|copy| copy.value.is_same(value));
+        let is_new = same.is_empty();
+        entry.writes.push((!same.iter().any(is_read)).then(|| stored.clone()));
         entry.current.extend(same.into_iter().take(1));
-        entry.writes.push(may_derive.then(|| stored.clone()));
-        let (last_read_index, read_count) =
-            (others.iter().rposition(is_read), others.iter().filter(|copy| is_read(copy)).count());
-        let mut has_other_source = false;
-        for (index, copy) in others.iter().enumerate() {
-            let mut cell = self.encode_copy(copy)?;
-            if copy.is_changed(&cell) {
-                let is_presumed = is_new && Some(index) >= last_read_index;
-                if !(is_presumed && read_count < 2) {
-                    let changes = copy.summarize_changes(&cell, stored);
-                    if !((may_derive && changes.is_stored())
-                        || (is_presumed && !has_other_source && !changes.is_reverted()))
-                    {
-                        return Err(self.fail_on_lost_change(key, copy));
-                    }
+        if std::mem::take(&mut entry.has_read) {
+            entry.early_source = None;
+        } else if is_new {
+            match &entry.early_source {
+                Some(source) if !source.is_stored(&self.encode_copy(source)?, stored) => {
+                    return Err(self.fail_on_lost_change(key, source));
                 }
-                has_other_source |= is_read(copy);
-            } else {
-                cell = copy.baseline.borrow().cell.clone();
+                Some(_) => {}
+                None => entry.released_count = entry.replaced.len(),
             }
-            self.set_baseline(copy, cell, entry.writes.len());
-            replaced_identities.insert(copy.value.get_identity());
-            entry.replaced.push(copy.clone());
         }
-        match (last_read_index, &entry.presumed_source) {
-            _ if !may_derive => entry.presumed_source = None,
-            (Some(index), _) => entry.presumed_source = Some(others[index].clone()),
-            (None, Some(source)) if is_new => self.set_baseline(source, self.encode_copy(source)?, entry.writes.len()),
-            (None, _) => {}
+        let mut last = if is_new { others.pop() } else { None };
+        for copy in others {
+            let cell = self.encode_copy(&copy)?;
+            let replaced = if !copy.is_changed(&cell) {
+                copy
+            } else if let Some(last) = last.take()
+                && !last.is_changed(&self.encode_copy(&last)?)
+                && copy.is_stored(&cell, stored)
+            {
+                entry.early_source = Some(copy);
+                last
+            } else {
+                return Err(self.fail_on_lost_change(key, &copy));
+            };
+            let cell = replaced.baseline.borrow().cell.clone();
+            self.set_baseline(&replaced, cell, entry.writes.len());
+            replaced_identities.insert(replaced.value.get_identity());
+            entry.replaced.push(replaced);
         }
         Ok(())
     }
@@ -213,8 +227,9 @@ impl Runner<'_> {
     }
 
     fn check_entry(&self, copies: &EntryCopies, key: &Key, entry: &Entry) -> JsResult<()> {
-        let replaced =
-            entry.replaced.iter().filter(|copy| copies.replaced_identities.contains(&copy.value.get_identity()));
+        let replaced = entry.replaced[entry.released_count..]
+            .iter()
+            .filter(|copy| copies.replaced_identities.contains(&copy.value.get_identity()));
         for copy in entry.current.iter().chain(replaced) {
             if !copy.collection.is_bound() || copy.collection.owner.is_destroyed.get() {
                 continue;
@@ -228,7 +243,7 @@ impl Runner<'_> {
             let mut writes = writes.next().into_iter().chain(writes.rev()).flatten();
             let is_stored = |stored: &CellValue| {
                 self.context.budget().check_clock();
-                self.context.budget().is_interrupted() || copy.summarize_changes(&cell, stored).is_stored()
+                self.context.budget().is_interrupted() || copy.is_stored(&cell, stored)
             };
             if !writes.any(is_stored) {
                 return Err(self.fail_on_lost_change(key, copy));

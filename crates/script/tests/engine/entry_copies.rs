@@ -26,10 +26,8 @@ fn a_change_that_no_stored_value_has_aborts() {
         "await this.increment(); await this.increment(); copy.count += 5;",
         "await this.increment(); copy.count++;",
         "await this.increment(); copy.sale.isPaid = true; await this.increment(); await this.increment();",
-        "map.set(1, { ...copy, rank: 1 }); copy.count++;",
+        "map.set(1, { ...copy, rank: 1 }); copy.tags.push(1);",
         "const stored = { ...copy }; map.set(1, stored); await this.increment(); await this.increment(); stored.count--;",
-        "(await map.scan())[0][1].count++; map.set(1, { ...copy });",
-        "(await map.scan())[0][1].sale.isPaid = true; map.set(1, { ...copy, sale: { ...copy.sale, rank: 1 } });",
         "const other = await map.get(1); other.count += 2; copy.count++; map.set(1, { ...copy });",
         "const other = await map.get(1); other.count += 2; copy.count++; map.set(1, { ...other });",
         "await tryCall(getRef(this)).incrementAndFail(); copy.count++;",
@@ -39,15 +37,48 @@ fn a_change_that_no_stored_value_has_aborts() {
 }
 
 #[test]
+fn a_value_that_lacks_one_change_of_another_copy_aborts() {
+    for body in [
+        "copy.count -= 3; other.count += 3; copy.ratio = other.ratio = 1; map.set(1, { ...copy }); map.set(1, { ...other });",
+        "copy.tags.push(1); copy.count++; other.tags.push(2); other.count++; map.set(1, { ...other });",
+        "copy.count++; other.count++; map.set(1, { ...other });",
+        "copy.count -= 3; copy.ratio = 1; map.set(1, { ...other, count: other.count + 3, ratio: 1 });",
+        "copy.count -= 3; map.set(1, { ...copy }); other.count += 3; map.set(1, { ...other });",
+        "copy.count -= 3; map.set(1, { ...copy }); other.count += 3; map.set(1, other);",
+        "copy.count -= 3; map.set(1, { ...copy }); map.set(1, { ...other, count: other.count + 3 });",
+    ] {
+        let result = run_body(&format!("const other = await map.get(1); {body}"));
+        expect_failure(result, ErrorCode::InvalidValue, "Root.map[1]: a copy of this entry was changed");
+    }
+}
+
+#[test]
+fn the_last_copy_can_change_before_and_after_its_entry_is_replaced() {
+    for body in [
+        "map.set(1, []); copy.tags.push(2, 1); return copy.tags.sort();",
+        "map.set(1, { count: 0 }); delete copy.sale; map.set(1, { count: 1 }); return copy;",
+        "map.set(1, { ...copy }); return ++copy.count;",
+        "map.set(1, [1, 2, 3]); await map.get(1); const list = await map.get(1); list.push(4); map.set(1, list.slice(-3));",
+        "const last = await map.get(1); last.count += 5; map.set(1, { ...last, count: Math.min(last.count, 0) });",
+        "const last = await map.get(1); last.scratch = 1; map.set(1, { count: last.count });",
+    ] {
+        run_body(body).unwrap();
+    }
+}
+
+#[test]
 fn a_change_that_a_later_value_derives_from_commits() {
     for body in [
         "copy.count += 3; map.set(1, { ...copy, rank: (await map.scan()).length });",
         "copy.sale.isPaid = true; await map.get(1); map.set(1, { ...copy, sale: { ...copy.sale, rank: 1 } });",
-        "const other = await map.get(1); other.tags.push(1); copy.count++; map.set(1, { ...copy, tags: other.tags });",
         "for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { total: 2 * copy.count }); }",
         "await this.increment(); for (let index = 0; index < 3; index++) { const entry = await map.get(1); entry.count++; map.set(1, { ...entry, count: 0 }); }",
         "for (let index = 0; index < 300; index++) { copy.tags.push(index); map.set(1, { ...copy }); } map.set(1, 0);",
         "await this.increment(); await this.increment(); copy.sale.isPaid = true; map.set(1, { ...copy }); map.set(1, 0);",
+        "await map.get(1); map.set(1, { ...copy }); copy.count++; map.set(1, { total: 2 * copy.count });",
+        "await this.increment(); copy.sale.isPaid = true; await map.scan(); map.set(1, { ...copy });",
+        "await map.scan(); for (let index = 0; index < 3; index++) { copy.count++; map.set(1, { ...copy }); }",
+        "for (let index = 0; index < 3; index++) { copy.count++; await map.scan(); map.set(1, { ...copy }); }",
         "const stored = { ...copy }; map.set(1, stored); stored.tags.push(1); map.set(1, stored);",
         "const old = map.get(1); map.delete(1); (await old).count++;",
         "const old = map.scan(); map.set(1, 0); (await old)[0][1].count++;",

@@ -55,10 +55,6 @@ fn lost_change_of_an_entry_aborts() {
             ("(await map.get('a')).at.setTime(1);", r#"Root.map["a"]"#),
             ("(await map.get('a')).sold = () => 1;", r#"Root.map["a"]"#),
             ("for (const [, entry] of await map.scan()) entry.sold++;", r#"Root.map["a"]"#),
-            (
-                "const entry = await map.get('a'); entry.sold++; map.set('a', { ...entry }); entry.sold++;",
-                r#"Root.map["a"]"#,
-            ),
             ("(await list.slice())[0].sold++;", "Root.list[0]"),
             ("const entry = { sold: 0 }; map.set('b', entry); entry.sold++;", r#"Root.map["b"]"#),
             ("const entry = { sold: 0 }; await list.append([entry]); entry.sold++;", "Root.list[1]"),
@@ -77,7 +73,7 @@ fn lost_change_of_an_entry_aborts() {
 fn stored_change_of_an_entry_commits() {
     expect_results(&[
         ("const entry = await map.get('a'); entry.sold++; map.set('a', entry); return (await map.get('a')).sold;", "1"),
-        ("const entry = await map.get('a'); entry.sold++; map.set('a', { ...entry }); return entry.sold;", "1"),
+        ("const entry = await map.get('a'); entry.sold++; map.set('a', { ...entry }); return ++entry.sold;", "2"),
         ("const entry = await map.get('a'); map.delete('a'); return ++entry.sold;", "1"),
         ("return ++structuredClone(await map.get('a')).sold;", "1"),
         ("const entry = [0]; for (entry[0] of [1, 2]) await list.append(entry); return list.slice(1);", "[[1], [2]]"),
