@@ -13,6 +13,7 @@ use super::{
     objects::Instance,
     races::{Access, Location},
     tables::Handle,
+    upgrades::UseKind,
 };
 use crate::{
     application::FieldName,
@@ -171,7 +172,10 @@ impl Runner<'_> {
         let result = self.turn().add_to_cell(&attachment.owner.row, &name.counter_column, delta, bounds);
         match result {
             Ok(()) => Ok(()),
-            Err(AddError::OutOfBounds { value }) => Err(self.fail_on_bounds(attachment, value.saturating_add(delta))),
+            Err(AddError::OutOfBounds { value }) => {
+                self.observe_count_read(attachment)?;
+                Err(self.fail_on_bounds(attachment, value.saturating_add(delta)))
+            }
             Err(AddError::NotFetched) => unreachable!("the row of a loaded object is fetched"),
         }
     }
@@ -194,9 +198,20 @@ impl Runner<'_> {
     }
 
     pub(super) fn require_changeable(&self, attachment: &Attachment) -> JsResult<()> {
+        self.check_change(attachment, UseKind::AttachmentChange)
+    }
+
+    fn check_change(&self, attachment: &Attachment, kind: UseKind) -> JsResult<()> {
         self.require_writable(|| format!("change {}", self.describe_attachment(attachment)))?;
         let Some(name) = &*attachment.field.borrow() else { return Ok(()) };
-        if self.is_within_upgrade() { self.check_observed_attachment(&attachment.owner, name) } else { Ok(()) }
+        if self.is_within_upgrade() { self.check_observed_attachment(&attachment.owner, name, kind) } else { Ok(()) }
+    }
+
+    fn observe_count_read(&self, attachment: &Attachment) -> JsResult<()> {
+        match &*attachment.field.borrow() {
+            Some(name) if self.is_within_upgrade() => self.observe_use(&attachment.owner, name, UseKind::CountRead),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn describe_attachment(&self, attachment: &Attachment) -> String {
@@ -228,7 +243,7 @@ impl Runner<'_> {
 
     pub(super) fn add_to_counter(&self, receiver: &Value, delta: &Value) -> JsResult<()> {
         let counter = self.require_attachment(receiver, "Counter")?;
-        self.require_changeable(&counter)?;
+        self.check_change(&counter, UseKind::Addition)?;
         let delta = self.require_integer(delta, "Counter.add: delta")?;
         self.as_legacy().report_counter_write(&counter);
         let result = self.add_to_count(&counter, delta);
@@ -252,6 +267,7 @@ impl Runner<'_> {
     /// Implements `Counter.get` and `PersistentList.getLength`.
     pub(super) fn read_count(&self, receiver: &Value, type_name: &str) -> JsResult<Value> {
         let attachment = self.require_attachment(receiver, type_name)?;
+        self.observe_count_read(&attachment)?;
         self.record_access(Access::Read, || Location::Attachment(attachment.index));
         Ok(self.new_integer(self.get_count(&attachment)))
     }

@@ -240,6 +240,17 @@ fn a_migration_that_another_one_causes_has_the_result_of_a_separate_upgrade() {
             "await ledger.addCash(-60); await ledger.addReserve(60);",
             "[101, 0]",
         ),
+        (
+            "this.result = await ledger.getCash() + await auditor.read();",
+            "await ledger.addCash(-60); this.result = 60;",
+            "[100, 60]",
+        ),
+        (
+            "this.result = await ledger.getReserve() + await auditor.read();",
+            "await ledger.addReserve(-60); this.result = 60;",
+            "[0, 60]",
+        ),
+        ("await ledger.addReserve(-60); await auditor.touch(); await ledger.addReserve(60);", audit, "[0, 100]"),
         ("this.result = await ledger.countVisits(auditor);", "await ledger.shift();", "[2, 0]"),
         ("this.result = await auditor.edit();", "await this.history.append(this.cart);", "[1, 0]"),
         (
@@ -253,6 +264,23 @@ fn a_migration_that_another_one_causes_has_the_result_of_a_separate_upgrade() {
         for result in upgrade_in_both_orders(branch_migration, auditor_migration) {
             expect_json(result, expected);
         }
+    }
+}
+
+#[test]
+fn a_migration_gets_the_result_of_another_one_that_has_read_its_earlier_change() {
+    let branch_migration = "this.cash = 5; this.result = await auditor.read();";
+    for result in upgrade_in_both_orders(branch_migration, "this.result = await branch.getTotal();") {
+        expect_json(result, "[105, 105]");
+    }
+}
+
+#[test]
+fn migrations_that_only_add_to_a_counter_can_interleave() {
+    let format_additions =
+        |call: &str| format!("await ledger.addReserve(1); await {call}; await ledger.addReserve(2);");
+    for result in upgrade_in_both_orders(&format_additions("auditor.touch()"), &format_additions("branch.read()")) {
+        expect_json(result, "[0, 0]");
     }
 }
 

@@ -122,8 +122,9 @@ impl Runner<'_> {
         &self,
         instance: &Instance,
         name: &Rc<FieldName>,
+        kind: UseKind,
     ) -> JsResult<()> {
-        self.observe_use(instance, name, UseKind::AttachmentChange)?;
+        self.observe_use(instance, name, kind)?;
         let frame = self.get_current_frame()?;
         let own_upgrade = frame.iter_upgrades().next().filter(|(other, _)| other.reference == instance.reference);
         let field = own_upgrade.and_then(|(_, state)| state.observed_fields.borrow_mut().remove(&name.column));

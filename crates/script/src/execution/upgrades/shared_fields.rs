@@ -1,9 +1,9 @@
 //! Detects a migration that runs between two steps of another one, and shares the fields of other objects with it.
 //!
-//! An inner upgrade **follows** an outer one if both have used a field by its end, and either has changed that field. It then
-//! cannot count as the earlier of the two. So the outer one must not change a field that the inner one has used, or use
-//! one that it has changed. Otherwise `migration_order.rs` reverses their order. That module checks the outer object's own
-//! fields, and the inner object's are exempt, because the outer migration calls it after its upgrade.
+//! Two uses of a field **conflict** if either changes it, unless both only add to a `Counter`. An inner upgrade **follows** an
+//! outer one if their uses conflict by its end. It then cannot count as the earlier of the two. So no later use of the outer one
+//! may conflict with it. Otherwise `migration_order.rs` reverses their order. That module checks the outer object's own
+//! fields. The inner object's are exempt, as in any call, unless its upgrade has made an earlier read of the outer one stale.
 
 use std::{
     cell::{Cell, RefCell},
@@ -42,6 +42,32 @@ pub enum UseKind {
     Alias,
     /// A change of a `Counter` or a collection, which the field's cell does not show.
     AttachmentChange,
+    /// A `Counter.add`, which commutes with others.
+    Addition,
+    /// Its result depends on the value of a `Counter`.
+    CountRead,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Effects {
+    is_changed: bool,
+    has_addition: bool,
+    has_count_read: bool,
+}
+
+impl Effects {
+    fn conflicts_with(self, other: Self) -> bool {
+        self.is_changed
+            || other.is_changed
+            || (self.has_addition && other.has_count_read)
+            || (self.has_count_read && other.has_addition)
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.is_changed |= other.is_changed;
+        self.has_addition |= other.has_addition;
+        self.has_count_read |= other.has_count_read;
+    }
 }
 
 #[derive(Clone)]
@@ -51,7 +77,7 @@ struct FieldUse {
     /// Before the first use.
     cell: Option<CellValue>,
     has_alias: bool,
-    is_changed: bool,
+    effects: Effects,
 }
 
 struct FinalField {
@@ -72,18 +98,22 @@ impl Runner<'_> {
     ) -> JsResult<()> {
         let (SharedFields { uses, final_fields, .. }, object) = (&state.shared_fields, instance.reference);
         let id = (object.object, name.atom.as_atom().get_id());
-        let is_changed = kind == UseKind::AttachmentChange;
-        if let Some(last) = final_fields.borrow().get(&id).filter(|last| last.field.is_changed || is_changed) {
+        let effects = Effects {
+            is_changed: kind == UseKind::AttachmentChange,
+            has_addition: kind == UseKind::Addition,
+            has_count_read: kind == UseKind::CountRead,
+        };
+        if let Some(last) = final_fields.borrow().get(&id).filter(|last| last.field.effects.conflicts_with(effects)) {
             return Err(self.fail_on_shared_field(last.follower, &last.field));
         }
         let mut uses = uses.borrow_mut();
         let field = uses.entry(id).or_insert_with(|| {
             self.context.budget().charge_heap(size_of::<(FieldId, FieldUse)>());
             let cell = self.encode_shared_field(&object, name);
-            FieldUse { object, name: name.clone(), cell, has_alias: false, is_changed: false }
+            FieldUse { object, name: name.clone(), cell, has_alias: false, effects }
         });
         field.has_alias |= kind == UseKind::Alias;
-        field.is_changed |= is_changed;
+        field.effects.merge(effects);
         Ok(())
     }
 
@@ -105,25 +135,30 @@ impl Runner<'_> {
         let SharedFields { uses: outer_uses, final_fields, follower_count } = &outer_state.shared_fields;
         let (inner_uses, outer_uses) = (inner_state.shared_fields.uses.borrow(), outer_uses.borrow());
         let (mut final_fields, mut is_follower, mut fields) = (final_fields.borrow_mut(), false, Vec::new());
-        for (id, first) in inner_uses.iter().filter(|(_, field)| field.object != inner.reference) {
+        let mut has_stale_read = false;
+        for (id, first) in inner_uses.iter() {
             let cell = self.encode_shared_field(&first.object, &first.name);
-            let mut field = FieldUse { is_changed: first.is_changed || cell != first.cell, cell, ..first.clone() };
+            let mut field = FieldUse { cell, ..first.clone() };
+            field.effects.is_changed |= field.cell != first.cell;
             if let Some(outer_use) = outer_uses.get(id) {
-                if outer_use.has_alias && field.is_changed {
+                if outer_use.has_alias && field.effects.is_changed {
                     return Err(self.fail_on_shared_field(inner.reference, &field));
                 }
-                is_follower |= field.is_changed || outer_use.is_changed || outer_use.cell != first.cell;
+                has_stale_read |=
+                    field.effects.is_changed || (field.effects.has_addition && outer_use.effects.has_count_read);
+                is_follower |= field.effects.conflicts_with(outer_use.effects) || outer_use.cell != first.cell;
             }
             if let Some(last) = final_fields.get(id) {
                 if last.field.cell != first.cell {
                     return Err(self.fail_on_shared_field(inner.reference, &field));
                 }
-                is_follower |= field.is_changed || last.field.is_changed;
-                field.is_changed |= last.field.is_changed;
+                has_stale_read |= field.effects.conflicts_with(last.field.effects);
+                field.effects.merge(last.field.effects);
             }
             fields.extend((field.object != outer.reference).then_some((*id, field)));
         }
-        if is_follower {
+        if is_follower || has_stale_read {
+            fields.retain(|(_, field)| has_stale_read || field.object != inner.reference);
             let (follower, follower_index) = (inner.reference, follower_count.replace(follower_count.get() + 1));
             final_fields
                 .extend(fields.into_iter().map(|(id, field)| (id, FinalField { field, follower, follower_index })));

@@ -295,6 +295,7 @@ impl<'a> Model<'a> {
             Statement::AddToCounter => {
                 object.counter += state % 21 - 10;
                 if !(0..=MAX_COUNT).contains(&object.counter) {
+                    self.record_use((index, "counter"), super::upgrades::Use::CountRead)?;
                     return Err(ErrorCode::CounterOutOfBounds);
                 }
             }

@@ -1,6 +1,6 @@
 //! The order of migrations that call each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vatline_model::ErrorCode;
 
@@ -21,11 +21,28 @@ pub struct Upgrade {
 
 type FieldId = (usize, &'static str);
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Use {
+    Access,
+    Alias,
+    Change,
+    Addition,
+    CountRead,
+}
+
 #[derive(Clone)]
 struct FieldUse {
     value: Vec<i64>,
-    has_alias: bool,
-    is_changed: bool,
+    kinds: BTreeSet<Use>,
+}
+
+impl FieldUse {
+    fn conflicts_with(&self, other: &Self) -> bool {
+        [(self, other), (other, self)].iter().any(|(first, second)| {
+            first.kinds.contains(&Use::Change)
+                || (first.kinds.contains(&Use::Addition) && second.kinds.contains(&Use::CountRead))
+        })
+    }
 }
 
 impl Model<'_> {
@@ -74,45 +91,49 @@ impl Model<'_> {
         uses: &BTreeMap<FieldId, FieldUse>,
         outer: &mut Upgrade,
     ) -> Result<(), ErrorCode> {
-        let (mut is_follower, mut fields) = (false, Vec::new());
-        for (id @ &(owner, field), first) in uses.iter().filter(|((owner, _), _)| *owner != inner) {
+        let (mut is_follower, mut has_stale_read, mut fields) = (false, false, Vec::new());
+        for (id @ &(owner, field), first) in uses {
             let (value, earlier, last) = (self.get_field(owner, field), outer.uses.get(id), outer.final_fields.get(id));
-            let is_changed = first.is_changed || value != first.value;
-            if earlier.is_some_and(|earlier| earlier.has_alias && is_changed)
+            let mut field = FieldUse { value, kinds: first.kinds.clone() };
+            field.kinds.extend((field.value != first.value).then_some(Use::Change));
+            if earlier.is_some_and(|earlier| earlier.kinds.contains(&Use::Alias) && field.kinds.contains(&Use::Change))
                 || last.is_some_and(|(last, _)| last.value != first.value)
             {
                 return self.fail_for(inner);
             }
             is_follower |=
-                earlier.is_some_and(|earlier| is_changed || earlier.is_changed || earlier.value != first.value);
-            let is_changed = is_changed || last.is_some_and(|(last, _)| last.is_changed);
-            is_follower |= last.is_some() && is_changed;
-            let field = (FieldUse { value, has_alias: false, is_changed }, outer.followers.len());
-            fields.extend((owner != outer.object).then_some((*id, field)));
+                earlier.is_some_and(|earlier| earlier.conflicts_with(&field) || earlier.value != first.value);
+            has_stale_read |= earlier.is_some_and(|earlier| {
+                field.kinds.contains(&Use::Change)
+                    || (field.kinds.contains(&Use::Addition) && earlier.kinds.contains(&Use::CountRead))
+            });
+            has_stale_read |= last.is_some_and(|(last, _)| last.conflicts_with(&field));
+            field.kinds.extend(last.iter().flat_map(|(last, _)| &last.kinds));
+            fields.extend((owner != outer.object).then_some((*id, (field, outer.followers.len()))));
         }
-        if is_follower {
+        if is_follower || has_stale_read {
+            fields.retain(|((owner, _), _)| has_stale_read || *owner != inner);
             outer.followers.push(inner);
             outer.final_fields.extend(fields);
         }
         Ok(())
     }
 
-    fn record_use(&mut self, id: FieldId, has_alias: bool, is_changed: bool) -> Result<(), ErrorCode> {
-        let value = self.get_field(id.0, id.1);
+    pub fn record_use(&mut self, id: FieldId, kind: Use) -> Result<(), ErrorCode> {
+        let field = FieldUse { value: self.get_field(id.0, id.1), kinds: [kind].into() };
         let Some(upgrade) = self.upgrades.last_mut() else { return Ok(()) };
-        if let Some(&(_, index)) = upgrade.final_fields.get(&id).filter(|(last, _)| last.is_changed || is_changed) {
+        if let Some(&(_, index)) = upgrade.final_fields.get(&id).filter(|(last, _)| last.conflicts_with(&field)) {
             let follower = upgrade.followers[index];
             return self.fail_for(follower);
         }
-        let field = upgrade.uses.entry(id).or_insert(FieldUse { value, has_alias, is_changed });
-        (field.has_alias, field.is_changed) = (field.has_alias || has_alias, field.is_changed || is_changed);
+        upgrade.uses.entry(id).or_insert(field).kinds.insert(kind);
         Ok(())
     }
 
     /// Reads a field whose value is mutable.
     pub fn use_alias(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
         self.use_field(object, field)?;
-        self.record_use((object, field), true, false)
+        self.record_use((object, field), Use::Alias)
     }
 
     fn verify_field(
@@ -131,16 +152,16 @@ impl Model<'_> {
     }
 
     pub fn use_field(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
-        self.record_use((object, field), false, false)?;
+        self.record_use((object, field), Use::Access)?;
         let Some((inner, outer)) = self.upgrades.split_last_mut() else { return Ok(()) };
         let upgrade = outer.iter_mut().find(|upgrade| upgrade.object == object);
         let previous = upgrade.and_then(|upgrade| upgrade.observations.insert(field, (inner.object, None)));
         previous.map_or(Ok(()), |previous| self.verify_field(object, field, previous))
     }
 
-    fn change_attachment(&mut self, object: usize, field: &'static str) -> Result<(), ErrorCode> {
+    fn change_attachment(&mut self, object: usize, field: &'static str, kind: Use) -> Result<(), ErrorCode> {
         self.use_field(object, field)?;
-        self.record_use((object, field), false, true)?;
+        self.record_use((object, field), kind)?;
         let upgrade = self.upgrades.last().filter(|upgrade| upgrade.object == object);
         let observer = upgrade.and_then(|upgrade| Some(upgrade.observations.get(field)?.0));
         observer.map_or(Ok(()), |observer| self.fail_for(observer))
@@ -150,15 +171,21 @@ impl Model<'_> {
     pub fn use_initial_fields(&mut self, object: usize, statement: &Statement, is_rare: bool) -> Result<(), ErrorCode> {
         use Statement::*;
         let fields: &[&str] = match statement {
-            AddToCounter | SetCounter => return self.change_attachment(object, "counter"),
-            UpdateEntry | SwapEntry | DeleteEntry | ReplaceMap => return self.change_attachment(object, "entries"),
-            Append => return self.change_attachment(object, "log"),
-            LoseWrite if is_rare => return self.change_attachment(object, "lost"),
+            AddToCounter => return self.change_attachment(object, "counter", Use::Addition),
+            SetCounter => return self.change_attachment(object, "counter", Use::Change),
+            UpdateEntry | SwapEntry | DeleteEntry | ReplaceMap => {
+                return self.change_attachment(object, "entries", Use::Change);
+            }
+            Append => return self.change_attachment(object, "log", Use::Change),
+            LoseWrite if is_rare => return self.change_attachment(object, "lost", Use::Change),
             Calls(CallStyle::InSequence, _) | UpdateField => &["total"],
             Calls(..) => &["grant", "total"],
             TryCalls(_) | Revoke | GetStatus(Target::Grant) | Grant(Target::Grant, _) => &["grant"],
             Send(Call { target: Target::Grant, .. }) => &["grant"],
-            GetCounter => &["counter"],
+            GetCounter => {
+                self.use_field(object, "counter")?;
+                return self.record_use((object, "counter"), Use::CountRead);
+            }
             Scan { .. } | GetSize => &["entries"],
             Slice => &["log"],
             PushItem => return self.use_alias(object, "items").and_then(|()| self.use_field(object, "latest")),
