@@ -25,7 +25,7 @@ use vatline_model::{
     DeployNumber, Key, KeySpace, NodeId, Row, TimelineId, TimelineSet, Timestamp,
     admin::{
         backup::{BackupRequest, CutStatus, IDLE_PAGE_SIZE},
-        directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest},
+        directory::{Catalog, CatalogTimeline, ClusterStatus, DirectoryRequest, MapDescription},
     },
 };
 
@@ -62,6 +62,8 @@ pub enum BackupMode {
     Salvage,
     /// Likewise, and it is empty if no replica answers.
     SalvageAndOmit,
+    /// Likewise, with the replicas that a [`vatline_replication::RollbackPlan`] would reinstate.
+    RollbackPreview,
 }
 
 impl Pins {
@@ -114,10 +116,10 @@ impl Pins {
 
     async fn establish_cut(&mut self, mode: BackupMode, cut_number: u16) -> Result<Candidate> {
         let (is_salvage, mut lost_timelines) = (mode != BackupMode::Complete, BTreeSet::new());
-        let mut map_version = 0;
+        let mut latest_map = None;
         if is_salvage {
             let (node, map) = find_latest_map(&self.client).await?;
-            (self.directory_destination, map_version) = (Destination::Node(node), map.version);
+            (self.directory_destination, latest_map) = (Destination::Node(node), Some(map));
             let status: ClusterStatus = self.ask_directory(DirectoryRequest::GetStatus).await?;
             lost_timelines.extend(status.unavailable_timelines);
         }
@@ -125,8 +127,8 @@ impl Pins {
         let mut cut = Cut { timestamp: Timestamp::default(), timelines: Vec::new(), code: None };
         self.extend_catalog(&mut cut, is_cached).await?;
         let refusal = self.pin_nodes(is_salvage).await?;
-        if is_cached && let Some(node) = self.find_node_with_newer_map(map_version).await {
-            return Ok(Err(anyhow!("node={node} has a cluster map that is newer than map_version={map_version}")));
+        if let Err(error) = self.check_maps(latest_map.as_ref(), is_cached).await {
+            return Ok(Err(error));
         }
         let hold_timeout_ms =
             if cut_number < MAX_CUT_COUNT { cut_number * HOLD_TIMEOUT_MS } else { LAST_HOLD_TIMEOUT_MS };
@@ -134,6 +136,13 @@ impl Pins {
             Ok(timestamp) => timestamp,
             Err(error) => return Ok(Err(error)),
         };
+        let mapped_count = cut.timelines.len() as u32;
+        if is_cached && let Some(last_vat) = self.find_last_written_vat().await {
+            for id in mapped_count..=last_vat.0 {
+                cut.timelines.push(CutTimeline::new_unmapped());
+                lost_timelines.insert(TimelineId(id));
+            }
+        }
         self.find_idle_sources(&mut cut).await;
         let mut unsealed = cut.find_timelines(|_, timeline| timeline.source == Source::Unknown);
         let (mut deadline, mut unasked) =
@@ -161,7 +170,7 @@ impl Pins {
                 timeline.source <= Source::Uncreated && lost_timelines.contains(&id) && page.contains(id)
             });
             let has_new_rows =
-                cut.update_sources(&page, &self.request_seals(&page, missing).await, &lost_timelines, |node| {
+                cut.update_sources(&page, &self.request_seals(&page, missing).await, &lost_timelines, mode, |node| {
                     self.is_relayed(node)
                 });
             self.check_majorities(&cut, |id| lost_timelines.contains(&id) || unasked.contains(id), refusal.as_ref())?;
@@ -220,7 +229,7 @@ impl Pins {
                             }
                         }
                         ensure!(
-                            mode == BackupMode::SalvageAndOmit,
+                            matches!(mode, BackupMode::SalvageAndOmit | BackupMode::RollbackPreview),
                             "no replica answers for {description}; start a node that has one, or give up their data with \
                              --omit-missing-timelines"
                         );
@@ -230,9 +239,33 @@ impl Pins {
                 }
                 sleep(SEAL_INTERVAL).await;
             } else if !has_new_rows {
+                // A node stores a deploy before the entries of its code, and those can have arrived since the first check.
+                if let Err(error) = self.check_maps(latest_map.as_ref(), is_cached).await {
+                    return Ok(Err(error));
+                }
                 return self.check_decisions(cut).await;
             }
         }
+    }
+
+    /// Fails if a pinned node is in another history than the `latest_map` of a salvage, or has a newer map than one that
+    /// `is_cached`.
+    async fn check_maps(&self, latest_map: Option<&MapDescription>, is_cached: bool) -> Result<()> {
+        let Some(&MapDescription { version, history, .. }) = latest_map else { return Ok(()) };
+        let maps = self.describe_maps().await;
+        let history = history
+            .or_else(|| maps.iter().filter_map(|(_, map)| map.history).max_by_key(|history| history.rollback_count));
+        for (node, map) in maps {
+            ensure!(
+                map.history.is_none() || map.history == history,
+                "node={node} does not follow the latest accepted rollback; let it reach the other nodes, or stop it"
+            );
+            ensure!(
+                !is_cached || map.version <= version,
+                "node={node} has a cluster map that is newer than map_version={version}"
+            );
+        }
+        Ok(())
     }
 
     /// Appends the timelines that `cut` lacks. The deploy must not change, or the code might not fit the rows.

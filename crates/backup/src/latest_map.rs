@@ -14,8 +14,8 @@ use vatline_model::{
 
 use crate::pins::NODE_TIMEOUT;
 
-/// Asks the seeds and the members of each newer map. Returns the map with the highest version, and a node that has it.
-/// That node is random, so that a retry can avoid one that is cut off from its peers.
+/// Asks the seeds and the members of each newer map. Returns the highest version of the map in the latest history, and a
+/// node that has it. That node is random, so that a retry can avoid one that is cut off from its peers.
 pub(crate) async fn find_latest_map(client: &Client) -> Result<(NodeId, MapDescription)> {
     let mut nodes = client.list_nodes().await?;
     let (client, request) = (client.with_timeout(NODE_TIMEOUT), AdminRequest::Directory(DirectoryRequest::DescribeMap));
@@ -29,9 +29,12 @@ pub(crate) async fn find_latest_map(client: &Client) -> Result<(NodeId, MapDescr
         }
         let requests = nodes.drain(..).map(|node| (node.id, request.clone()));
         replies.extend(client.send_admin_requests::<MapDescription>(requests).await);
-        replies.sort_by_cached_key(|(_, reply)| {
-            (reply.as_ref().ok().map(|map| map.version), crate::generate_random_number())
-        });
+        let histories = replies.iter().filter_map(|(_, reply)| reply.as_ref().ok()?.history);
+        let rollback_count = histories.map(|history| history.rollback_count).max().unwrap_or_default();
+        let get_rank = |map: &MapDescription| {
+            (map.history.is_none_or(|history| history.rollback_count == rollback_count), map.version)
+        };
+        replies.sort_by_cached_key(|(_, reply)| (reply.as_ref().ok().map(get_rank), crate::generate_random_number()));
         if let Some((_, Ok(map))) = replies.last() {
             nodes.extend(
                 map.members.iter().map(|member| Seed { id: member.id, address: member.client_address.clone() }),

@@ -17,6 +17,7 @@ use vatline_model::{
         AdminRequest,
         backup::{BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, RowPage},
         directory::{DirectoryRequest, MapDescription, MemberState, Membership},
+        record::RecordRequest,
         server::ALLOW_SALVAGE_COMMAND,
     },
 };
@@ -159,11 +160,18 @@ impl Pins {
         self.broadcast(request).await.into_iter().collect()
     }
 
-    /// Returns a pinned node whose cluster map is newer than `map_version`.
-    pub async fn find_node_with_newer_map(&self, map_version: u64) -> Option<NodeId> {
+    /// Returns the cluster maps of the pinned nodes that answer.
+    pub async fn describe_maps(&self) -> Vec<(NodeId, MapDescription)> {
         let request = AdminRequest::Directory(DirectoryRequest::DescribeMap);
-        let replies: Vec<_> = self.stream_replies::<MapDescription>(&request).collect().await;
-        replies.into_iter().find_map(|(node, reply)| (reply.ok()?.version > map_version).then_some(node))
+        let replies: Vec<_> = self.stream_replies(&request).collect().await;
+        replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect()
+    }
+
+    /// Returns the highest vat of which a pinned node has turns. Its cluster map can lack that vat.
+    pub async fn find_last_written_vat(&self) -> Option<TimelineId> {
+        let request = AdminRequest::Record(RecordRequest::ListTimelines);
+        let replies: Vec<_> = self.stream_replies::<Vec<TimelineId>>(&request).collect().await;
+        replies.into_iter().filter_map(|(_, reply)| reply.ok()).flatten().max()
     }
 
     /// Chooses the timestamp of the cut, and advances every node's clock past it while none acknowledges anything.

@@ -112,6 +112,9 @@ impl Backup {
         let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
         let replica_counts: Vec<_> = manifest.timelines.iter().map(|record| record.requested_replica_count).collect();
         let mut map = RestoredMap::new(&members, &replica_counts, manifest.code.clone());
+        let node_ids = members.iter().map(|member| member.id);
+        let replicas = RestoredReplicas::new(node_ids, manifest.cut, crate::generate_random_number());
+        map.register_disks(|node| replicas.get_incarnation(node));
         if is_closed {
             map.close_cluster();
         }
@@ -154,8 +157,6 @@ impl Backup {
         let directory_rows = map.encode_rows(|timeline| claimed_timelines.contains(&timeline));
         writer.write_rows(map.get_replicas(TimelineId::DIRECTORY), TimelineId::DIRECTORY, &directory_rows)?;
 
-        let node_ids = members.iter().map(|member| member.id);
-        let replicas = RestoredReplicas::new(node_ids, manifest.cut, crate::generate_random_number());
         for timeline in (0..map.get_timeline_count()).map(TimelineId) {
             let position = positions.get(timeline.0 as usize).copied();
             let hosts = map.get_replicas(timeline);

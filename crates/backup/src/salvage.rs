@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 use vatline_client::Client;
+use vatline_directory::DEFAULT_REPLICA_COUNT;
 use vatline_model::{
     Key, NodeId, Row, TimelineId, Timestamp,
     admin::{
@@ -23,7 +24,7 @@ use vatline_transaction::{
 };
 
 use crate::{
-    Manifest,
+    Manifest, TimelineRecord,
     latest_map::list_shards,
     partial::{Classifier, PartialTransaction, format_tag, get_tag, iter_partners},
     unreadable::{UnreadableObjects, list_unreadable_objects},
@@ -52,6 +53,9 @@ pub struct SalvageReport {
     /// The timelines of which some turns could not be read. They can have further partial transactions. So can the salvaged
     /// vats without turns, which are listed unless the whole record was read.
     pub unsearched_timelines: Vec<TimelineId>,
+    /// Only a disk that has missed a rollback had these, so they can have commits that the rollback has abandoned. They also
+    /// count as unsearched, because any other timeline can lack its part of such a commit.
+    pub abandoned_timelines: Vec<TimelineId>,
     pub unreadable_objects: Vec<UnreadableObjects>,
     /// The timelines that would apply a stream branch without its predecessor, had the salvage not removed it.
     #[serde(skip)]
@@ -89,11 +93,15 @@ impl CommittedTurns for SearchResult {
 
 /// Changes `commit_rows` with [`decide_salvaged_attempts`] and [`remove_branches_after_gaps`], and reports what a restore of
 /// those leaves partial. The cluster of `client` must be the one that `manifest` was salvaged from.
+///
+/// Without the directory, turns and prepared rows can name vats that the catalog lacks. Those are appended to `manifest` and
+/// `commit_rows` as salvaged and empty.
 pub(crate) async fn resolve_transactions(
     client: &Client,
-    manifest: &Manifest,
+    manifest: &mut Manifest,
     salvaged_runs: &SalvagedRuns,
-    commit_rows: &mut [Vec<(Key, Row)>],
+    abandoned_timelines: Vec<TimelineId>,
+    commit_rows: &mut Vec<Vec<(Key, Row)>>,
     describe_run: DescribeRun,
 ) -> SalvageReport {
     let epoch_ends = commit_rows
@@ -104,7 +112,8 @@ pub(crate) async fn resolve_transactions(
     let reader = SurvivorReader::connect(client, salvaged_runs, epoch_ends, describe_run, FULL_SCAN_TIMEOUT).await;
     let salvaged: &BTreeSet<_> =
         &manifest.salvaged_timelines.iter().copied().filter(|id| *id != TimelineId::DIRECTORY).collect();
-    let count_turns = |timeline: TimelineId| manifest.timelines[timeline.0 as usize].position.turn_count;
+    let turn_counts = &Vec::from_iter(manifest.timelines.iter().map(|record| record.position.turn_count));
+    let count_turns = |timeline: TimelineId| turn_counts[timeline.0 as usize];
     let empty_vats = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) == 0).collect();
     let (first_use, is_scan_complete) = reader.find_first_use(manifest, &empty_vats).await;
     let reader = &SurvivorReader { deadline: Instant::now() + SEARCH_TIMEOUT, ..reader };
@@ -112,20 +121,26 @@ pub(crate) async fn resolve_transactions(
         |timeline| async move { reader.read_timestamp(timeline, count_turns(timeline)).await.unwrap_or_default() };
     let written = salvaged.iter().copied().filter(|timeline| count_turns(*timeline) > 0);
     let starts = stream::iter(written).map(find_start).buffered(MAX_CONCURRENT_TIMELINES);
-    let start = starts.collect::<Vec<_>>().await.into_iter().min().unwrap_or_default();
-    let start = first_use.map_or(start, |timestamp| timestamp.min(start));
+    let start = starts.collect::<Vec<_>>().await.into_iter().min();
+    let start = start
+        .or((!salvaged.is_empty()).then(Timestamp::default))
+        .into_iter()
+        .chain(first_use)
+        .min()
+        .unwrap_or_default();
     let searched_since = Timestamp(start.0.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64));
 
-    let create_classifier = |commit_rows: &[Vec<(Key, Row)>]| {
+    let create_classifier = |manifest: &Manifest, commit_rows: &[Vec<(Key, Row)>]| {
         let prepared_turns: Vec<_> = commit_rows.iter().map(|rows| decode_prepared_turns(rows)).collect();
         Classifier::new(&manifest.salvaged_timelines, &prepared_turns)
     };
-    let classifier = &create_classifier(commit_rows);
+    let classifier = &create_classifier(manifest, commit_rows);
     let search_timeline = |timeline| async move {
         let (mut turns, mut clock) = (Vec::new(), Timestamp::default());
         let visit = |turn: RecordedTurn| {
             clock = clock.max(turn.clock);
-            turns.extend(classifier.needs_turn(&turn).then_some(turn));
+            let has_unmapped_partner = iter_partners(&turn).any(|other| other.0 as usize >= turn_counts.len());
+            turns.extend((has_unmapped_partner || classifier.needs_turn(&turn)).then_some(turn));
         };
         let unread_index = reader.visit_turns(timeline, (1, count_turns(timeline)), Some(searched_since), visit).await;
         let Some(unread_index) = unread_index else { return (timeline, None, turns, clock) };
@@ -137,7 +152,8 @@ pub(crate) async fn resolve_transactions(
         let unread_until = next_timestamp.map_or(u64::MAX, |next| next.0 + MAX_DECISION_DELAY.as_nanos() as u64);
         (timeline, Some(Timestamp(unread_until)), turns, clock)
     };
-    let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !salvaged.is_empty());
+    let timelines =
+        (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !salvaged.is_empty() || first_use.is_some());
     let mut searches = stream::iter(timelines).map(search_timeline).buffered(MAX_CONCURRENT_TIMELINES);
     // For each timeline with unread turns, a timestamp that none of them exceeds.
     let (mut unread_bounds, mut transactions) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
@@ -155,20 +171,40 @@ pub(crate) async fn resolve_transactions(
             transactions.entry((turn.timestamp, turn.transaction.clone())).or_default().push(turn);
         }
     }
+    append_unmapped_vats(manifest, commit_rows, transactions.values().flatten());
     decide_salvaged_attempts(commit_rows, &result);
     let unchecked_stream_timelines = remove_branches_after_gaps(commit_rows, &salvaged_clocks);
     let [partial_transactions, uncertain_transactions] =
-        create_classifier(commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
+        create_classifier(manifest, commit_rows).classify_transactions(transactions.into_values(), &unread_bounds);
     let unsearched = unread_bounds.into_keys().chain(empty_vats.into_iter().filter(|_| !is_scan_complete));
-    let unsearched_timelines = BTreeSet::from_iter(unsearched).into_iter().collect();
+    let unsearched_timelines =
+        BTreeSet::from_iter(unsearched.chain(abandoned_timelines.iter().copied())).into_iter().collect();
     let unreadable_objects = list_unreadable_objects(manifest, commit_rows);
     SalvageReport {
         partial_transactions,
         uncertain_transactions,
         searched_since,
         unsearched_timelines,
+        abandoned_timelines,
         unreadable_objects,
         unchecked_stream_timelines,
+    }
+}
+
+/// Extends the salvage to the highest vat that `turns` or a prepared row names.
+fn append_unmapped_vats<'a>(
+    manifest: &mut Manifest,
+    commit_rows: &mut Vec<Vec<(Key, Row)>>,
+    turns: impl Iterator<Item = &'a RecordedTurn>,
+) {
+    let prepared_turns = commit_rows.iter().flat_map(|rows| decode_prepared_turns(rows));
+    let prepared_vats = prepared_turns.flat_map(|turn| turn.known_participants.into_iter().chain(turn.sequencer));
+    let Some(last_vat) = turns.flat_map(iter_partners).chain(prepared_vats).max() else { return };
+    for id in manifest.timelines.len() as u32..=last_vat.0 {
+        let record = TimelineRecord { requested_replica_count: DEFAULT_REPLICA_COUNT, ..TimelineRecord::default() };
+        manifest.timelines.push(record);
+        manifest.salvaged_timelines.push(TimelineId(id));
+        commit_rows.push(Vec::new());
     }
 }
 
@@ -200,19 +236,22 @@ impl<'a> SurvivorReader<'a> {
         Self { salvaged_runs, epoch_ends, describe_run, client, nodes, deadline: Instant::now() + timeout }
     }
 
-    /// Returns the time of the earliest turn that has a partner in `vats`, and whether all turns could be read.
+    /// Returns the time of the earliest turn that has a partner in `vats` or beyond the catalog, and whether all turns could
+    /// be read.
     async fn find_first_use(&self, manifest: &Manifest, vats: &BTreeSet<TimelineId>) -> (Option<Timestamp>, bool) {
+        let is_empty = |vat: TimelineId| vats.contains(&vat) || vat.0 as usize >= manifest.timelines.len();
+        let needs_scan = !vats.is_empty() || manifest.salvaged_timelines.contains(&TimelineId::DIRECTORY);
         let scan_timeline = |timeline: TimelineId| async move {
             let mut first_use = None;
             let visit = |turn: RecordedTurn| {
-                let timestamp = iter_partners(&turn).any(|other| vats.contains(&other)).then_some(turn.timestamp);
+                let timestamp = iter_partners(&turn).any(is_empty).then_some(turn.timestamp);
                 first_use = first_use.into_iter().chain(timestamp).min();
             };
             let indexes = (1, manifest.timelines[timeline.0 as usize].position.turn_count);
             let is_complete = self.visit_turns(timeline, indexes, None, visit).await.is_none();
             (first_use, is_complete)
         };
-        let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| !vats.is_empty());
+        let timelines = (1..manifest.timelines.len() as u32).map(TimelineId).filter(|_| needs_scan);
         let scans: Vec<_> =
             stream::iter(timelines).map(scan_timeline).buffer_unordered(MAX_CONCURRENT_TIMELINES).collect().await;
         (scans.iter().filter_map(|(first_use, _)| *first_use).min(), scans.iter().all(|(_, is_complete)| *is_complete))

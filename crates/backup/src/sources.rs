@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use vatline_directory::DEFAULT_REPLICA_COUNT;
 use vatline_model::{
     NodeId, TimelineId, TimelineSet, Timestamp,
     admin::{
-        backup::{CutState, CutStatus, IdleReplica, PinnedReplica},
+        backup::{CutState, CutStatus, IdleReplica, LogOrigin, PinnedReplica},
         directory::{CatalogTimeline, DeployedCode},
     },
 };
+
+use crate::BackupMode;
 
 /// A node's answer to a `Seal`, if it gave one.
 pub(crate) type SealReply = (NodeId, Option<Vec<PinnedReplica>>);
@@ -32,6 +35,10 @@ pub(crate) struct CutTimeline {
     /// A pinned node has led it since the cut, and has committed an entry above that. So it had every acknowledged entry
     /// at the cut, whichever configuration of a move was in force.
     pub has_sealed_leader: bool,
+    /// The source is a replica that a rollback has abandoned.
+    pub is_source_abandoned: bool,
+    /// The candidates for [`Source::Salvaged`] in all answers so far.
+    open_logs: Vec<(Source, LogOrigin)>,
 }
 
 /// Where the rows of a timeline are read.
@@ -43,7 +50,8 @@ pub(crate) enum Source {
     /// No node that answers has a replica. A salvage accepts that for the directory, since every node has a copy of the
     /// map, for a timeline that a surviving founder has never seen start, and with [`crate::BackupMode::SalvageAndOmit`].
     Lost,
-    /// The replica whose log ends at the highest term and index. Only for a timeline without a majority.
+    /// The replica whose log ends at the highest term and index, of those in the latest history. Only for a timeline without
+    /// a majority.
     Salvaged {
         term: u64,
         entry_index: u64,
@@ -101,6 +109,7 @@ impl Cut {
         page: &TimelineSet,
         replies: &[SealReply],
         lost_timelines: &BTreeSet<TimelineId>,
+        mode: BackupMode,
         is_relayed: impl Fn(NodeId) -> bool,
     ) -> bool {
         self.update_statuses(page, replies);
@@ -109,8 +118,12 @@ impl Cut {
         let mut states = BTreeMap::from_iter(page.iter().map(|id| (id, Vec::new())));
         let has_all_replies = replies.iter().all(|(_, reply)| reply.is_some());
         for (node, reply) in replies {
-            for &PinnedReplica { timeline, state, status } in reply.iter().flatten() {
+            for &PinnedReplica { timeline, state, status, origin } in reply.iter().flatten() {
+                let is_lost = lost_timelines.contains(&timeline);
                 if let Some(timeline) = self.timelines.get_mut(timeline.0 as usize) {
+                    if is_lost {
+                        timeline.add_open_log(*node, state, origin, !is_relayed(*node));
+                    }
                     timeline.has_sealed_leader |=
                         status.is_some() && matches!(state, CutState::Sealed | CutState::Empty);
                 }
@@ -121,11 +134,11 @@ impl Cut {
             let timeline = &mut self.timelines[id.0 as usize];
             states.retain(|(node, state)| *state != CutState::Uncreated || timeline.entry.replicas.contains(node));
             let is_lost = lost_timelines.contains(&id);
-            timeline.update_source(&states, is_lost, &is_relayed);
+            timeline.update_source(&states, mode, &is_relayed);
             let is_unstarted = timeline.source == Source::Unknown
                 && has_all_replies
                 && states.iter().any(|(_, state)| *state == CutState::Uncreated);
-            if is_lost && (id == TimelineId::DIRECTORY || is_unstarted) {
+            if is_lost && (id == TimelineId::DIRECTORY || is_unstarted || timeline.entry.replicas.is_empty()) {
                 timeline.source = timeline.source.max(Source::Lost);
             }
         }
@@ -151,10 +164,48 @@ impl CutTimeline {
             has_readable_replica: None,
             status: None,
             has_sealed_leader: false,
+            is_source_abandoned: false,
+            open_logs: Vec::new(),
         }
     }
 
-    fn update_source(&mut self, states: &[(NodeId, CutState)], is_lost: bool, is_relayed: impl Fn(NodeId) -> bool) {
+    /// Returns a vat that was added after the latest surviving cluster map.
+    pub fn new_unmapped() -> Self {
+        Self::new(CatalogTimeline {
+            replicas: Vec::new(),
+            destination: Vec::new(),
+            requested_replica_count: DEFAULT_REPLICA_COUNT,
+            is_abandoned: false,
+        })
+    }
+
+    fn add_open_log(&mut self, node: NodeId, state: CutState, origin: LogOrigin, is_readable: bool) {
+        let (term, entry_index) = match state {
+            CutState::Open { term, entry_index } => (term, entry_index),
+            // Another replica must be sealed, and none that is open may take the place of this one.
+            CutState::Sealed if !is_readable => (u64::MAX, u64::MAX),
+            _ => return,
+        };
+        let log = (Source::Salvaged { term, entry_index, is_readable, node }, origin);
+        if !self.open_logs.contains(&log) {
+            self.open_logs.push(log);
+        }
+    }
+
+    /// Returns the best of the open logs, and whether it is abandoned. Such a log counts only if no node knows the timeline in
+    /// the current history, in which it may also be `is_uncreated`.
+    fn select_open_log(&self, mode: BackupMode, is_uncreated: bool) -> Option<(Source, bool)> {
+        let is_reinstated = mode == BackupMode::RollbackPreview
+            && self.open_logs.iter().all(|(_, origin)| origin.history.id == self.open_logs[0].1.history.id);
+        let (abandoned, current): (Vec<_>, Vec<_>) =
+            self.open_logs.iter().copied().partition(|(_, origin)| origin.is_abandoned && !is_reinstated);
+        let latest_abandoned =
+            abandoned.into_iter().max_by_key(|(source, origin)| (origin.history.rollback_count, *source));
+        let fallback = latest_abandoned.filter(|_| !is_uncreated).map(|(source, _)| (source, true));
+        current.into_iter().map(|(source, _)| (source, false)).max().or(fallback)
+    }
+
+    fn update_source(&mut self, states: &[(NodeId, CutState)], mode: BackupMode, is_relayed: impl Fn(NodeId) -> bool) {
         let founders = &self.entry.replicas;
         let is_waiting = |node: &&NodeId| states.contains(&(**node, CutState::Uncreated));
         // The directory abandons a spare on the same evidence, which it may have had from nodes that are gone by now.
@@ -164,20 +215,19 @@ impl CutTimeline {
             self.source = if is_uncreated { Source::Uncreated } else { Source::Unknown };
         }
         for &(node, state) in states {
-            let is_readable = !is_relayed(node);
-            // Another replica must be sealed, and none that is open may take the place of this one.
-            let is_withheld = state == CutState::Sealed && !is_readable;
-            let state = if is_withheld { CutState::Open { term: u64::MAX, entry_index: u64::MAX } } else { state };
             self.source = match state {
+                CutState::Sealed if is_relayed(node) => self.source,
                 // Preferred leaders are spread evenly over the nodes.
                 CutState::Sealed if founders.first() == Some(&node) => Source::Sealed(node),
                 CutState::Sealed if !matches!(self.source, Source::Sealed(_)) => Source::Sealed(node),
                 CutState::Empty => Source::Empty,
-                CutState::Open { term, entry_index } if is_lost => {
-                    self.source.max(Source::Salvaged { term, entry_index, is_readable, node })
-                }
                 _ => self.source,
             };
+        }
+        if matches!(self.source, Source::Sealed(_) | Source::Idle { .. } | Source::Empty) {
+            self.is_source_abandoned = false;
+        } else if let Some(log) = self.select_open_log(mode, founders.iter().any(|node| is_waiting(&node))) {
+            (self.source, self.is_source_abandoned) = log;
         }
         let is_readable = states.iter().any(|&(node, state)| state != CutState::Uncreated && !is_relayed(node));
         self.has_readable_replica = (is_readable || self.has_readable_replica.is_some()).then_some(is_readable);
@@ -215,13 +265,17 @@ mod tests {
         let timelines = (0..=SPARE.0).map(|_| CutTimeline::new(entry.clone())).collect();
         let mut cut = Cut { timestamp: Timestamp(1), timelines, code: None };
         let describe = |states: &[CutState]| {
-            states.iter().map(|&state| PinnedReplica { timeline: SPARE, state, status: None }).collect()
+            states
+                .iter()
+                .map(|&state| PinnedReplica { timeline: SPARE, state, status: None, origin: LogOrigin::default() })
+                .collect()
         };
         let replies: Vec<_> = (1..).map(NodeId).zip(replies.iter().map(|reply| reply.map(describe))).collect();
         cut.update_sources(
             &TimelineSet::from_range(0..cut.timelines.len() as u32),
             &replies,
             &is_lost.then_some(SPARE).into_iter().collect(),
+            BackupMode::Salvage,
             |node| node == RELAYED_NODE,
         );
         cut.timelines[SPARE.0 as usize].source

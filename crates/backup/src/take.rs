@@ -111,7 +111,7 @@ pub async fn search_partial_transactions(client: &Client, describe_run: Describe
         cluster_id: String::new(),
         cluster_key: Default::default(),
         stored_key_file: None,
-        mode: BackupMode::SalvageAndOmit,
+        mode: BackupMode::RollbackPreview,
         describe_run,
     };
     let mut pins = Pins::new(client.clone());
@@ -199,6 +199,7 @@ async fn attempt_backup(
     let unstarted = cut.find_timelines(|_, timeline| timeline.source == Source::Uncreated);
     let unstarted_timelines =
         unstarted.into_iter().map(|id| (id, cut.timelines[id.0 as usize].entry.clone())).collect();
+    let abandoned_timelines = cut.find_timelines(|_, timeline| timeline.is_source_abandoned);
     let mut manifest = Manifest {
         start_time_ms,
         cut: cut.timestamp,
@@ -212,8 +213,14 @@ async fn attempt_backup(
     if !manifest.salvaged_timelines.is_empty() {
         pins.release().await;
         report_progress(BackupProgress::Searching);
-        let search =
-            resolve_transactions(&pins.client, &manifest, &salvaged_runs, &mut commit_rows, options.describe_run);
+        let search = resolve_transactions(
+            &pins.client,
+            &mut manifest,
+            &salvaged_runs,
+            abandoned_timelines,
+            &mut commit_rows,
+            options.describe_run,
+        );
         salvage_report = Some(search.await);
         let (sender, receiver) = mpsc::channel(1);
         tokio::try_join!(

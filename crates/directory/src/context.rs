@@ -8,7 +8,7 @@ use std::{
 use rand::rngs::SmallRng;
 use vatline_model::{
     NodeId, TimelineId, Timestamp,
-    admin::{deploy::MigrationState, rollback::HistoryId},
+    admin::{deploy::MigrationState, rollback::HistoryPosition},
 };
 
 use crate::{Event, Message, Settings, map::ClusterMap, message::Body};
@@ -28,7 +28,7 @@ pub struct Context {
     /// The node's cache. It holds only committed versions.
     pub map: ClusterMap,
     /// The history of `map`. Messages from any other are ignored.
-    pub history: HistoryId,
+    pub history: HistoryPosition,
     /// The timelines that this node serves as leader.
     pub led_timelines: BTreeSet<TimelineId>,
     /// When the lease of the last dry run ends.
@@ -42,7 +42,7 @@ pub struct Context {
 
 impl Context {
     pub fn send(&mut self, recipient: NodeId, body: Body) {
-        self.messages.push_back((recipient, Message(Box::new(body), self.history)));
+        self.messages.push_back((recipient, Message(Box::new(body), self.history.id)));
     }
 
     pub fn list_led_vats(&self) -> Vec<TimelineId> {

@@ -123,7 +123,7 @@ impl Directory {
             now: now.monotonic,
             clock: Timestamp::default(),
             map: ClusterMap::default(),
-            history: replicator.get_history_id(),
+            history: replicator.get_history_position(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
             rng: SmallRng::seed_from_u64(seed),
@@ -188,7 +188,7 @@ impl Directory {
 
     pub fn handle_message(&mut self, now: Now, replicator: &mut Replicator, sender: NodeId, message: Message) {
         self.follow_history(replicator);
-        if message.1 != self.context.history {
+        if message.1 != self.context.history.id {
             return replicator.start_handshake(sender);
         }
         let context = &mut self.context;
@@ -584,7 +584,7 @@ impl Directory {
 
     /// Fetches the map anew if the node has missed an accepted rollback, after which its versions may have been reused.
     fn follow_history(&mut self, replicator: &mut Replicator) {
-        self.context.history = replicator.get_history_id();
+        self.context.history = replicator.get_history_position();
         if !replicator.take_revocation() {
             return;
         }

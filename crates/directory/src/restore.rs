@@ -7,11 +7,13 @@ use vatline_model::{
     admin::deploy::MigrationState,
     admin::directory::{Catalog, CatalogTimeline, DeployedCode, Member},
 };
+use vatline_replication::Incarnation;
 
 use crate::{
     leader::encode_free_spare,
     map::{
-        Assignment, ClusterMap, Deploy, Migration, RECORD_KEY_PREFIX, Record, RecordError, TIMELINES_PER_PAGE, Version,
+        Assignment, ClusterMap, Deploy, Migration, NodeDisks, RECORD_KEY_PREFIX, Record, RecordError,
+        TIMELINES_PER_PAGE, Version,
     },
     planning::{DEFAULT_REPLICA_COUNT, ROOT_TIMELINE, add_timelines, build_founding_map},
 };
@@ -101,6 +103,17 @@ impl RestoredMap {
         map.raise_cluster_version(SupportedVersions::THIS_RELEASE.newest);
         map.seal_edits();
         Self(map)
+    }
+
+    /// Registers the disk of each node, in the next version. Every later vat then names its founding disks, so an accepted copy
+    /// of one can found it, however briefly the node has run.
+    pub fn register_disks(&mut self, get_incarnation: impl Fn(NodeId) -> Incarnation) {
+        let next_timeline = TimelineId(self.get_timeline_count());
+        for node in self.0.get_nodes() {
+            let registrations = vec![(next_timeline, get_incarnation(node))];
+            self.0.set_disks(node, NodeDisks { registrations, first_covered_vat: ROOT_TIMELINE, is_recovering: false });
+        }
+        self.0.seal_edits();
     }
 
     /// Makes the cluster wait for `vatline cluster open`, in the next version.

@@ -8,7 +8,7 @@ use vatline_model::{Key, NodeId, Row, TimelineId, Timestamp, admin::replication:
 use vatline_storage::Checkpoint;
 
 use crate::{
-    GroupMember, Membership, ReplicaId,
+    GroupMember, Incarnation, Membership, ReplicaId,
     entry_log::{AppliedState, EntryRun},
     identity::BootHistory,
     record::{HardState, NODE_VALUE_TIMELINE, ReplicaImage, RowSlot, StoredNode, StoredReplica, encode_metadata},
@@ -31,6 +31,10 @@ impl RestoredReplicas {
         Self { histories: nodes.into_iter().map(|node| (node, BootHistory::new(&mut rng, 0))).collect(), cut }
     }
 
+    pub fn get_incarnation(&self, node: NodeId) -> Incarnation {
+        self.histories[&node].get_current_boot().incarnation
+    }
+
     /// Writes the replica on `node`, one of `nodes`. Its turns and its digest chain continue from `position`.
     pub fn write_replica(
         &self,
@@ -40,7 +44,7 @@ impl RestoredReplicas {
         position: ChainPosition,
     ) {
         let get_member = |node: NodeId| {
-            let incarnation = self.histories[&node].get_current_boot().incarnation;
+            let incarnation = self.get_incarnation(node);
             GroupMember {
                 id: ReplicaId { node, serial: 0 },
                 incarnation,

@@ -101,7 +101,14 @@ pub fn describe_run(timeline: TimelineId, run: &HistoryRun, indexes: RangeInclus
 }
 
 pub fn warn_of_partial_transactions(
-    SalvageReport { partial_transactions, uncertain_transactions, searched_since, unsearched_timelines, .. }: &SalvageReport,
+    SalvageReport {
+        partial_transactions,
+        uncertain_transactions,
+        searched_since,
+        unsearched_timelines,
+        abandoned_timelines,
+        ..
+    }: &SalvageReport,
 ) {
     for partial in partial_transactions {
         let turn = &partial.turns[0];
@@ -111,6 +118,13 @@ pub fn warn_of_partial_transactions(
             turn.time,
             turn.timeline,
             format_list(&Vec::from_iter(&partial.missing_timelines), 20)
+        );
+    }
+    if !abandoned_timelines.is_empty() {
+        eprintln!(
+            "warning: only disks that have missed an accepted rollback have these timelines, which can therefore have commits \
+             that it has abandoned: {}",
+            format_list(abandoned_timelines, 20)
         );
     }
     if !unsearched_timelines.is_empty() {

@@ -1,5 +1,6 @@
 //! Salvages of clusters that have stale maps, refuted disks or unfinished moves.
 
+mod disk_copies;
 mod salvaged_stream;
 
 use std::{fs, process::Command, thread, time::Duration};

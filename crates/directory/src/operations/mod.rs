@@ -204,7 +204,8 @@ impl Operations {
             DirectoryRequest::DescribeMap => {
                 let members = context.map.members().filter(|membership| membership.state != MemberState::Removed);
                 let members = members.map(|membership| membership.member.clone()).collect();
-                let description = MapDescription { version: context.map.version().0, members };
+                let description =
+                    MapDescription { version: context.map.version().0, history: Some(context.history), members };
                 return respond(context, connection, request_id, Ok(encode_json(&description)));
             }
             DirectoryRequest::FindVatWithoutMajority { nodes, timelines } => {

@@ -3,7 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{base64_encoding, replication::ChainPosition, rollback::HistoryId};
+use super::{
+    base64_encoding,
+    replication::ChainPosition,
+    rollback::{HistoryId, HistoryPosition},
+};
 use crate::{NodeId, TimelineId, TimelineSet, Timestamp};
 
 /// The command and the nodes must have the same. Releases up to 0.2.0 name none.
@@ -100,6 +104,18 @@ pub struct PinnedReplica {
     pub state: CutState,
     /// `None` unless the node has led the timeline without interruption since the cut.
     pub status: Option<CutStatus>,
+    /// Release 0.4.0 omits it.
+    #[serde(default)]
+    pub origin: LogOrigin,
+}
+
+/// The terms of different histories cannot be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogOrigin {
+    /// The history that has last changed the log.
+    pub history: HistoryPosition,
+    /// The disk has missed a rollback, so the log can have commits that the rollback has abandoned.
+    pub is_abandoned: bool,
 }
 
 /// A replica that has been idle from [`BackupRequest::Begin`] until after [`BackupRequest::Release`]. If a majority has

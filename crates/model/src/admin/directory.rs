@@ -301,6 +301,8 @@ impl NodeStatus {
 pub struct MapDescription {
     /// Increases with each change of the cluster map. It is 0 if the node has none.
     pub version: u64,
+    /// The versions of different histories cannot be compared. Release 0.4.0 omits it.
+    pub history: Option<super::rollback::HistoryPosition>,
     /// Excludes removed nodes.
     pub members: Vec<Member>,
 }

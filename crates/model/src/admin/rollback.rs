@@ -12,6 +12,13 @@ use crate::{NodeId, TimelineId};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
+/// A history, and the number of accepted rollbacks that lead to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryPosition {
+    pub rollback_count: usize,
+    pub id: HistoryId,
+}
+
 /// The term and the index of the last entry of a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogEnd(pub u64, pub u64);

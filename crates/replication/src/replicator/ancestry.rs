@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
+        backup::LogOrigin,
         replication::{DiskState, StaleReason},
-        rollback::{Acceptance, HistoryId, Rollback},
+        rollback::{Acceptance, HistoryId, HistoryPosition, Rollback},
     },
 };
 
@@ -38,6 +39,21 @@ pub(super) struct Ancestry {
 impl Replicator {
     pub fn get_history_id(&self) -> HistoryId {
         self.disk.ancestry.rollbacks.last().map(|rollback| rollback.history).unwrap_or_default()
+    }
+
+    pub fn get_history_position(&self) -> HistoryPosition {
+        self.locate_history(self.get_history_id())
+    }
+
+    /// A history that does not lead to the disk's own has a `rollback_count` of 0.
+    fn locate_history(&self, id: HistoryId) -> HistoryPosition {
+        let index = self.disk.ancestry.rollbacks.iter().rposition(|rollback| rollback.history == id);
+        HistoryPosition { rollback_count: index.map_or(0, |index| index + 1), id }
+    }
+
+    pub(super) fn get_log_origin(&self, timeline: TimelineId) -> LogOrigin {
+        let history = self.locate_history(self.get_log_history(timeline));
+        LogOrigin { history, is_abandoned: self.is_abandoned(timeline) }
     }
 
     /// Returns true if the kept replica of `timeline` can have committed entries that a rollback has abandoned.

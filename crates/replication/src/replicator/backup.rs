@@ -18,7 +18,7 @@ use std::{
 use vatline_model::{
     ErrorCode, Failure, Key, NodeId, Now, TimelineId, TimelineSet, Timelines, Timestamp, Urgency,
     admin::backup::{
-        BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, IDLE_PAGE_SIZE, IdleReplica,
+        BACKUP_PROTOCOL_VERSION, BackupId, BackupRequest, CutState, CutStatus, IDLE_PAGE_SIZE, IdleReplica, LogOrigin,
         PinnedReplica,
     },
 };
@@ -185,7 +185,7 @@ impl Replicator {
                 let mut replicas = self.seal_pin(id, &timelines, clock, check_cut)?;
                 replicas.extend(lost_timelines.iter().filter_map(|&timeline| {
                     let state = self.pins[&id].refuted_replicas.get(&timeline)?.get_cut_state();
-                    Some(PinnedReplica { timeline, state, status: None })
+                    Some(PinnedReplica { timeline, state, status: None, origin: self.get_log_origin(timeline) })
                 }));
                 let uncreated = self
                     .creations
@@ -197,6 +197,7 @@ impl Replicator {
                     timeline,
                     state: CutState::Uncreated,
                     status: None,
+                    origin: LogOrigin::default(),
                 }));
                 encode_document(&replicas)
             }
@@ -394,6 +395,7 @@ impl Replicator {
         // One checkpoint serves all replicas, so it waits for as long as further ones pass the cut.
         let is_advancing = (1..mem::replace(&mut pin.open_count, open_count)).contains(&open_count);
         self.checkpoints.is_requested |= needs_checkpoint && !is_advancing;
+        let pin = &self.pins[&id];
         let describe_replica = |timeline| {
             let pinned = pin.timelines.get(&timeline)?;
             let state = if pinned.is_sealed(Some(cut)) {
@@ -407,7 +409,7 @@ impl Replicator {
                 .get(&timeline)
                 .is_some_and(|replica| replica.leader.is_some() && replica.log().applied.clock > cut);
             let status = check_cut(timeline, cut).map(|status| if is_past_cut { status } else { CutStatus::Undecided });
-            Some(PinnedReplica { timeline, state, status })
+            Some(PinnedReplica { timeline, state, status, origin: self.get_log_origin(timeline) })
         };
         let replicas = timelines.iter().filter_map(describe_replica).collect();
         let leader_count = self.context.queues.eviction_order.len();

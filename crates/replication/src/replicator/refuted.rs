@@ -97,6 +97,11 @@ impl RefutedReplica {
 }
 
 impl Replicator {
+    /// Returns true if the disk keeps a replica that it does not host, and that may be the last copy.
+    pub fn has_refuted_replicas(&self) -> bool {
+        !self.refuted_replicas.is_empty()
+    }
+
     /// Returns true if a salvage of `timeline` could read entries after `index` from this node.
     pub(super) fn has_entries_after(&self, timeline: TimelineId, index: u64) -> bool {
         self.replicas.get(&timeline).is_some_and(|replica| replica.has_rows() && replica.log().last_index() > index)

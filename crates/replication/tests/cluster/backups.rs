@@ -114,7 +114,15 @@ fn lost_timeline_is_reported_as_uncreated_without_a_pending_creation() {
     };
     let mut replicas: Vec<PinnedReplica> = serde_json::from_str(&document).unwrap();
     replicas.retain(|replica| replica.state == CutState::Uncreated);
-    assert_eq!(replicas, [PinnedReplica { timeline: TimelineId(2), state: CutState::Uncreated, status: None }]);
+    assert_eq!(
+        replicas,
+        [PinnedReplica {
+            timeline: TimelineId(2),
+            state: CutState::Uncreated,
+            status: None,
+            origin: Default::default()
+        }]
+    );
 }
 
 /// Returns the turn count and the rows that a salvage reads of timeline 1 from `node`.

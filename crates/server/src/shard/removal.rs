@@ -21,10 +21,11 @@ impl Shard {
         }
     }
 
-    /// Returns true if it has no replica, and its record has all its turns that the archive does not.
+    /// Returns true if it has no replica, not even for a salvage, and its record has all its turns that the archive does not.
     fn has_only_record(&mut self) -> bool {
         let report = self.node.get_report(self.clock.read_now()).replication;
         (report.replica_count, report.uncheckpointed_turn_count) == (0, 0)
+            && !self.node.replicator().has_refuted_replicas()
             && self.node.replicator().get_disk_state() == DiskState::Trusted
             && self.disk.archive.get_archiver().is_none_or(|archiver| archiver.get_report().spooled_bytes == 0)
     }
