@@ -100,9 +100,9 @@ pub struct Shard {
 }
 
 impl Shard {
-    /// Reads the clock again, because `_now` can precede the arrival of `frame`, whose sender would then seem ahead.
+    /// Reads the clock itself, because a time from before the arrival of `frame` would make its sender seem ahead.
     #[inline]
-    pub fn handle_frame(&mut self, _now: Instant, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+    pub fn handle_frame(&mut self, sender: NodeId, frame: &[u8]) -> Result<(), FrameError> {
         self.node.handle_frame(self.clock.advance_to(Instant::now()), sender, frame)
     }
 

@@ -85,13 +85,7 @@ impl Shards for ShardThreads {
         self.mailboxes.len() as u8
     }
 
-    fn deliver_frame(
-        &mut self,
-        _now: Instant,
-        sender: NodeId,
-        shard_index: u8,
-        frame: &[u8],
-    ) -> Result<(), FrameError> {
+    fn deliver_frame(&mut self, sender: NodeId, shard_index: u8, frame: &[u8]) -> Result<(), FrameError> {
         self.batches[usize::from(shard_index)].frames.push_frame(sender, frame);
         Ok(())
     }

@@ -121,15 +121,14 @@ impl ShardLoop {
     fn run_event_loop(&mut self, shard: &mut Shard) -> anyhow::Result<()> {
         let (mut mail, mut requests, mut pacer) = (Vec::new(), VecDeque::new(), Pacer::new(Instant::now()));
         loop {
-            let now = Instant::now();
-            pacer.begin_iteration(now);
+            pacer.begin_iteration(Instant::now());
             shard.handle_inputs(self)?;
             self.mailbox().inbox.take_inputs(&mut mail);
             for mail in mail.drain(..) {
                 match mail {
                     Mail::Batch(batch) => {
                         for (sender, frame) in batch.frames.iter() {
-                            if let Err(error) = shard.handle_frame(now, sender, frame) {
+                            if let Err(error) = shard.handle_frame(sender, frame) {
                                 tracing::warn!(%sender, %error, "ignoring the rest of a frame");
                             }
                         }
