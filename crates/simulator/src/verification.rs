@@ -86,6 +86,7 @@ impl Simulation {
         self.clients.history.records_listed_at = self.clients.take_event_index();
         self.read_final_state(&timelines)?;
         let watch_result = self.finish_watchers();
+        self.clients.history.turn_indexes = self.cluster.collect_turn_indexes();
         check_history(&self.clients.history)?;
         delivery_result?;
         watch_result?;

@@ -10,6 +10,10 @@
 //!
 //! Where none holds, a **validation** replaces the contact. It follows all reads, and finds that no later change of the cells
 //! that were read can have been acknowledged yet. `leader/read_validation.rs` is the other side.
+//!
+//! A snapshot must also have no turn of a timeline without the earlier ones, which can have higher timestamps. A leader whose
+//! reply may skip one reports a change after every contact. Only a validation that finds no skipped turn among the cells that
+//! were read replaces that report.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -81,7 +85,7 @@ pub(crate) struct ValidationRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Validation {
-    /// Those of the cells that were read. `None` if the history no longer reaches the timestamp.
+    /// Those of the cells that were read. `None` if the history no longer reaches the timestamp, or if they skip a turn.
     pub last_changes: Option<LastChanges>,
     /// No change of those cells above the timestamp can have been acknowledged, other than through `sequencers`.
     pub is_current: bool,

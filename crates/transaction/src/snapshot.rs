@@ -30,6 +30,9 @@ pub(crate) struct SnapshotRequest {
     pub is_long: bool,
     /// A reading of the likely leader's clock from before the query's first request.
     pub known_clock: Timestamp,
+    /// The leader notes that the request arrived without a horizon, so the query has no other rows of the timeline.
+    #[serde(skip)]
+    pub is_first_read: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +95,7 @@ impl Snapshot {
             asked_timelines: asked_timelines.iter().copied().filter(|&other| other != timeline).collect(),
             is_long,
             known_clock,
+            is_first_read: false,
         }
     }
 

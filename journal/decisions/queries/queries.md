@@ -42,7 +42,7 @@ through a relay. Starting at an older timestamp, or not relaying the reply, woul
 | A voter restarts and forgets it | Each node logs one ceiling 500 ms above its fences. That is at most 4 records a second, and only the first query after a pause waits for the sync |
 | After two membership changes, a majority has nobody who accepted it | The leader logs its fence before each change |
 | The survivor of two voters elects itself | Nothing is confirmed while a change to two voters is pending |
-| The entry also made the rows durable, and exposed a false abort | A reply still waits for the entry of any uncommitted change of its rows, and of any abort. It expedites that entry, and adds none. A streamed commit needs no wait, because its batch is chosen |
+| The entry also made the rows durable, and exposed a false abort | A reply still waits for the entry of any uncommitted change of its rows, and of any abort. It expedites that entry, and adds none. A streamed commit needed no wait, because its batch is chosen, until [the order of turns](../../bugs/queries/query-skips-earlier-turn.md) required one |
 
 Rejected without building them: a lease depends on clocks. A ceiling in each timeline's log costs an entry per query on idle
 timelines, which are most. A follower that confirms directly to the executor saves a trip, but its frame leaves the copyset, so it shares no packet.

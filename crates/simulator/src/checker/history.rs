@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use vatline_model::TimelineId;
+
 use crate::workload::{Observation, ProgramId, Record};
 
 /// The position of an event in the simulation's total order. It stands for real time.
@@ -35,6 +37,9 @@ pub struct Operation {
     pub answers: Vec<Answer>,
 }
 
+/// The index of each turn in its timeline.
+pub type TurnIndexes = BTreeMap<(TimelineId, ProgramId), u64>;
+
 #[derive(Clone, Debug, Default)]
 pub struct History {
     pub operations: BTreeMap<ProgramId, Operation>,
@@ -44,6 +49,7 @@ pub struct History {
     /// The message handlers that throw. All others commit.
     pub throwing_handlers: BTreeSet<ProgramId>,
     pub dead_letter_count: usize,
+    pub turn_indexes: TurnIndexes,
 }
 
 /// A call, message handler or query whose reads are known.

@@ -10,14 +10,16 @@ mod outcome;
 mod serializability;
 #[cfg(test)]
 mod tests;
+mod turn_order;
 
 pub use atomicity::check_atomicity;
 pub use cluster::*;
 pub use domains::{CommittedMembership, DomainRisk, MembershipHistory, check_failure_domains};
-pub use history::{Answer, EventIndex, History, Operation, OperationKind};
+pub use history::{Answer, EventIndex, History, Operation, OperationKind, TurnIndexes};
 pub use messages::check_messages;
 pub use outcome::check_outcomes;
 pub use serializability::check_serializability;
+pub use turn_order::check_turn_order;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -25,6 +27,8 @@ pub enum Promise {
     Atomicity,
     Outcome,
     Messages,
+    /// A query shows no turn of a timeline without the earlier ones.
+    TurnOrder,
     /// Each object runs each conversion once, and a class has objects of at most two generations.
     Migration,
     /// All replicas of a timeline have one digest at each index.
@@ -65,5 +69,6 @@ pub fn check_history(history: &History) -> Result<(), Violation> {
     check_outcomes(history)?;
     check_serializability(history)?;
     check_atomicity(history)?;
+    check_turn_order(history)?;
     check_messages(history)
 }

@@ -39,6 +39,19 @@ fn audit(registers: [i64; 2], counters: [i64; 2]) -> Observation {
     Observation::Audited { registers: registers.into(), counters: vec![(X, counters[0]), (Y, counters[1])] }
 }
 
+#[test]
+fn query_that_shows_a_turn_without_an_earlier_one_is_rejected() {
+    for (turn_indexes, expected) in [([1, 2], None), ([2, 1], Some(Promise::TurnOrder))] {
+        let mut history = History::create_empty()
+            .with_record(1, &[append(X, &[])])
+            .with_record(2, &[append(Y, &[])])
+            .with_operation(3, OperationKind::Query, [1, 2], &[read(X, &[1]), read(Y, &[])]);
+        history.turn_indexes =
+            [1, 2].map(|id| (OBJECT.timeline, ProgramId(id))).into_iter().zip(turn_indexes).collect();
+        assert_eq!(check_turn_order(&history).err().map(|violation| violation.promise), expected);
+    }
+}
+
 impl History {
     fn create_empty() -> Self {
         Self { records_listed_at: EventIndex(FINAL_TIME), ..Self::default() }

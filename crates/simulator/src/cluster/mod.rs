@@ -11,6 +11,7 @@ mod metered_engine;
 mod network;
 mod packets;
 mod processor;
+mod turns;
 
 use std::{
     hash::{Hash, Hasher},
@@ -39,6 +40,7 @@ pub use processor::{Processor, ProcessorCosts, Usage};
 use self::{
     machine::{Input, Process},
     machines::Machines,
+    turns::CollectedTurns,
 };
 use crate::{checker::MembershipHistory, draw_duration, queue::EventQueue, workload::ProgramEngine};
 
@@ -140,6 +142,7 @@ pub struct Cluster {
     options: ClusterOptions,
     initial_members: Vec<Member>,
     machines: Machines,
+    turns: CollectedTurns,
     events: EventQueue<Event>,
     rng: SmallRng,
     time: Duration,
@@ -175,6 +178,7 @@ impl Cluster {
             create_engine,
             initial_members: (1..=options.node_count).map(NodeId).map(get_founder).collect(),
             machines: Machines::default(),
+            turns: CollectedTurns::default(),
             options,
             events: EventQueue::new(),
             rng,
@@ -239,6 +243,12 @@ impl Cluster {
     /// Returns `None` if the node is not running.
     pub fn get_node(&self, node: NodeId) -> Option<&vatline_node::Node> {
         Some(&self.machines[node].process.as_ref()?.node)
+    }
+
+    /// Returns the indexes of the turns that have committed so far.
+    pub fn collect_turn_indexes(&mut self) -> crate::checker::TurnIndexes {
+        self.machines.iter().filter_map(Machine::get_node).for_each(|node| self.turns.collect_turns(node));
+        self.turns.list_turn_indexes()
     }
 
     pub fn count_blocked_jobs(&self) -> usize {
@@ -343,6 +353,7 @@ impl Cluster {
                 self.schedule(node, delay, ProcessEvent::Input(Input::StoreRead(job.execute())));
             }
             ProcessEvent::ApplyCheckpoint => {
+                self.machines[node].get_node().inspect(|node| self.turns.collect_turns(node));
                 self.get_machine(node).apply_checkpoint();
                 let delay = self.draw_sync_time();
                 self.schedule(node, delay, ProcessEvent::Input(Input::CheckpointDone));

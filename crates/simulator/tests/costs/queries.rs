@@ -8,6 +8,8 @@ use crate::marketplace::*;
 
 /// To the leaders that a query has read, to their followers, and back.
 const VALIDATION_TRIP_COUNT: f64 = 4.0;
+/// To the followers of a hot row's leader and back, for the entry that fixes the order of the turns that a query shows.
+const TURN_COMMIT_TRIP_COUNT: f64 = 2.0;
 
 fn create_query(sale: Sale) -> Request {
     Request::query(sale.right, "auditSale", [sale.buyer.into()])
@@ -43,7 +45,8 @@ fn measure_hot_query_trips() -> [f64; 3] {
 #[test]
 fn query_of_a_hot_row_has_bounded_trips() {
     let [median, p99, purchase_p99] = measure_hot_query_trips();
-    assert!(median.round() <= 11.0 + VALIDATION_TRIP_COUNT && (p99 - purchase_p99).round() <= VALIDATION_TRIP_COUNT);
+    let added_trip_count = VALIDATION_TRIP_COUNT + TURN_COMMIT_TRIP_COUNT;
+    assert!(median.round() <= 11.0 + added_trip_count && (p99 - purchase_p99).round() <= added_trip_count);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use vatline_model::client::ResponseBody;
 use vatline_simulator::{
     Simulation,
     cluster::{Crash, WALL_CLOCK_ORIGIN},
-    workload::Step,
+    workload::{Field, Program, Step},
 };
 
 use crate::{streams::*, support::*};
@@ -121,6 +121,32 @@ fn query_does_not_see_the_second_of_two_sequential_calls_without_the_first() -> 
     simulation.verify()
 }
 
+/// Calls on `A` alone take later timestamps and earlier turns than the calls over `A` and `B` that are prepared meanwhile.
+#[test]
+fn query_shows_no_turn_without_an_earlier_one() -> TestResult {
+    let sale = get_field(A, 0);
+    for (view, is_prefetching) in
+        [(Field { index: 1, ..sale }, true), (get_field(A, 1), true), (get_field(A, 1), false)]
+    {
+        let mut simulation = start_cluster()?;
+        for index in 0..400 {
+            let time = simulation.time() + MILLISECOND * index / 2;
+            let steps = if index % 20 == 0 { vec![Step::Append(sale), append(B, 0)] } else { vec![Step::Append(view)] };
+            let call = simulation.generator.create_program(steps);
+            simulation.clients.submit_call(&simulation.cluster, time, A, &call);
+            let fields = if index % 4 < 2 { [sale, view] } else { [view, sale] };
+            let query = simulation.generator.create_program(fields.map(Step::Read).into());
+            let root = [A, C][index as usize % 2];
+            simulation.clients.submit_query(&simulation.cluster, time, root, &Program { is_prefetching, ..query });
+        }
+        simulation.run_for(200 * MILLISECOND)?;
+        simulation.verify()?;
+        let turn_count = simulation.clients.history.turn_indexes.len();
+        assert!(turn_count >= 420, "the checker knows only turn_count={turn_count}");
+    }
+    Ok(())
+}
+
 #[test]
 fn query_of_rows_that_change_constantly_in_three_timelines_ends_while_they_change() -> TestResult {
     for first_steps in [vec![], vec![Step::ExceedBudget]] {
@@ -136,4 +162,80 @@ fn query_of_rows_that_change_constantly_in_three_timelines_ends_while_they_chang
         simulation.verify()?;
     }
     Ok(())
+}
+
+/// A batch is chosen before its sequencer has committed its turns, and the next leader can commit other turns first.
+#[test]
+fn query_shows_no_streamed_turn_that_a_failover_can_reorder() -> TestResult {
+    for delay_ms in 0..12 {
+        let mut simulation = start_streaming_cluster(1)?;
+        let leader = simulation.find_leader(HOT)?;
+        for index in 0..20 {
+            submit_purchase(&mut simulation, index, MILLISECOND * index.into(), Vec::new());
+        }
+        for index in 0..200 {
+            let query = simulation.generator.create_program(vec![read(HOT, 0), read(HOT, 1)]);
+            simulation.clients.submit_query(
+                &simulation.cluster,
+                simulation.time() + MILLISECOND * index / 10,
+                HOT,
+                &query,
+            );
+        }
+        simulation.run_for(MILLISECOND * (5 + delay_ms))?;
+        simulation.cluster.crash_node(leader, Crash::PowerLoss);
+        simulation.cluster.report_disconnect_to_peers(leader);
+        for index in 0..100 {
+            let call = simulation.generator.create_program(vec![append(HOT, 1)]);
+            simulation.clients.submit_call(&simulation.cluster, simulation.time() + MILLISECOND * index, HOT, &call);
+        }
+        simulation.run_for(Duration::from_secs(1))?;
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+/// The turn of a large transaction precedes those that are applied between its parts.
+#[test]
+fn query_shows_no_turn_without_an_earlier_large_one() -> TestResult {
+    for (part_count, delay_ms) in (1..12).flat_map(|part_count| (1..6).map(move |delay_ms| (part_count, delay_ms))) {
+        let mut simulation = start_cluster_with(|settings| settings.transaction.max_step_cost = 32)?;
+        let (leader, root_leader) = (simulation.find_leader(A)?, simulation.find_leader(C)?);
+        simulation.submit_call(C, vec![append(A, 100), append(B, 0)]);
+        assert!(simulation.run_until(TIMEOUT, |simulation| count_prepared(simulation) == 3)?);
+        simulation.run_for(MILLISECOND * delay_ms)?;
+        simulation.cluster.set_paused(root_leader, true);
+        simulation.run_for(3 * MILLISECOND)?;
+        simulation.submit_query(A, vec![read(A, 100), read(A, 47)]);
+        simulation.run_for(2 * MILLISECOND)?;
+        simulation
+            .submit_call(A, [Step::ExceedBudget].into_iter().chain((0..48).map(|index| append(A, index))).collect());
+        assert!(simulation.run_until(TIMEOUT, |simulation| {
+            sum_reports(simulation, None, |report| report.footprint_parts_total) >= part_count
+        })?);
+        simulation.cluster.set_paused(leader, true);
+        simulation.cluster.set_paused(root_leader, false);
+        simulation.run_for(10 * MILLISECOND)?;
+        simulation.cluster.set_paused(leader, false);
+        simulation.verify()?;
+    }
+    Ok(())
+}
+
+/// Additions do not conflict, so their turns are constantly out of the order of their timestamps.
+#[test]
+fn query_of_a_counter_that_several_timelines_change_constantly_ends_while_they_do() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let (counter, start) = (get_field(A, 0), simulation.time());
+    for (index, root) in (0..4000).zip([B, B, C, C].into_iter().cycle()) {
+        let [from, to] = if index % 2 == 0 { [counter, get_field(B, 0)] } else { [get_field(B, 0), counter] };
+        let call = simulation.generator.create_program(vec![Step::TransferCounters { from, to, amount: 1 }]);
+        simulation.clients.submit_call(&simulation.cluster, start + MILLISECOND * index / 5, root, &call);
+    }
+    simulation.run_for(50 * MILLISECOND)?;
+    for _ in 0..10 {
+        let query = simulation.submit_query(A, vec![simulation.generator.get_audit_step()]);
+        assert!(matches!(simulation.wait_for_task(query, 70 * MILLISECOND)?, ResponseBody::QueryResult(_)));
+    }
+    simulation.verify()
 }

@@ -299,6 +299,7 @@ impl Leader {
         self.large_footprints.get_or_insert_default().applications.push_back(application);
         host.timelines.set_entry_held(self.timeline, true);
         services.clock.observe(host.now, committed_at);
+        self.history.record_large_commit(committed_at);
         self.request_commit(services, host, Urgency::Deferred);
         self.request_part_step(services);
     }

@@ -65,10 +65,13 @@ impl Leader {
 
     fn validate_reads(&self, services: &Services, request: &ValidationRequest) -> Validation {
         let &ValidationRequest { timestamp, known_clock, ref reads } = request;
-        if timestamp < self.history.get_floor() {
-            return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
-        }
         let is_read = |change: &Change| change.affects_reads(reads);
+        let (keys, ranges) = (reads.rows.iter().map(|(key, _)| key), reads.scans.iter().map(|scan| &scan.range));
+        let selection =
+            (timestamp >= self.history.get_floor()).then(|| self.history.select_changes(timestamp, keys, ranges));
+        let Some(selection) = selection.filter(|selection| !selection.skips_read_turn(timestamp, is_read)) else {
+            return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
+        };
         // The writers that can have been acknowledged, each as its sequencer if it has one.
         let horizon = self.committed_clock;
         let mut writers: BTreeSet<_> = self.locks.iter_prepared().map(|(_, grant)| grant.get_sequencer()).collect();
@@ -76,8 +79,6 @@ impl Leader {
             let is_relevant = |grant: &LockGrant| grant.timestamp <= horizon && grant.get_sequencer() == sequencer;
             !self.locks.list_conflicts_with(LockRequest::new(reads, HIGHEST_PRIORITY), is_relevant).is_empty()
         });
-        let (keys, ranges) = (reads.rows.iter().map(|(key, _)| key), reads.scans.iter().map(|scan| &scan.range));
-        let selection = self.history.select_changes(timestamp, keys, ranges);
         let changes = selection.iter_changes_after(timestamp).filter(|change| change.logged_at <= horizon);
         writers.extend(changes.filter(|change| is_read(change)).map(|change| change.sequencer));
         Validation {

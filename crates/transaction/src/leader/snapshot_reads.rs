@@ -4,7 +4,7 @@
 //! A reply leaves only when all of these hold:
 //! - A majority has confirmed this leadership after the query's first contact, with a fence at or above the end of the
 //!   reply's interval. No later leader commits within that interval.
-//! - The changes of its rows are committed: in this log, or for a streamed transaction by its chosen batch.
+//! - The changes of its rows are committed in this log. A chosen batch is not enough: the next leader could give it a later turn.
 //! - Every **tentative** decision that was applied before the read is in the committed log. That is an abort, because a deposed
 //!   leader can be told a false one, and the commit of a recovered batch, which only that entry may choose.
 
@@ -20,7 +20,7 @@ use vatline_model::{Key, LogEntryNumber, NodeId, TimelineId, Timestamp};
 use super::{
     JointResponse, Leader,
     fetch::Undo,
-    history::Selection,
+    history::{Change, Selection},
     locks::{LockGrant, Owner, Waiter},
 };
 use crate::{
@@ -111,6 +111,7 @@ impl Leader {
         self.needed_until = self.needed_until.max(host.now.monotonic + duration);
         request.first_contact.take_if(|(node, _)| *node != services.node);
         let (_, first_contact) = *request.first_contact.get_or_insert((services.node, clock));
+        request.is_first_read |= request.horizon.is_none();
         request.horizon.take_if(|(epoch, _)| *epoch != self.epoch);
         request.horizon.get_or_insert((self.epoch, first_contact.min(self.committed_clock).max(self.election_clock)));
         self.require_fence(services, host, compute_fence(first_contact).max(request.timestamp));
@@ -232,8 +233,17 @@ impl Leader {
         }
         iter_changes(start)
             .for_each(|change| exclude_footprint(change.logged_at, change.committed_at, change.sequencer));
-        let last_changes = self
+        let mut last_changes = self
             .find_last_changes(services, changes, start, request.known_clock, |change| fetch.contains_key(&change.key));
+        let is_fetched = |change: &Change| fetch.contains_key(&change.key);
+        let may_skip_turn = match request.is_first_read {
+            true => changes.skips_read_turn(start, is_fetched),
+            false => changes.may_skip_turn_with_other_reads(start, is_fetched),
+        };
+        if may_skip_turn {
+            // No contact follows this reading, so the query needs a validation, which knows all the cells that it has read.
+            last_changes.logged_at = services.clock.tick(host.now);
+        }
         Ok(Validity { first_contact, horizon, start, end, sequencers, last_changes })
     }
 

@@ -40,8 +40,33 @@ pub(crate) struct Selection<'a> {
 impl<'a> Selection<'a> {
     /// Iterates over the changes, last applied first, each with the node's clock at that time.
     pub fn iter_entries(&self) -> impl Iterator<Item = (Timestamp, &'a Change)> {
+        self.iter_selected().map(|Entry { clock, change, .. }| (*clock, change))
+    }
+
+    fn iter_selected(&self) -> impl Iterator<Item = &'a Entry> {
         let indexes = (0..self.older_count).chain(self.indexes.iter().copied()).rev();
-        indexes.map(|index| &self.history.entries[index]).map(|Entry { clock, change, .. }| (*clock, change))
+        indexes.map(|index| &self.history.entries[index])
+    }
+
+    /// Like [`Self::skips_read_turn`], if any other change may be read too.
+    pub fn may_skip_turn_with_other_reads(&self, timestamp: Timestamp, is_read: impl Fn(&Change) -> bool) -> bool {
+        self.iter_selected().take_while(|entry| entry.clock > timestamp).any(|entry| {
+            let is_out_of_order = match entry.change.committed_at <= timestamp {
+                true => entry.preceding_commits.of_all > timestamp,
+                false => entry.clock <= self.history.last_inversion_clock,
+            };
+            is_out_of_order && is_read(&entry.change)
+        })
+    }
+
+    /// Returns true if a snapshot at `timestamp` includes a change that `is_read` selects, and omits an earlier turn that
+    /// has such a change or is large.
+    pub fn skips_read_turn(&self, timestamp: Timestamp, is_read: impl Fn(&Change) -> bool) -> bool {
+        let entries = self.iter_selected().take_while(|entry| entry.clock > timestamp);
+        let is_omitted = |entry: &Entry| entry.change.committed_at > timestamp;
+        let mut from_last_included =
+            entries.filter(|entry| is_read(&entry.change)).skip_while(|entry| is_omitted(entry));
+        from_last_included.any(|entry| is_omitted(entry) || entry.preceding_commits.of_large > timestamp)
     }
 
     /// Iterates over the changes that committed after `timestamp`, last applied first. It must be at least the floor.
@@ -92,7 +117,6 @@ impl History {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
 
     use super::*;
     use crate::leader::history::Difference;
@@ -109,7 +133,8 @@ mod tests {
                 let (key, difference) = (get_key(clock.0), Difference::Columns(Vec::new()));
                 let change = Change { key, difference, logged_at: clock, committed_at: clock, sequencer: None };
                 history.byte_count += super::super::get_entry_bytes(&change);
-                history.entries.push_back(Entry { change, clock, applied_at: Duration::ZERO });
+                let (applied_at, preceding_commits) = Default::default();
+                history.entries.push_back(Entry { change, clock, applied_at, preceding_commits });
             }
             history.discard_oldest(if round == 12 { 30_000 } else { 2000 });
             for age in [2500, 9000, 4000].into_iter().filter(|_| round % 5 != 3) {

@@ -52,6 +52,15 @@ struct Entry {
     /// The node's clock when the change was applied. It ascends, and is at least `committed_at`.
     clock: Timestamp,
     applied_at: Duration,
+    preceding_commits: MaxCommits,
+}
+
+/// The highest commit timestamps of the turns so far. Turns are in the order of their decisions, not of their timestamps.
+#[derive(Clone, Copy, Debug, Default)]
+struct MaxCommits {
+    of_all: Timestamp,
+    /// Of the footprints that are applied in parts, whose changes can follow those of later turns.
+    of_large: Timestamp,
 }
 
 #[derive(Debug)]
@@ -61,6 +70,9 @@ pub(super) struct History {
     floor: Timestamp,
     /// The `clock` of the last entry that was discarded.
     discarded_clock: Option<Timestamp>,
+    max_commits: MaxCommits,
+    /// The `clock` of the last entry whose commit timestamp is below that of an earlier turn.
+    last_inversion_clock: Timestamp,
     /// The number of the first of `entries`.
     discarded_count: usize,
     index: RefCell<index::KeyIndex>,
@@ -73,10 +85,18 @@ impl History {
             entries: VecDeque::new(),
             floor,
             discarded_clock: None,
+            max_commits: MaxCommits::default(),
+            last_inversion_clock: Timestamp::default(),
             discarded_count: 0,
             index: RefCell::default(),
             byte_count: 0,
         }
+    }
+
+    /// Takes in that a footprint will be applied in parts. Its turn may precede that of every later change.
+    pub fn record_large_commit(&mut self, committed_at: Timestamp) {
+        let MaxCommits { of_all, of_large } = self.max_commits;
+        self.max_commits = MaxCommits { of_all: of_all.max(committed_at), of_large: of_large.max(committed_at) };
     }
 
     pub fn get_floor(&self) -> Timestamp {
@@ -119,7 +139,7 @@ impl History {
         is_requested: impl Fn(&Key) -> bool,
     ) -> Option<Timestamp> {
         let mut candidates = self.entries.iter().rev().take_while(|entry| entry.clock >= committed_clock);
-        let entry = candidates.find(|entry| entry.change.sequencer.is_none() && is_requested(&entry.change.key));
+        let entry = candidates.find(|entry| is_requested(&entry.change.key));
         entry.map(|entry| entry.clock).or(self.discarded_clock.filter(|&clock| clock >= committed_clock))
     }
 }
@@ -149,7 +169,13 @@ impl Leader {
         }
         self.history.byte_count += added_bytes;
         services.history.byte_count += added_bytes;
-        let entry = Entry { change, clock: services.clock.get_latest(), applied_at: host.now.monotonic };
+        let preceding_commits = self.history.max_commits;
+        self.history.max_commits.of_all = preceding_commits.of_all.max(change.committed_at);
+        let (clock, applied_at) = (services.clock.get_latest(), host.now.monotonic);
+        if change.committed_at < preceding_commits.of_all {
+            self.history.last_inversion_clock = clock;
+        }
+        let entry = Entry { change, clock, applied_at, preceding_commits };
         self.history.entries.push_back(entry);
     }
 
