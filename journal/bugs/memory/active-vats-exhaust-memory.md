@@ -22,6 +22,6 @@ therefore hold a further quarter of the maximum. While a node is down only a ful
 **Format.** The flags of stalled work and of dead letters are bits of the stored activation time, in a range that no time reaches. They are written from cluster version 2 on.
 
 **Cost.** Above half of the maximum, stalled work continues up to 30 s after its obstacle has gone, and a deferred timer up to 60 s. Each page of the list of dead letters
-activates all idle vats that have any, and the console's count is then a lower bound. Before `upgrade finalize`, stalled work and dead letters still keep their vat active. The commit path has no extra work.
+activates all idle vats that have any (54 s for 50,000 of them, in one run of a debug build on 4 cores), and the console's count is then a lower bound. Before `upgrade finalize`, stalled work and dead letters still keep their vat active. The commit path has no extra work.
 
 **Tests.** `idle_vats/bounds.rs` of the simulator, `dead_letters_of_idle_vats_are_listed_and_discarded`, and `acceptance_loads_few_replicas_at_a_time_and_the_most_recent_copy_of_each_wins`.
