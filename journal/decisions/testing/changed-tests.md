@@ -382,3 +382,41 @@ A removal now requires every object to delete the field, so afterwards no stored
 Eight mutations each removed one fix: the nonce of a revision, the random epoch, the salvage permit, the closed cluster, the archive's id, the distrust of a copy, the check of an initializer's inputs,
 and the link between ordered branches. The tests of the first seven failed. No test of a program noticed the last, so `abortCycleThroughCallOrderOfCallbacks` was added. Its first form aborted
 for another reason, and survived the mutation too. The seeded mutations of the simulator were only checked to apply.
+
+## From 0.4.0: several seeds, recoveries, rollbacks and readiness
+
+A model that had written none of the changes read the changed tests from 47dcc6f5 to 8b034890, and ran none. All 30 mutations apply, each at one place.
+
+`check_seeds` runs five seeds instead of one, and accepts two failures of one assertion. That covers more histories, but the original seed may be among the failures.
+A failure also ends its run, so the later assertions of that seed are skipped, except in the test of the burst.
+
+| Weaker test | What it no longer catches | Smallest change that is as strict |
+|---|---|---|
+| `failed_follower_of_the_mirror_…` | Any latency on two seeds, and their later cases and verification. `list_mirror_nodes` returns id order, not the leader first, so its "follower" can be the leader | Put the leader first, and require all seeds |
+| `calls_that_wait_for_a_lost_timeline_…` | Latencies from 100 ms to 1 s on two seeds, and their verification | Require the original seed, and verify before the limit |
+| `node_with_many_vats_…` | A deploy's answer without its dry run on two seeds, and their verification. That is a defect of the answer, not a marginal figure | Fix the answer, and require all seeds |
+| `burst_causes_no_recovery_…` | Any number of recoveries, and six late calls, on two seeds | Require the original seed |
+| `…while_a_zone_with_shards_is_paused` | A ratio from 1.5 to 2.5 on six of eight seeds. 0.4.0 missed 1.5 on three | Require seed 0, and five of eight |
+| The costs of hot purchases | Any cost on two of five seeds | Also bound seed 1 |
+| `query_of_a_hot_row_has_bounded_trips` | Two more trips, which are the cost of a fix | None while that fix stays |
+| The known issues of a failed relay and of a mirror's leader | A fix on four of five seeds. The first also matches the limit of 100 ms | Expect `limit=1.5s` again, with a `late_limit` of 2 s |
+| `backups` of `crates/faults`, for later calls | One slow request, even a repeat of a committed call, extends the allowance from 1 s to its timeout of 5 s, also without a fault | Cap it at 1 s unless a node has failed, and end it at the call's first acknowledgement |
+| The simulator's seeds | They run at cluster version 2. Only 40 seeds with failure domains run at version 1, which every upgrade passes through | Run the default seeds at both versions |
+| `search_does_not_wait_for_a_connection_…` | A search that nearly always waits: one fast call of 180 passes, instead of one of 6 | One round, with a mock that reports the wait |
+| `a_drain_returns_when_the_node_has_uploaded_its_turns` | A file with only an index that the drain leaves in the spool | Require that every file from before the drain is gone |
+| `a_node_survives_sighup` | A temporary loss of readiness after the signal | Wait before the signal, and assert after it |
+| `leads/commit_after_accepted_rollback_is_lost` | Its assertions are stricter, but its pauses begin only after the first acceptance, and it has not been seen to show the bug | Require that it shows the bug on 0.4.0 |
+| `leads/rollback_after_upgrade_corrupts_list` | A needless refusal in all 12 trials. It checks the lists after a refusal too | Require one accepted trial |
+| `backup_load.py` | Its option `--upgrade` is gone. `operator_load.py` and `membership_load.py` still have theirs | Restore it |
+
+| Other tests | Verdict |
+|---|---|
+| `backups`, for missing calls | Stricter: no allowance instead of 1 s. Restored clusters also have their tasks, timers, jobs and index checked |
+| `Simulation::verify`, readiness, disk faults, rollback plans, salvages, divergent runs, `harness.py` | Stricter |
+| `no_cut_commits_an_attempt_that_the_cluster_aborts_later` | Stricter for its bug, since a control shows that the abort writes are needed. Two forced cases replace 40 timings |
+| `query_waits_for_the_entry_…`, `wide_queries_on_slow_links_…`, `a_salvaged_vat_applies_no_branch_…` | As strict: only their setups changed |
+| Replaced and forged tokens, stalled uploads, dead letters of idle vats, queued writes, the model of upgrades | As exact, for changed behavior |
+| `legacy.rs` | The same bytes. Its replay undoes the upgrades of an aborted call, which the product keeps |
+
+One limit of `docs/guarantees.md` is wider: the retries of a timer now slow down when many timers wait, not only those of its vat. No other changed line weakens a promise.
+`docs/backup.md` now allows a recovery to have later calls near a failed node or a clock jump.
