@@ -33,17 +33,8 @@ pub const WITHOUT_SEQUENCER: Condition = Condition {
 };
 
 pub const WITHOUT_WITNESS: Condition = Condition {
-    name: "the sequencer and a mirror that can accept its batches decide them, and the branches of any one participant",
+    name: "the sequencer and a mirror that has refused no stream decide every batch, and the branches of any one participant",
     holds: |state| get_verdicts(state).survives_witness,
-};
-
-/// [`WITHOUT_WITNESS`], also if the mirror lacks a forgotten batch. The protocol violates it.
-pub const AFTER_MIRROR_OUTAGE: Condition = Condition {
-    name: "the sequencer and a mirror that has refused no stream decide every batch",
-    holds: |state| {
-        let nodes = Nodes(state.nodes.iter_current().copied().collect());
-        !nodes.get_mirror().refused_streams.is_empty() || nodes.can_each_participant_decide(Role::Witness)
-    },
 };
 
 pub const OWN_TIMELINES: Condition = Condition {
@@ -88,14 +79,10 @@ impl Nodes {
         }
     }
 
-    /// A mirror that lacks a batch that the sequencer has forgotten accepts no later one.
+    /// A mirror accepts no batch of a stream that it has refused.
     fn can_mirror_catch_up(&self) -> bool {
         let (batches, mirror) = (&self.get_sequencer().batches, self.get_mirror());
-        let is_pending = |key: &_| batches.get(key).is_some_and(|&(_, is_pending)| is_pending);
-        batches.keys().filter(|key| is_pending(key)).all(|&(id, last_number)| {
-            let mut missing = mirror.get_batch_count(id).unwrap_or(0)..last_number;
-            !mirror.refused_streams.contains(&id) && missing.all(|number| batches.contains_key(&(id, number)))
-        })
+        batches.iter().all(|((id, _), &(_, is_pending))| !is_pending || !mirror.refused_streams.contains(id))
     }
 
     /// Tries the loss of `lost_role` together with all participants but one.

@@ -71,12 +71,6 @@ pub fn assert_search_violates(invariant: Condition, topology: Topology) {
     search_states(topology, vec![invariant]).assert_any_discovery(ALL_INVARIANTS);
 }
 
-pub fn assert_search_satisfies(invariant: Condition, topology: Topology) {
-    if let Some(path) = search_states(topology, vec![invariant]).discovery(ALL_INVARIANTS) {
-        panic!("{}violates: {}", format_trace(&path.into_actions()), invariant.name);
-    }
-}
-
 pub fn check_exhaustively(topology: Topology) {
     check_invariants(topology).assert_properties();
 }

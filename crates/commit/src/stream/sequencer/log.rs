@@ -1,7 +1,7 @@
 //! The retained batches of one stream, and the branches that have not applied them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -38,6 +38,8 @@ pub(super) struct StreamLog {
     pub unapplied: BTreeMap<TimelineId, VecDeque<UnappliedBranch>>,
     /// The last commit that this leader has appended for each participant, even if its batch is forgotten.
     pub last_commits: BTreeMap<TimelineId, (AttemptId, Slot)>,
+    /// The chosen batches that every participant has applied, and that are not deleted yet.
+    applied: BTreeSet<u64>,
     /// The batches that were deleted since the last was appended.
     pub forgotten: Vec<u64>,
 }
@@ -52,6 +54,7 @@ impl StreamLog {
             chosen_count: 0,
             unapplied: BTreeMap::new(),
             last_commits: BTreeMap::new(),
+            applied: BTreeSet::new(),
             forgotten: Vec::new(),
         }
     }
@@ -110,7 +113,7 @@ impl StreamLog {
                 SequencerEffect::Send(Envelope::Learner(commit.attempt, LearnerMessage::Chosen(commit.clone())), gate)
             }));
             self.chosen_count += 1;
-            self.forget_if_applied(number, effects);
+            self.mark_if_applied(number);
         }
     }
 
@@ -128,7 +131,7 @@ impl StreamLog {
         });
     }
 
-    pub fn record_applied(&mut self, participant: TimelineId, slot: Slot, effects: &mut Vec<SequencerEffect>) {
+    pub fn record_applied(&mut self, participant: TimelineId, slot: Slot) {
         while let Some(branches) = self.unapplied.get_mut(&participant)
             && let Some(UnappliedBranch { batch_number, .. }) = branches.pop_front_if(|branch| branch.slot <= slot)
         {
@@ -136,12 +139,18 @@ impl StreamLog {
                 self.unapplied.remove(&participant);
             }
             self.batches.get_mut(&batch_number).expect("an unapplied batch is retained").unapplied_branch_count -= 1;
-            self.forget_if_applied(batch_number, effects);
+            self.mark_if_applied(batch_number);
         }
     }
 
-    fn forget_if_applied(&mut self, number: u64, effects: &mut Vec<SequencerEffect>) {
+    pub fn mark_if_applied(&mut self, number: u64) {
         if number < self.chosen_count && self.batches[&number].unapplied_branch_count == 0 {
+            self.applied.insert(number);
+        }
+    }
+
+    pub fn forget_applied_batches(&mut self, effects: &mut Vec<SequencerEffect>) {
+        while let Some(number) = self.applied.pop_first() {
             self.batches.remove(&number);
             self.forgotten.push(number);
             effects.push(SequencerEffect::DeleteBatch { stream: self.stream.id, number });

@@ -78,7 +78,9 @@ impl Sequencer {
                 let unapplied = UnappliedBranch { attempt, slot, batch_number: batch.number };
                 branches.iter().for_each(|branch| log.insert_branch(branch.timeline, unapplied));
             }
+            let number = batch.number;
             log.insert_batch(batch);
+            log.mark_if_applied(number);
         }
         sequencer
     }
@@ -114,7 +116,6 @@ impl Sequencer {
     /// Appends nothing more to the open stream.
     pub fn end_stream(&mut self, effects: &mut Vec<SequencerEffect>) {
         if self.open_stream.take().is_some() {
-            self.remove_empty_logs();
             self.repeat_requests(effects);
         }
     }
@@ -196,7 +197,7 @@ impl Sequencer {
                 Quorum::Participants => log.repeat_proposals(effects),
             }
         }
-        self.remove_empty_logs();
+        self.forget_applied_batches(effects);
     }
 
     /// Asks the participants about the commits from before `cutoff` that they are not known to have applied.
@@ -227,7 +228,7 @@ impl Sequencer {
             }
             SequencerMessage::Applied { stream, participant, slot } => {
                 let Some(log) = self.logs.get_mut(&stream) else { return };
-                log.record_applied(participant, slot, effects);
+                log.record_applied(participant, slot);
             }
             SequencerMessage::Inquire(inquiry) => self.answer_inquiry(&inquiry, effects),
             SequencerMessage::End(stream) => {
@@ -242,14 +243,14 @@ impl Sequencer {
                         log.discard_batches(log.chosen_count, effects);
                     }
                 }
-                self.remove_empty_logs();
+                self.forget_applied_batches(effects);
                 if self.logs.keys().all(|&other| other > stream) {
                     let envelope = Envelope::Witness(WitnessMessage::Released(stream));
                     effects.push(SequencerEffect::Send(envelope, Gate::DeferredCommit));
                 }
             }
         }
-        self.remove_empty_logs();
+        self.forget_applied_batches(effects);
     }
 
     /// An attempt in a pending batch gets no answer yet. The gate proves that no later leader has opened the stream, or
@@ -263,7 +264,15 @@ impl Sequencer {
         }
     }
 
-    fn remove_empty_logs(&mut self) {
-        self.logs.retain(|&id, log| self.open_stream == Some(id) || !log.batches.is_empty());
+    /// An ended stream keeps its batches until all are decided. Some may have been chosen without the mirror, which accepts no
+    /// later batch without them.
+    fn forget_applied_batches(&mut self, effects: &mut Vec<SequencerEffect>) {
+        self.logs.retain(|&id, log| {
+            let is_open = self.open_stream == Some(id);
+            if is_open || log.chosen_count == log.batch_count {
+                log.forget_applied_batches(effects);
+            }
+            is_open || !log.batches.is_empty()
+        });
     }
 }

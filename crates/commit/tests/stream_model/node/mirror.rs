@@ -31,10 +31,6 @@ impl MirrorNode {
         Self { mirror: Mirror::new(id, clock, []), clock, records: [].into(), batches: [].into(), refused_streams }
     }
 
-    pub fn get_batch_count(&self, id: StreamId) -> Option<u64> {
-        self.mirror.iter_streams().find(|(stream, _)| stream.id == id).map(|(_, batch_count)| batch_count)
-    }
-
     pub fn handle_input(&mut self, input: Input, outbox: &mut Outbox) {
         let topology = outbox.topology;
         match input {
