@@ -72,7 +72,7 @@ impl Leader {
     }
 
     /// Returns the waiters of the reservation that it replaces.
-    fn insert_reservation(
+    pub(super) fn insert_reservation(
         &mut self,
         services: &mut Services,
         host: &Host,

@@ -407,7 +407,7 @@ impl Leader {
         // The messages become one log entry, which must fit in a frame.
         let ScanPage { mut rows, byte_count, .. } = host.timelines.scan_page(self.timeline, &scan, MAX_DELIVERY_BYTES);
         let due_count = rows.len();
-        rows.retain(|(key, _)| self.take_due_timer(host, key));
+        self.take_due_timers(services, host, &mut rows);
         if rows.is_empty() && due_count > 0 {
             return self.schedule(
                 services,

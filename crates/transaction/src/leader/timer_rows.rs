@@ -3,19 +3,24 @@
 //! A cancellable timer also has a **handle**, a row that holds its due time. A transaction cancels the timer by deleting the handle, whose
 //! key is the same in every execution. Firing deletes it too, and waits for its locks. So exactly one of the two happens.
 
-use vatline_model::{Key, KeySpace, Message, Row};
+use std::time::Duration;
 
-use super::{Leader, outbox::append_position};
+use vatline_model::{Key, KeySpace, Message, NodeId, Row, Timestamp};
+
+use super::{Leader, locks::Owner, outbox::append_position};
 use crate::{
     Host,
-    cells::Schedule,
+    cells::{Footprint, RowBase, RowFootprint, Schedule},
     codec::{decode_row, encode_row},
-    wire::Position,
+    services::Services,
+    wire::{Position, Priority},
 };
 
 /// The key space and the due time.
 const PREFIX_BYTES: usize = 1 + size_of::<u64>();
 const POSITION_BYTES: usize = size_of::<u64>() + size_of::<u32>();
+/// A due timer is older than every transaction. It waits only for prepared attempts, and then needs its handle no more.
+const TIMER_PRIORITY: Priority = Priority { start: Timestamp(0), executor: NodeId(0), incarnation: 0 };
 
 pub(super) fn get_timer_prefix(due_ms: u64) -> Key {
     Key::new(KeySpace::Timer).with_suffix(&due_ms.to_be_bytes())
@@ -51,16 +56,39 @@ impl Leader {
         }
     }
 
-    /// Deletes the timer with `key`. Returns false instead while an undecided transaction may cancel it.
-    pub(super) fn take_due_timer(&self, host: &mut Host, key: &Key) -> bool {
-        if key.len() > PREFIX_BYTES + POSITION_BYTES {
-            let handle = Key::from(&key[PREFIX_BYTES..]);
-            if self.is_prepared(&handle) {
-                return false;
+    /// Deletes the due timers in `rows`. Those that an undecided transaction may cancel are removed from `rows` instead.
+    ///
+    /// Their handles are reserved until the next call. Otherwise overlapping readers of a handle could delay its timer for ever.
+    pub(super) fn take_due_timers(&mut self, services: &mut Services, host: &mut Host, rows: &mut Vec<(Key, Row)>) {
+        let mut reserved = Footprint::default();
+        rows.retain(|(key, _)| {
+            if key.len() > PREFIX_BYTES + POSITION_BYTES {
+                let handle = Key::from(&key[PREFIX_BYTES..]);
+                if let Some(time) = self.find_oldest_prepare_time(&handle) {
+                    // Behind an attempt in doubt, a reservation would hide its lost timelines from the calls that wait.
+                    if host.now.monotonic <= time + services.timeouts().recovery {
+                        reserved.rows.push((handle, RowFootprint { base: RowBase::Cleared, ..Default::default() }));
+                    }
+                    return false;
+                }
+                host.timelines.write_row(self.timeline, handle, Row::default());
             }
-            host.timelines.write_row(self.timeline, handle, Row::default());
+            host.timelines.write_row(self.timeline, key.clone(), Row::default());
+            true
+        });
+        if reserved.rows.is_empty() {
+            return self.release_reservation(services, host, TIMER_PRIORITY);
         }
-        host.timelines.write_row(self.timeline, key.clone(), Row::default());
-        true
+        reserved.rows.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
+        let waiters = self.insert_reservation(services, host, TIMER_PRIORITY, reserved.into(), Duration::ZERO, None);
+        self.wake_waiters(services, host, waiters);
+    }
+
+    fn find_oldest_prepare_time(&self, key: &Key) -> Option<Duration> {
+        let get_time = |(owner, _)| match owner {
+            Owner::Prepared(attempt) => Some(self.locks.get_prepared(attempt)?.time),
+            Owner::Reserved(_) => None,
+        };
+        self.locks.iter_row(key).filter_map(get_time).min()
     }
 }
