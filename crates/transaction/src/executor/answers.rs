@@ -122,6 +122,9 @@ impl Executor {
         self.slow_calls.record_end(context.host, context.services, &transaction);
         let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
+        if !is_decided {
+            self.undecided_calls.record_call(context.host.now.monotonic, &transaction);
+        }
         self.resume_repeats(&transaction);
         if !transaction.is_in_doubt() {
             transaction

@@ -14,6 +14,8 @@ use crate::{
 const MAX_REFUSAL_SCORE: u32 = 48;
 /// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
 const REFUSAL_COST: u32 = 4;
+/// Replaces [`MAX_REFUSAL_SCORE`] at a wrong prediction of an overdue call. Each further refusal can cost it a whole lock queue.
+const MAX_OVERDUE_REFUSAL_SCORE: u32 = 3 * REFUSAL_COST;
 
 /// Who gets the answer of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +49,8 @@ pub(super) struct Call {
     /// A complete execution that is submitted again once its channels are reserved.
     pub pending_commit: Option<Box<(Verdict, Footprints)>>,
     pub stream_history: StreamHistory,
+    /// It has the age of an earlier request with its id. See [`super::undecided_calls`].
+    pub is_continued: bool,
     /// Present if it is in [`super::Executor::originals`]: the later requests with the same id, each with its part of
     /// [`super::Executor::repeat_bytes`].
     pub repeats: Option<Vec<(TaskId, ByteShare)>>,
@@ -62,6 +66,7 @@ impl Call {
             is_confirming_limit: false,
             pending_commit: None,
             stream_history: StreamHistory::default(),
+            is_continued: false,
             repeats: None,
         }
     }
@@ -77,7 +82,7 @@ impl Call {
 /// What a call remembers of its attempts in streams.
 #[derive(Debug, Default)]
 pub(super) struct StreamHistory {
-    refusal_score: u32,
+    pub refusal_score: u32,
     /// The [`crate::stream::Widening::range_row_count`] of its latest streamed attempt.
     pub range_row_count: Option<u32>,
     /// Its latest attempt, if that was streamed and has ended.
@@ -95,6 +100,12 @@ impl StreamHistory {
 
     pub fn record_refusal(&mut self) {
         self.refusal_score += REFUSAL_COST;
+    }
+
+    pub fn record_overdue_misprediction(&mut self) {
+        if self.refusal_score >= MAX_OVERDUE_REFUSAL_SCORE {
+            self.exclude_call();
+        }
     }
 
     pub fn exclude_call(&mut self) {

@@ -35,6 +35,7 @@ mod source;
 mod stalled_handlers;
 mod streaming;
 mod transaction;
+mod undecided_calls;
 mod upgrades;
 mod waiting;
 
@@ -88,6 +89,7 @@ pub(crate) struct Executor {
     /// The first waiting call with each id.
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     repeat_bytes: ByteShare,
+    undecided_calls: undecided_calls::UndecidedCalls,
     attempts: BTreeMap<AttemptId, Attempt>,
     large_attempts: large_attempts::LargeAttempts,
     fetch_window: fetch_window::FetchWindow,
@@ -113,6 +115,7 @@ impl Executor {
             turns: create_turn_queue(settings),
             jobs: JobQueue::new(),
             repeat_bytes: ByteShare::default(),
+            undecided_calls: Default::default(),
             draining_handler: None,
             next_review_at: Duration::ZERO,
             waiting: FxHashMap::default(),

@@ -9,7 +9,7 @@ use super::{Call, Executor, Origin, Phase, Transaction, answers::Durability};
 use crate::{claim::Claim, context::Context, outcomes::OutcomeId};
 
 impl Transaction {
-    fn get_call_id(&self) -> Option<(TimelineId, OutcomeId)> {
+    pub(super) fn get_call_id(&self) -> Option<(TimelineId, OutcomeId)> {
         match *self.as_call()? {
             Call { origin: Origin::Client(_), claim: Claim::Outcome { id, .. }, .. } => Some((self.get_root(), id)),
             _ => None,

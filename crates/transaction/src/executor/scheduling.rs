@@ -183,7 +183,8 @@ impl Executor {
     }
 
     /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
-    fn run_turn(&mut self, context: &mut Context, transaction: Box<Transaction>) -> Duration {
+    fn run_turn(&mut self, context: &mut Context, mut transaction: Box<Transaction>) -> Duration {
+        self.undecided_calls.continue_call(context.host.now.monotonic, &mut transaction);
         let start = context.host.engine.get_busy_time();
         self.advance(context, transaction);
         if context.services.settings.is_time_virtual {

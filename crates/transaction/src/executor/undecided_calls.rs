@@ -1,0 +1,78 @@
+//! A call that has lost conflicts and ended without an outcome passes its age on to the next request with its id.
+//!
+//! Otherwise each repeat would be the youngest transaction, and a call whose turn takes longer than its timeout would starve.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use vatline_model::TimelineId;
+
+use super::Transaction;
+use crate::{outcomes::OutcomeId, wire::Priority};
+
+/// How long a call waits for its repeat.
+const RETENTION: Duration = Duration::from_secs(60);
+const MAX_CALL_COUNT: usize = 1 << 14;
+
+type CallId = (TimelineId, OutcomeId);
+
+struct UndecidedCall {
+    priority: Priority,
+    /// Leaders ignore the reservations of `priority` up to this round, which it has released.
+    round: u32,
+    refusal_score: u32,
+    has_reserved: bool,
+    ended_at: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct UndecidedCalls {
+    calls: BTreeMap<CallId, UndecidedCall>,
+    /// By `ended_at`. It also has those that have been continued.
+    expiry_queue: VecDeque<(Duration, CallId)>,
+}
+
+impl UndecidedCalls {
+    /// `transaction` has released its reservations.
+    pub fn record_call(&mut self, now: Duration, transaction: &Transaction) {
+        let Some((id, call)) = transaction.get_call_id().zip(transaction.as_call()) else { return };
+        let (priority, refusal_score) = (transaction.priority, call.stream_history.refusal_score);
+        if (transaction.admission.has_conflicted || refusal_score > 0 || call.is_continued)
+            && self.calls.get(&id).is_none_or(|other| priority < other.priority)
+        {
+            let round = transaction.reads.round;
+            let has_reserved = transaction.admission.has_reserved || transaction.admission.inherits_lock_permit;
+            self.calls.insert(id, UndecidedCall { priority, round, refusal_score, has_reserved, ended_at: now });
+            self.expiry_queue.push_back((now, id));
+            self.remove_expired_calls(now);
+        }
+    }
+
+    /// The record is removed, so no two transactions have the same priority.
+    pub fn continue_call(&mut self, now: Duration, transaction: &mut Transaction) {
+        self.remove_expired_calls(now);
+        if self.calls.is_empty() || !transaction.reservations.is_empty() {
+            return;
+        }
+        let Some(previous) = transaction.get_call_id().and_then(|id| self.calls.remove(&id)) else { return };
+        transaction.priority = transaction.priority.min(previous.priority);
+        transaction.reads.round = transaction.reads.round.max(previous.round);
+        transaction.admission.inherits_lock_permit |= previous.has_reserved;
+        let call = transaction.expect_call();
+        call.stream_history.refusal_score = call.stream_history.refusal_score.max(previous.refusal_score);
+        call.is_continued = true;
+    }
+
+    fn remove_expired_calls(&mut self, now: Duration) {
+        while let Some(&(ended_at, id)) = self.expiry_queue.front()
+            && (now > ended_at + RETENTION || self.expiry_queue.len() > MAX_CALL_COUNT)
+        {
+            self.expiry_queue.pop_front();
+            if self.calls.get(&id).is_some_and(|call| call.ended_at == ended_at) {
+                self.calls.remove(&id);
+            }
+        }
+    }
+}
