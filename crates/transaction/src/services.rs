@@ -104,7 +104,7 @@ impl Services {
 
     /// Returns the start of the oldest attempts that may still be prepared or sequenced.
     pub fn compute_horizon(&mut self, now: Now) -> Timestamp {
-        Timestamp(self.clock.tick(now).0.saturating_sub(self.settings.horizon_lag.as_nanos() as u64))
+        Timestamp(self.clock.tick(now).0.saturating_sub(self.timeouts().horizon_lag.as_nanos() as u64))
     }
 
     pub fn send_envelope(&mut self, host: &mut Host, envelope: Envelope) {

@@ -21,7 +21,7 @@ pub fn create_script_engine(lane: Lane) -> Box<dyn Engine> {
 }
 
 /// Compiles `sources`, and evaluates the `static version` of each class.
-pub(crate) fn build_application(sources: &[(&str, &str)]) -> anyhow::Result<Application> {
+pub fn build_application(sources: &[(&str, &str)]) -> anyhow::Result<Application> {
     let (application, mut engine) = (compile_application(sources)?, ScriptEngine::new(Lane::Background));
     engine.install_deploy(DeployNumber(1), &application.bundle)?;
     Ok(Application { classes: engine.list_classes(), ..application })

@@ -20,8 +20,7 @@ use vatline_model::{
 use vatline_value::Value;
 
 use self::client::Client;
-pub(crate) use self::engine::build_application;
-pub use self::engine::create_script_engine;
+pub use self::engine::{build_application, create_script_engine};
 use crate::{
     cluster::{Cluster, ClusterOptions, Crash, Processor, ProcessorCosts},
     queue::EventQueue,

@@ -1,5 +1,7 @@
 //! The latency of steady traffic on a hot cell, while other transactions and faults interfere with it.
 
+mod starvation;
+
 use std::time::Duration;
 
 use rand::Rng;

@@ -2,20 +2,28 @@
 
 use std::time::Duration;
 
+use vatline_model::TimelineId;
 use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
 
-use crate::support::*;
+use crate::{idle_vats::start_idle_cluster, support::*};
 
 const SYNC_DELAYS_MS: [u64; 4] = [800, 1150, 1600, 4000];
 
 fn start_slow_cluster(sync_delay: Duration) -> Result<Simulation, Violation> {
-    let mut simulation = start_cluster()?;
+    slow_down_disks(start_cluster()?, sync_delay, &[A, B])
+}
+
+fn slow_down_disks(
+    mut simulation: Simulation,
+    sync_delay: Duration,
+    active_timelines: &[TimelineId],
+) -> Result<Simulation, Violation> {
     for node in simulation.cluster.list_nodes() {
         simulation.cluster.get_machine(node).sync_delay = sync_delay;
     }
     // The first slow sync of a node can pass for a stall.
     for _ in 0..20 {
-        for timeline in [A, B] {
+        for &timeline in active_timelines {
             simulation.submit_call(timeline, vec![append(timeline, 1)]);
         }
         simulation.run_for(sync_delay)?;
@@ -61,6 +69,17 @@ fn failover_takes_a_few_syncs() -> TestResult {
         let (_, task) = simulation.submit_call(A, vec![append(A, 0)]);
         expect_commit_within(&mut simulation, task, 4 * sync_delay)?;
         verify_stable_leaders(simulation, sync_delay)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn election_of_an_idle_vat_only_delays_a_call() -> TestResult {
+    for sync_delay in [400, 800, 1600].map(Duration::from_millis) {
+        let mut simulation = slow_down_disks(start_idle_cluster()?, sync_delay, &[A])?;
+        simulation.clients.use_real_timeouts();
+        let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0), append(C, 0)]);
+        expect_commit_within(&mut simulation, task, 30 * sync_delay)?;
     }
     Ok(())
 }

@@ -116,6 +116,7 @@ impl Leader {
         {
             return Err(Refusal::Unready.into());
         }
+        self.contention.conflict_pause = services.timeouts().conflict_pause;
         for (key, row) in &footprint.rows {
             // Sharing a lock would have been a conflict without the stream.
             let columns =

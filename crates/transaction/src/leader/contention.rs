@@ -40,6 +40,7 @@ struct RowState {
     /// The conflicts in the second of `updated_at`, and in the second before.
     counts_by_second: [u64; 2],
     updated_at: Duration,
+    hot_timeout: Duration,
     /// The stream of another timeline that it has joined, with the time at which it leaves.
     foreign_stream: Option<(Arc<Stream>, Duration)>,
     /// The failed sequencer that it has left, with the time until which late branches must not attract it again.
@@ -57,7 +58,7 @@ impl RowState {
     }
 
     fn is_hot_at(&self, now: Now) -> bool {
-        self.is_hot && now.monotonic <= self.updated_at + HOT_TIMEOUT
+        self.is_hot && now.monotonic <= self.updated_at + self.hot_timeout
     }
 }
 
@@ -65,6 +66,8 @@ impl RowState {
 pub(crate) struct Contention {
     rows: BTreeMap<Key, RowState>,
     own_stream: Option<Arc<Stream>>,
+    /// See [`crate::timeouts::Timeouts::conflict_pause`]. It is a lower bound of [`HOT_TIMEOUT`] and [`ATTRACTION_TIMEOUT`].
+    pub conflict_pause: Duration,
 }
 
 /// Returns true if `row` uses any of `columns`.
@@ -92,7 +95,7 @@ impl Contention {
             self.rows.remove(&oldest.expect("the map is full"));
         }
         let state = self.rows.entry(key.clone()).or_default();
-        if now.monotonic > state.updated_at + if state.is_hot { HOT_TIMEOUT } else { CONFLICT_WINDOW } {
+        if now.monotonic > state.updated_at + if state.is_hot { state.hot_timeout } else { CONFLICT_WINDOW } {
             let RowState { total_count, counts_by_second, updated_at, .. } = *state;
             *state = RowState { total_count, counts_by_second, updated_at, ..RowState::default() };
         }
@@ -107,7 +110,7 @@ impl Contention {
         state.total_count += 1;
         state.counts_by_second = state.get_recent_counts(now);
         state.counts_by_second[0] += 1;
-        state.updated_at = now.monotonic;
+        (state.updated_at, state.hot_timeout) = (now.monotonic, HOT_TIMEOUT.max(self.conflict_pause));
         state.is_hot
     }
 
@@ -130,7 +133,7 @@ impl Contention {
         let has_failed =
             state.failed_sequencer.is_some_and(|(id, until)| id == stream.sequencer && now.monotonic < until);
         if !is_kept && !has_failed && (is_joint || !was_hot) {
-            state.foreign_stream = Some((stream.clone(), now.monotonic + ATTRACTION_TIMEOUT));
+            state.foreign_stream = Some((stream.clone(), now.monotonic + ATTRACTION_TIMEOUT.max(self.conflict_pause)));
         }
     }
 

@@ -166,7 +166,7 @@ impl Leader {
         let mut leader = Self {
             timeline,
             epoch,
-            needed_until: host.now.monotonic + MIN_IDLE_TIME,
+            needed_until: host.now.monotonic + MIN_IDLE_TIME.max(services.timeouts().activation),
             election_clock: clock,
             start_clock: services.clock.tick(host.now),
             manager: ResourceManager::new(timeline, epoch, clock, votes, records.iter().cloned()),

@@ -253,7 +253,7 @@ impl Leader {
     }
 
     fn raise_horizon(&mut self, services: &mut Services, host: &Host) {
-        let lag = services.settings.horizon_lag.as_nanos() as u64;
+        let lag = services.timeouts().horizon_lag.as_nanos() as u64;
         let horizon = services.clock.tick(host.now).0.saturating_sub(lag);
         // Raising it in steps spares most messages the cache misses of looking at the oldest closed attempts.
         if horizon > self.manager.get_horizon().0 + lag / 2 {

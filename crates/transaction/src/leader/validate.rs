@@ -149,6 +149,7 @@ impl Leader {
         key: &Key,
         columns: Vec<Key>,
     ) -> bool {
+        self.contention.conflict_pause = services.timeouts().conflict_pause;
         let is_hot = self.contention.record_conflict(&services.settings, host.now, key, columns);
         if let Some(sequencer) = self.contention.get_foreign_sequencer(key)
             && services.router.probe_timeline(host, sequencer) != Health::Healthy

@@ -22,7 +22,7 @@ use self::{probes::Probe, requests::Hint};
 use crate::{
     Host, Output, Settings,
     relay::{Detours, Packet, Relays},
-    timeouts::Timeouts,
+    timeouts::{SyncTimes, Timeouts},
     timers::Timers,
     wire::{Body, PeerMessage, Reply},
 };
@@ -59,7 +59,7 @@ impl Router {
             condition: Condition::default(),
             relays: Relays::new(node, settings.min_hub_peer_count, random.random()),
             random,
-            timeouts: Timeouts::new(settings, Duration::ZERO, Duration::ZERO, 0),
+            timeouts: Timeouts::new(settings, Duration::ZERO, SyncTimes::default(), 0),
             detours: Detours::default(),
             processes: Processes::default(),
             hints: FxHashMap::default(),
@@ -115,7 +115,10 @@ impl Router {
         self.timeouts.update(
             settings,
             host.timelines.get_round_trip(),
-            host.timelines.get_failure_detector().slow_sync_time,
+            SyncTimes {
+                lower_bound: host.timelines.get_failure_detector().slow_sync_time,
+                sample: host.timelines.get_sync_time(),
+            },
             host.placement.get_node_count(),
         );
         let detector = host.timelines.get_failure_detector_mut();

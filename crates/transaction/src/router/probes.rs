@@ -43,6 +43,10 @@ pub(super) struct Probe {
     detour_candidate: Option<(NodeId, NodeId)>,
     /// Since when replicas have reported nothing but a missing majority.
     no_quorum_since: Option<Duration>,
+    /// When a majority of the replicas last reported an election, or else `started_at`.
+    election_reported_at: Duration,
+    /// The replicas that have reported one since.
+    electing_replicas: Vec<NodeId>,
     health: Health,
     /// Requests that wait for a leader.
     parked: Vec<Routed>,
@@ -51,6 +55,17 @@ pub(super) struct Probe {
 impl Probe {
     pub fn is_leaderless(&self) -> bool {
         !self.parked.is_empty() || self.health == Health::Unavailable
+    }
+
+    fn record_election_status(&mut self, now: Duration, replicas: &[NodeId], reporter: NodeId, status: LeaderStatus) {
+        self.electing_replicas.retain(|&node| node != reporter);
+        if status == LeaderStatus::Electing && replicas.contains(&reporter) {
+            self.electing_replicas.push(reporter);
+            if 2 * self.electing_replicas.len() > replicas.len() {
+                self.electing_replicas.clear();
+                self.election_reported_at = now;
+            }
+        }
     }
 }
 
@@ -180,6 +195,7 @@ impl Router {
                 LeaderStatus::Known(_) | LeaderStatus::Electing => probe.no_quorum_since = None,
                 LeaderStatus::NotHosted => {}
             }
+            probe.record_election_status(now, host.placement.get_replicas(timeline), reporter, status);
         }
         if is_serving {
             return self.confirm_leader(host, timeline, reporter);
@@ -220,8 +236,9 @@ impl Router {
             self.probes.remove(&timeline);
             return self.lost_replicas.forget_timeline(timeline);
         }
-        let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + timeouts.unavailability / 6);
-        if has_no_quorum || now >= probe.started_at + timeouts.unavailability {
+        let has_no_quorum = probe.no_quorum_since.is_some_and(|time| now >= time + timeouts.missing_quorum);
+        let deadline = (probe.election_reported_at + timeouts.unavailability).min(probe.started_at + timeouts.election);
+        if has_no_quorum || now >= deadline {
             probe.health = Health::Unavailable;
             probe.parked = Vec::new();
             self.lost_replicas.record_unavailability(timeline, host.placement.get_replicas(timeline));
@@ -292,6 +309,8 @@ impl Router {
             relay: silent_leader.and_then(|node| self.relays.get_relay(node)),
             detour_candidate: None,
             no_quorum_since: None,
+            election_reported_at: now,
+            electing_replicas: Vec::new(),
             health: Health::Healthy,
             parked: Vec::new(),
         });

@@ -35,8 +35,6 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 const MAX_RETAINED_BYTES: usize = 6 << 20;
 /// An execution costs about as much CPU time as this many row writes, and a whole batch writes a hot row once.
 const WRITES_PER_EXECUTION: u64 = 21;
-/// The number of timers after which a mirror that lacks a committed batch has failed.
-const MAX_MIRROR_LAG: u32 = 3;
 /// The number of timers between searches for a better mirror.
 const SEARCH_INTERVAL: u32 = 10;
 
@@ -186,6 +184,7 @@ impl SequencingTimeline {
     pub fn run_batch(&mut self, leader: &mut Leader, services: &mut Services, host: &mut Host) {
         let Some(stream) = self.sequencer.get_open_stream().cloned() else { return };
         let mut batch = FormingBatch::new(stream.id, services.clock.tick(host.now));
+        leader.contention.conflict_pause = services.timeouts().conflict_pause;
         let (time_limit, mut effects) = (host.engine.get_busy_time() + MAX_BATCH_TIME, Vec::new());
 
         while batch.executed.len() < services.settings.max_batch_length
@@ -260,7 +259,7 @@ impl SequencingTimeline {
             self.search.take_if(|search| search.is_optional);
             return;
         };
-        if self.open.lagging_timer_count >= MAX_MIRROR_LAG {
+        if services.timeouts().probe_delay * self.open.lagging_timer_count >= services.timeouts().mirror_lag {
             tracing::debug!(?stream, counts = ?self.sequencer.get_batch_counts(), "the mirror has failed");
             self.require_mirror(leader, services, host);
         } else if self.timer_count.is_multiple_of(SEARCH_INTERVAL) {
