@@ -31,6 +31,8 @@ class VatlineJob extends Persistent {
   private nextBatchTimeMs = 0;
   /** The timer that keeps a deploy from changing the method. A job of release 0.4.0 sets it in its next step. */
   private reservationTimer?: string;
+  /** The deploy whose signature the reservation protects. An engine of release 0.4.0 does not report it. */
+  private reservedDeploy?: number;
 
   constructor(
     private call: JobCall,
@@ -39,6 +41,7 @@ class VatlineJob extends Persistent {
     super();
     authorizeJob(call.className, call.method, call.args);
     if (typeof maxPerSecond !== "number" || !(maxPerSecond >= 0.001)) throw new RangeError(`maxPerSecond=${maxPerSecond} must be at least 0.001`);
+    this.reserveMethod();
     this.continueJob();
   }
 
@@ -60,6 +63,7 @@ class VatlineJob extends Persistent {
   /** This turn is separate from `openVats`, because only one that stays on the protocol thread can ask for the vats. */
   selectVats(): void {
     if (this.status !== "running") return;
+    this.reserveMethod();
     const vats = listVats(this.nextVat, MAX_CURSOR_COUNT - this.cursorCount);
     if (vats) this.setTimer(1).openVats(vats);
     else this.setTimer(DIRECTORY_POLL_INTERVAL_MS).selectVats();
@@ -67,13 +71,14 @@ class VatlineJob extends Persistent {
 
   async openVats(vats: number[]): Promise<void> {
     if (this.status !== "running") return;
+    this.reserveMethod();
     // A spare that has been abandoned since the selection would never answer.
     const currentVats = listVats(this.nextVat, vats.length) ?? vats;
     const liveVats = vats.filter((vat) => currentVats.includes(vat));
     const objectCounts = await Promise.all(liveVats.map((vat) => countObjects(this.call.className, vat)));
     const batchSize = Math.min(Math.ceil(this.maxPerSecond / 10), MAX_BATCH_SIZE);
     for (const vat of liveVats.filter((_, index) => objectCounts[index] > 0)) {
-      await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize], vat);
+      await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize, this.reservedDeploy], vat);
       this.cursorCount += 1;
     }
     this.nextVat = vats.length > 0 ? vats.at(-1)! + 1 : undefined;
@@ -83,6 +88,7 @@ class VatlineJob extends Persistent {
 
   /** `size` is that of the cursor's next batch, or 0 at the end of its vat. */
   async requestBatch(cursor: Ref<VatlineJobCursor>, size: number, succeededCount: number, failedCount: number): Promise<void> {
+    this.reserveMethod();
     this.addResults(succeededCount, failedCount);
     if (size === 0 || this.status !== "running") this.closeCursor(cursor);
     else if (this.batches.push({ cursor, size }) === 1) this.releaseBatches();
@@ -90,6 +96,7 @@ class VatlineJob extends Persistent {
   }
 
   releaseBatches(): void {
+    this.reserveMethod();
     while (this.batches.length > 0 && this.nextBatchTimeMs < Date.now() + 1) {
       const { cursor, size } = this.batches.shift()!;
       // A timer that is up to 10 ms late does not lower the rate.
@@ -113,9 +120,14 @@ class VatlineJob extends Persistent {
     if (this.reservationTimer !== undefined) await cancelTimer(this.reservationTimer);
   }
 
+  /** Must precede each step that replaces a message of release 0.4.0, which refuses a deploy in place of a reservation. */
+  private reserveMethod(): void {
+    if (this.status !== "running" || this.reservationTimer !== undefined) return;
+    this.reservedDeploy = authorizeJob();
+    this.reservationTimer = setReservationTimer(this, this.call);
+  }
+
   private continueJob(): void {
-    const { className, method } = this.call;
-    this.reservationTimer ??= sendLater(getRef<VatlineJob>(this), RESERVATION_DELAY_MS).reserveVatlineMethod(className, method);
     if (this.status === "running" && this.nextVat !== undefined && !this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
       this.isOpeningVats = true;
       // Unlike a message, a timer that needs an unavailable vat does not block its channel.
@@ -142,30 +154,43 @@ class VatlineJobCursor extends Persistent {
   private batchNumber = 0;
   private succeededCount = 0;
   private deadLetterCount = 0;
+  /** That of the job, or of the cursor's own reservation. */
+  private reservedDeploy?: number;
+  /** Only a cursor whose job had no reservation at its creation has one of its own. */
+  private reservationTimer?: string;
 
   constructor(
     private job: Ref<VatlineJob>,
     private call: JobCall,
     private batchSize: number,
+    reservedDeploy?: number,
   ) {
     super();
     authorizeJob();
+    this.reservedDeploy = reservedDeploy;
     this.sendToSelf().listBatch(0, 0);
   }
 
-  /** The counts are those of the previous batch. */
+  /** The counts are those of the previous batch. They are sent at once, so they precede the correction of a retried visit. */
   async listBatch(succeededCount: number, failedCount: number): Promise<void> {
+    this.reserveMethod();
     if (this.position !== undefined) [this.batch, this.position] = await listObjects(this.call.className, this.position, this.batchSize);
-    if (this.batch.length === 0 && this.position !== undefined) this.sendToSelf().listBatch(succeededCount, failedCount);
-    else send(this.job).requestBatch(getRef(this), this.batch.length, succeededCount, failedCount);
+    if (this.batch.length > 0 || this.position === undefined) {
+      send(this.job).requestBatch(getRef(this), this.batch.length, succeededCount, failedCount);
+    } else {
+      if (succeededCount + failedCount > 0) send(this.job).addResults(succeededCount, failedCount);
+      this.sendToSelf().listBatch(0, 0);
+    }
   }
 
   runBatch(): void {
-    for (const object of this.batch) this.sendToSelf().visitObject(object, this.call.method, this.batchNumber);
+    this.reserveMethod();
+    for (const object of this.batch) this.sendToSelf().visitObject(object, this.call.method, this.batchNumber, this.reservedDeploy);
     this.sendToSelf().finishBatch(this.batch.splice(0).length);
   }
 
-  async visitObject(object: string, method: string, batchNumber: number): Promise<void> {
+  /** The engine checks the job's arguments against the signature of `method` in `_reservedDeploy`. */
+  async visitObject(object: string, method: string, batchNumber: number, _reservedDeploy?: number): Promise<void> {
     const target = resolveObject(object);
     if ((await getRefStatus(target)) === "active") await target[method](...this.call.args);
     if (batchNumber === this.batchNumber) {
@@ -173,7 +198,7 @@ class VatlineJobCursor extends Persistent {
     } else {
       this.deadLetterCount -= 1;
       send(this.job).addResults(1, -1);
-      if (this.isClosed) this.closeCursor();
+      if (this.isClosed) await this.closeCursor();
     }
   }
 
@@ -186,12 +211,27 @@ class VatlineJobCursor extends Persistent {
     return this.listBatch(succeededCount, failedCount);
   }
 
-  closeCursor(): void {
+  async closeCursor(): Promise<void> {
     this.isClosed = true;
+    if (this.reservationTimer !== undefined) await cancelTimer(this.reservationTimer);
     if (this.deadLetterCount === 0) destroy(this);
+  }
+
+  /** See the same method of the job. */
+  reserveVatlineMethod(_className: string, _method: string): void {}
+
+  /** See the same method of the job. */
+  private reserveMethod(): void {
+    if (this.reservedDeploy !== undefined || this.reservationTimer !== undefined) return;
+    this.reservedDeploy = authorizeJob();
+    this.reservationTimer = setReservationTimer(this, this.call);
   }
 
   private sendToSelf() {
     return send(getRef<VatlineJobCursor>(this));
   }
+}
+
+function setReservationTimer(owner: VatlineJob | VatlineJobCursor, { className, method }: JobCall): string {
+  return sendLater(getRef(owner), RESERVATION_DELAY_MS).reserveVatlineMethod(className, method);
 }

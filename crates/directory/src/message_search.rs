@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use vatline_bundle::MessageFilter;
+use vatline_bundle::{MessageFilter, ReservationOwner};
 use vatline_model::{
     Key, KeyRange, KeySpace, LogEntryNumber, Message, Row, Scan, TimelineId, Timelines, Timestamp, Urgency,
 };
@@ -115,7 +115,13 @@ impl Search {
         let Some((timeline, range)) = self.remaining_ranges.pop_first() else { return };
         let page = timelines.scan_page(timeline, &Scan::forward(range.clone(), MAX_PAGE_ROWS), MAX_PAGE_BYTES);
         for message in page.rows.iter().filter_map(|(key, row)| decode_message(key, row)) {
-            self.matched_indexes.extend(self.filters.iter().position(|filter| filter.matches(&message)));
+            let Some(index) = self.filters.iter().position(|filter| filter.matches(&message)) else { continue };
+            // `destroy` deletes the tasks of a queue, but not their reservations.
+            let is_orphaned = ReservationOwner::Task.is_reservation(&message)
+                && timelines.read_row(timeline, &Key::from_object(message.target.object)).is_empty();
+            if !is_orphaned {
+                self.matched_indexes.insert(index);
+            }
         }
         if let Some(key) = page.get_continuation() {
             self.remaining_ranges.insert(timeline, KeyRange { start: key.clone().with_suffix(&[0]), ..range });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use vatline_bundle::compute_class_id;
+use vatline_bundle::{CURSOR_CLASS_NAME, VISIT_METHOD, compute_class_id};
 use vatline_model::{
     Candidate, ClassId, DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane,
     MemoryBudget, Row, Turn, admin::directory::Class,
@@ -114,12 +114,14 @@ impl ScriptEngine {
 }
 
 /// Returns the class and the method that `invocation` calls for a job, if it is a `visitObject` of the compiler's `jobs.ts`.
-fn find_visited_method(invocation: &Invocation) -> Option<(ClassId, String)> {
-    (invocation.method == "visitObject" && invocation.target.class == compute_class_id("VatlineJobCursor"))
+/// The third element is the deploy that the job's arguments were written for, which release 0.4.0 does not record.
+fn find_visited_method(invocation: &Invocation) -> Option<(ClassId, String, Option<DeployNumber>)> {
+    (invocation.method == VISIT_METHOD && invocation.target.class == compute_class_id(CURSOR_CLASS_NAME))
         .then_some(())?;
     let arguments = vatline_value::Value::decode(&invocation.arguments).ok()?;
-    let [object, method, ..] = arguments.as_array()? else { return None };
-    Some((compute_class_id(object.as_str()?.split_once('(')?.0), method.as_str()?.to_owned()))
+    let [object, method, _, others @ ..] = arguments.as_array()? else { return None };
+    let deploy = others.first().and_then(|deploy| deploy.as_u64()?.try_into().ok()).map(DeployNumber);
+    Some((compute_class_id(object.as_str()?.split_once('(')?.0), method.as_str()?.to_owned(), deploy))
 }
 
 impl Engine for ScriptEngine {
@@ -185,8 +187,8 @@ impl Engine for ScriptEngine {
         let messages = self.application.as_ref().map(|application| &application.bundle.schema.messages);
         let misreading = messages.and_then(|messages| {
             messages.find_misreading(invocation.target.class, &invocation.method, deploy).or_else(|| {
-                let (class, method) = find_visited_method(invocation)?;
-                messages.find_misreading(class, &method, deploy)
+                let (class, method, reserved_deploy) = find_visited_method(invocation)?;
+                messages.find_misreading(class, &method, reserved_deploy.unwrap_or(deploy))
             })
         });
         misreading.map_or(Ok(()), |misreading| {

@@ -18,7 +18,7 @@ A job and a task store the name of their method in a field. The [search of a dep
    then refuse the deploy. A change in a subclass also looks for the jobs of its ancestors.
 2. `enqueueTask` fails if the method does not exist.
 3. The retry of a dead letter of `visitObject` fails if a deploy has since changed the visited method.
-4. A bundle of 0.4.0 has no reservations. While it is active, any running job refuses an incompatible change, and under the next bundle the job reserves its method in its next step.
+4. A bundle of 0.4.0 has no reservations. Its jobs refuse any incompatible change [until their next step under a later bundle](second-deploy-misreads-earlier-job.md).
    A task of such a bundle sends its outcome through the queue, so it finishes and leaves a dead letter that can be retried.
 
 ## Options

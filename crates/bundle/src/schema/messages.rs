@@ -12,7 +12,7 @@ use super::{
     Content, Precision, ValueType,
     assignability::{Strictness, is_assignable},
     field_enums::list_changed_enum_members,
-    reservations::IncompatibleChange,
+    reservations::{IncompatibleChange, list_reservations},
 };
 use crate::{Bundle, Class, DeployRequest, Guard, GuardId, Method, plan::format_acceptance};
 
@@ -110,16 +110,14 @@ impl MessageHistory {
         }
         let changes = history.close_signatures(candidate, &classes, request);
         let mut unreadable_messages = Vec::new();
-        for change @ IncompatibleChange { messages, problem, alternative } in &changes {
+        for IncompatibleChange { messages, problem, alternative } in &changes {
             let conflict = format!(
                 "the deploy {problem}, but messages or timers to it are pending; keep the method and its types as they are \
                  until those have arrived, and give the changed one another name{alternative}"
             );
             unreadable_messages.push(UnreadableMessages { filter: messages.clone(), conflict });
-            unreadable_messages.extend(change.list_reservations(candidate));
         }
-        unreadable_messages
-            .extend(changes.iter().take(1).flat_map(|change| change.list_unreserved_jobs(active, previous)));
+        unreadable_messages.extend(list_reservations(active, previous, candidate, &changes));
         (history, unreadable_messages)
     }
 

@@ -3,14 +3,19 @@
 //! Each holds a **reservation**: a timer that is cancelled long before it is due. Its message names the class and the method, so
 //! the search for pending messages finds it, and the retirement of a signature delays a new one.
 
-use vatline_model::{ClassId, DeployNumber};
+use vatline_model::{ClassId, DeployNumber, Message};
 
 use super::{MessageFilter, UnreadableMessages};
-use crate::{Bundle, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
+use crate::{Bundle, Class, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
 
 /// The engine stores a cancellable timer to this method as a reservation. Its arguments are a job's class name or a task's
 /// `replyTo`, and the name of the method. Release 0.4.0 stores it unchanged, which has no effect.
 pub const RESERVATION_METHOD: &str = "reserveVatlineMethod";
+pub const CURSOR_CLASS_NAME: &str = "VatlineJobCursor";
+/// The cursor's method that calls one object.
+pub const VISIT_METHOD: &str = "visitObject";
+/// The number of parameters of [`VISIT_METHOD`] in release 0.4.0, by which the history of signatures shows its deploys.
+const UNRESERVED_VISIT_PARAMETER_COUNT: usize = 3;
 const TASK_QUEUE_CLASS_NAME: &str = "TaskQueue";
 
 #[derive(Clone, Copy)]
@@ -20,11 +25,20 @@ pub enum ReservationOwner {
 }
 
 impl ReservationOwner {
+    /// Returns whether `message` is a reservation of this kind. The object of its target is then the one that holds it.
+    pub fn is_reservation(self, message: &Message) -> bool {
+        message.method.starts_with(self.get_prefix())
+    }
+
     /// Returns the method of the timer that reserves `method`.
     pub fn format_timer_method(self, method: &str) -> String {
+        format!("{}{method}", self.get_prefix())
+    }
+
+    fn get_prefix(self) -> &'static str {
         match self {
-            Self::Job => format!("job:{method}"),
-            Self::Task => format!("task:{method}"),
+            Self::Job => "job:",
+            Self::Task => "task:",
         }
     }
 }
@@ -38,16 +52,92 @@ pub(super) struct IncompatibleChange {
     pub alternative: String,
 }
 
+/// Returns the reservations that refuse `candidate`, which makes `changes` to `active`, the deploy `number`.
+pub(super) fn list_reservations(
+    active: &Bundle,
+    number: DeployNumber,
+    candidate: &Bundle,
+    changes: &[IncompatibleChange],
+) -> Vec<UnreadableMessages> {
+    let has_tasks = active.get_class(compute_class_id(TASK_QUEUE_CLASS_NAME)).is_some();
+    let mut reservations: Vec<_> = changes.iter().flat_map(|change| change.list_reservations(candidate)).collect();
+    let mut job_problem = changes.first().map(|change| change.problem.clone());
+    let mut reserve_class = |class: &Class, owner: ReservationOwner, conflict: String| {
+        let methods = class.methods.iter().map(|method| owner.format_timer_method(&method.name));
+        reservations.extend(methods.map(|method| describe_messages(class.id, method, number, &conflict)));
+    };
+    for class in &active.classes {
+        let name = &class.name;
+        if candidate.get_class(class.id).is_some() {
+            let is_lost = |base: &ClassId| iter_ancestry(candidate, class.id).all(|other| other != *base);
+            for base in iter_ancestry(active, class.id).filter(is_lost).filter_map(|base| active.get_class(base)) {
+                let problem = format!("removes {} from the base classes of {name}", base.name);
+                let conflict = format!(
+                    "the deploy {problem}, but a running job visits that base class; keep it until the job has finished, or \
+                     cancel the job"
+                );
+                reserve_class(base, ReservationOwner::Job, conflict);
+                job_problem.get_or_insert(problem);
+            }
+        } else if has_tasks {
+            let conflict = format!(
+                "the deploy removes {name}, but it is the class of the `replyTo` of unfinished tasks; keep the class until \
+                 those have finished"
+            );
+            reserve_class(class, ReservationOwner::Task, conflict);
+        }
+    }
+    reservations.extend(job_problem.iter().flat_map(|problem| list_unreserved_jobs(active, number, problem)));
+    reservations
+}
+
+/// Yields `class` and its base classes.
+fn iter_ancestry(bundle: &Bundle, class: ClassId) -> impl Iterator<Item = ClassId> {
+    std::iter::successors(Some(class), |&class| bundle.get_class(class)?.parent)
+}
+
+fn describe_messages(class: ClassId, method: String, last_deploy: DeployNumber, conflict: &str) -> UnreadableMessages {
+    let filter = MessageFilter { class, method, deploys: DeployNumber(1)..=last_deploy };
+    UnreadableMessages { filter, conflict: conflict.into() }
+}
+
+/// Returns the last deploy whose jobs made no reservations. `active` is the deploy `number`.
+fn find_last_unreserved_deploy(active: &Bundle, number: DeployNumber) -> Option<DeployNumber> {
+    if active.get_class(compute_class_id(JOB_CLASS_NAME))?.get_method(RESERVATION_METHOD).is_none() {
+        return Some(number);
+    }
+    let earlier = active.schema.messages.signatures.iter().rfind(|earlier| {
+        earlier.messages.class == compute_class_id(CURSOR_CLASS_NAME)
+            && earlier.messages.method == VISIT_METHOD
+            && earlier.signature.parameter_names.len() == UNRESERVED_VISIT_PARAMETER_COUNT
+    })?;
+    Some(*earlier.messages.deploys.end())
+}
+
+/// Returns the messages that jobs have sent before reservations. A step that handles one under later code makes a reservation.
+fn list_unreserved_jobs(active: &Bundle, number: DeployNumber, problem: &str) -> Vec<UnreadableMessages> {
+    let Some(last_deploy) = find_last_unreserved_deploy(active, number) else { return Vec::new() };
+    let remedy = if last_deploy == number { "first deploy the source without that change and " } else { "" };
+    let conflict = format!(
+        "the deploy {problem}, but a job is running whose method release 0.4.0 has not recorded; cancel it, or {remedy}wait \
+         for its next batch in each vat"
+    );
+    let classes = active.classes.iter();
+    let classes = classes.filter(|class| active.modules[class.module_index as usize].name == JOBS_MODULE_NAME);
+    let methods = classes.flat_map(|class| class.methods.iter().map(|method| (class.id, method.name.clone())));
+    methods.map(|(class, method)| describe_messages(class, method, last_deploy, &conflict)).collect()
+}
+
 impl IncompatibleChange {
     /// Returns the reservations that refuse the change, which `candidate` makes.
-    pub fn list_reservations(&self, candidate: &Bundle) -> Vec<UnreadableMessages> {
+    fn list_reservations(&self, candidate: &Bundle) -> Vec<UnreadableMessages> {
         let Self { messages, problem, alternative } = self;
         let describe = |class, owner: ReservationOwner, cause| UnreadableMessages {
             filter: MessageFilter { class, method: owner.format_timer_method(&messages.method), ..messages.clone() },
             conflict: format!("the deploy {problem}, but {cause}{alternative}"),
         };
         // A job also visits the subclasses of its class.
-        let classes = std::iter::successors(Some(messages.class), |&class| candidate.get_class(class)?.parent);
+        let classes = iter_ancestry(candidate, messages.class);
         let job_cause = "a running job calls that method; keep the method and its types as they are until the job has \
                          finished, or cancel the job";
         let task_cause = "it is the `replyMethod` of unfinished tasks; keep the method and its types as they are until \
@@ -55,25 +145,5 @@ impl IncompatibleChange {
         let task_classes = candidate.get_class(compute_class_id(TASK_QUEUE_CLASS_NAME)).map(|_| messages.class);
         let jobs = classes.map(|class| describe(class, ReservationOwner::Job, job_cause));
         jobs.chain(task_classes.map(|class| describe(class, ReservationOwner::Task, task_cause))).collect()
-    }
-
-    /// Returns the messages of every running job, if `active`, the deploy `number`, is from before reservations.
-    pub fn list_unreserved_jobs(&self, active: &Bundle, number: DeployNumber) -> Vec<UnreadableMessages> {
-        let job_class = active.get_class(compute_class_id(JOB_CLASS_NAME));
-        if job_class.is_none_or(|class| class.get_method(RESERVATION_METHOD).is_some()) {
-            return Vec::new();
-        }
-        let conflict = format!(
-            "the deploy {}, but a job is running whose method release 0.4.0 has not recorded; wait until it has finished, \
-             cancel it, or first deploy the source without that change",
-            self.problem
-        );
-        let describe = |class: ClassId, method: &str| UnreadableMessages {
-            filter: MessageFilter { class, method: method.into(), deploys: DeployNumber(1)..=number },
-            conflict: conflict.clone(),
-        };
-        let classes = active.classes.iter();
-        let classes = classes.filter(|class| active.modules[class.module_index as usize].name == JOBS_MODULE_NAME);
-        classes.flat_map(|class| class.methods.iter().map(|method| describe(class.id, &method.name))).collect()
     }
 }

@@ -53,7 +53,10 @@ impl Host for Runner<'_> {
             Native::IsSameObject => Ok(context.new_boolean(self.compare_targets(first, second)?)),
             Native::Send => self.create_sender(first, second),
             Native::SendLater => self.create_timer_sender(first, second),
-            Native::AuthorizeJob => self.authorize_job(first, second, third).map(return_undefined),
+            Native::AuthorizeJob => {
+                self.authorize_job(first, second, third)?;
+                Ok(self.new_integer(self.application.deploy.0.into()))
+            }
             Native::ListVats => self.list_vats(first, second),
             Native::ResolveObject => self.resolve_object(first),
             Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),

@@ -59,6 +59,7 @@ impl Runner<'_> {
     }
 
     /// Checks the creator of a job or a cursor, and for a job that `class_name` has `method` and accepts `arguments`.
+    /// `authorizeJob` then returns the number of the deploy.
     pub(super) fn authorize_job(&self, class_name: &Value, method: &Value, arguments: &Value) -> JsResult<()> {
         let is_privileged = |creator: &Instance| {
             self.is_part_of_job(creator) || Some(creator.reference.object) == self.turn().get_root_object()

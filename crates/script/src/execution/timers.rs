@@ -38,9 +38,13 @@ impl Runner<'_> {
             (ReservationOwner::Job, compute_class_id(&receiver.to_text()?))
         } else {
             let class = self.require_target(&receiver, "replyTo")?.class;
-            if let Some(class) = self.application.get_class(class) {
-                self.find_method(class, method.to_atom()?.as_atom())?;
-            }
+            let receiver_class = self.application.get_class(class).ok_or_else(|| {
+                self.fail_unless_outdated(
+                    ErrorCode::MethodNotAllowed,
+                    "a deploy has removed the class of replyTo".into(),
+                )
+            })?;
+            self.find_method(receiver_class, method.to_atom()?.as_atom())?;
             (ReservationOwner::Task, class)
         };
         let (target, method) = (Reference { class, ..request.target }, owner.format_timer_method(&method.to_text()?));

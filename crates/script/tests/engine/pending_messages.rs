@@ -1,7 +1,7 @@
 //! Deploys that change the method of a pending message.
 
 use vatline_bundle::{DeployMode, DeployPlan, RESERVATION_METHOD, compute_class_id};
-use vatline_model::{DeployNumber, Engine, ErrorCode, Invocation, InvocationKind, Reference};
+use vatline_model::{DeployNumber, Engine, ErrorCode, Invocation, InvocationKind, Message, Reference};
 use vatline_value::Value;
 
 use crate::{
@@ -120,8 +120,12 @@ fn plan_source(harness: &Harness, source: &str) -> Result<DeployPlan, String> {
 fn start_without_reservations(source: &str) -> Harness {
     let (mut harness, mut bundle) = (Harness::new(source), compile_source(source));
     bundle.classes.iter_mut().for_each(|class| class.methods.retain(|method| method.name != RESERVATION_METHOD));
+    let methods = bundle.classes.iter_mut().flat_map(|class| &mut class.methods);
+    methods.filter(|method| method.name == "visitObject").for_each(|method| method.parameters.truncate(3));
     for module in &mut bundle.modules {
         module.code = module.code.replace(".reserveVatlineMethod(", " && ((..._) => undefined)(");
+        module.code = module.code.replace("this.batchNumber, this.reservedDeploy", "this.batchNumber");
+        module.code = module.code.replace("this.reservedDeploy = ", "");
     }
     harness.install_application(
         harness.plan_deploy(&describe_bundle(&bundle), DeployMode::Ordinary, &[]).unwrap().application,
@@ -189,4 +193,116 @@ fn a_task_without_a_reservation_finishes_although_its_reply_method_is_gone() {
     cluster.install_plan(plan_source(&cluster.harness, source).unwrap());
     cluster.deliver_message(message).unwrap();
     assert_eq!(cluster.harness.store.messages.pop().unwrap().0.method, "handleTaskOutcome");
+}
+
+/// Starts the job of `source` over `item_count` objects, and returns it after the creation of its cursor.
+fn start_job(harness: Harness, item_count: usize) -> (Cluster, Reference) {
+    let mut cluster = Cluster { harness, accepted_changes: Vec::new() };
+    (0..item_count).for_each(|_| _ = cluster.create_item());
+    cluster.harness.call("start", &[]).unwrap();
+    let job = take_message(&mut cluster).target;
+    cluster.harness.call_on(job, "openVats", &[parse_json("[1]")]).unwrap();
+    cluster.harness.store.messages.retain(|(message, _)| message.method != "selectVats");
+    (cluster, job)
+}
+
+/// Removes the oldest message that is no reservation.
+fn take_message(cluster: &mut Cluster) -> Message {
+    let messages = &mut cluster.harness.store.messages;
+    messages.remove(messages.iter().position(|(message, _)| !message.method.contains(':')).unwrap()).0
+}
+
+/// Delivers messages until one to `method` is pending.
+fn deliver_until(cluster: &mut Cluster, method: &str) {
+    while cluster.harness.store.messages.iter().all(|(message, _)| message.method != method) {
+        let message = take_message(cluster);
+        cluster.deliver_message(message).unwrap();
+    }
+}
+
+#[test]
+fn a_visit_is_checked_against_the_deploy_that_started_its_job() {
+    let (mut cluster, _) = start_job(Harness::new(JOB_SOURCE), 1);
+    let add_parameter = |name: &str| JOB_SOURCE.replace("bonus: number", &format!("bonus: number, {name}?: string"));
+    cluster.install_plan(plan_source(&cluster.harness, &add_parameter("note")).unwrap());
+    deliver_until(&mut cluster, "visitObject");
+    cluster.install_plan(plan_source(&cluster.harness, &add_parameter("comment")).unwrap());
+    let visit = take_message(&mut cluster);
+    cluster.deliver_message(visit.clone()).unwrap();
+
+    cluster.harness.store.messages.clear();
+    cluster.install_plan(plan_source(&cluster.harness, &add_parameter("comment").replace("bonus", "tax")).unwrap());
+    expect_failure(cluster.deliver_message(visit), ErrorCode::InvalidArgument, "renames the parameter bonus");
+}
+
+#[test]
+fn a_job_without_a_reservation_is_protected_in_every_step_after_the_next_deploy() {
+    let changed = JOB_SOURCE.replace("fee: number, bonus", "bonus: number, fee");
+    let methods = ["listBatch", "requestBatch", "runBatch", "visitObject", "finishBatch"];
+    for (index, first_method) in methods.into_iter().enumerate() {
+        let (mut cluster, _) = start_job(start_without_reservations(JOB_SOURCE), 1);
+        deliver_until(&mut cluster, first_method);
+        cluster.install_plan(plan_source(&cluster.harness, JOB_SOURCE).unwrap());
+        for method in &methods[index..] {
+            deliver_until(&mut cluster, method);
+            assert!(plan_source(&cluster.harness, &changed).is_err(), "{first_method} to {method}");
+        }
+    }
+}
+
+#[test]
+fn a_deploy_keeps_the_subclasses_of_a_running_job() {
+    let source = format!("{JOB_SOURCE} export class Book extends Item {{}}");
+    let detached = source.replace("extends Item {", "extends Persistent { pay(fee: number, bonus: number) {}");
+    for changed in [source.replace("Item", "Article"), detached] {
+        for (mut harness, expected) in [
+            (Harness::new(&source), "removes Item from the base classes of Book, but a running job"),
+            (start_without_reservations(&source), "has not recorded"),
+        ] {
+            assert!(plan_source(&harness, &changed).is_ok());
+            harness.call("start", &[]).unwrap();
+            assert!(plan_source(&harness, &changed).is_err_and(|conflict| conflict.contains(expected)), "{changed}");
+        }
+    }
+}
+
+#[test]
+fn a_task_needs_the_class_of_its_reply_method() {
+    let root = "import { TaskQueue } from 'vatline/tasks';
+        export default class Root extends Persistent { makeQueue() { return create(TaskQueue, []); } }";
+    let source = format!("{root} export class Order extends Persistent {{ handleTaskOutcome(id: string) {{}} }}");
+    for is_removed_first in [false, true] {
+        let mut harness = Harness::new(&source);
+        let queue = harness.call_for_reference("makeQueue", &[]);
+        let order = Reference { class: compute_class_id("Order"), ..queue };
+        let arguments = ["card".into(), Value::Object(vec![("replyTo".into(), order.into())])];
+        if is_removed_first {
+            harness.install_application(plan_source(&harness, root).unwrap().application);
+            expect_failure(harness.call_on(queue, "enqueueTask", &arguments), ErrorCode::MethodNotAllowed, "class");
+        } else {
+            harness.call_on(queue, "enqueueTask", &arguments).unwrap();
+            let expected = "removes Order, but it is the class of the `replyTo`";
+            assert!(plan_source(&harness, root).is_err_and(|conflict| conflict.contains(expected)));
+        }
+    }
+}
+
+#[test]
+fn a_job_gets_the_counts_of_a_batch_before_the_cursor_lists_further_pages() {
+    let source =
+        JOB_SOURCE.replace("make()", "async fill() { for (let i = 0; i < 999; i++) await create(Log, []); } make()");
+    let mut harness = Harness::new(&format!("{source} export class Log extends Persistent {{}}"));
+    harness.call("fill", &[]).unwrap();
+    let ((mut cluster, job), mut visit_count, mut checked_count) = (start_job(harness, 4), 0, 0);
+    while cluster.harness.store.messages.iter().all(|(message, _)| message.method != "closeCursor") {
+        let message = take_message(&mut cluster);
+        visit_count += usize::from(message.method == "visitObject");
+        if message.method == "listBatch" && visit_count > 0 {
+            let expected = format!(r#"{{"status": "running", "succeededCount": {visit_count}, "failedCount": 0}}"#);
+            expect_json(cluster.harness.call_on(job, "getProgress", &[]), &expected);
+            checked_count += 1;
+        }
+        cluster.deliver_message(message).unwrap();
+    }
+    assert!(visit_count == 4 && checked_count > 0);
 }
