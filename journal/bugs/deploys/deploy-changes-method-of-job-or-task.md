@@ -36,4 +36,4 @@ A job and a task store the name of their method in a field. The [search of a dep
 
 ## Cost
 
-A task with a `replyTo` writes and deletes two more rows. A job or a task that starts on a node of 0.4.0 during a rolling upgrade is not protected.
+A task with a `replyTo` writes and deletes two more rows. A task that starts on a node of 0.4.0 during a rolling upgrade is not protected, and such a job refuses any incompatible change.

@@ -9,7 +9,7 @@ use super::{MessageFilter, UnreadableMessages};
 use crate::{Bundle, Class, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
 
 /// The engine stores a cancellable timer to this method as a reservation. Its arguments are a job's class name or a task's
-/// `replyTo`, and the name of the method. Release 0.4.0 stores it unchanged, which has no effect.
+/// `replyTo`, and the name of the method. Release 0.4.0 stores it unchanged, so it names no method.
 pub const RESERVATION_METHOD: &str = "reserveVatlineMethod";
 pub const CURSOR_CLASS_NAME: &str = "VatlineJobCursor";
 /// The cursor's method that calls one object.
@@ -87,7 +87,18 @@ pub(super) fn list_reservations(
             reserve_class(class, ReservationOwner::Task, conflict);
         }
     }
-    reservations.extend(job_problem.iter().flat_map(|problem| list_unreserved_jobs(active, number, problem)));
+    if let Some(problem) = job_problem {
+        reservations.extend(list_unreserved_jobs(active, number, &problem));
+        // An engine of release 0.4.0 stores the timer without converting it.
+        let conflict = format!(
+            "the deploy {problem}, but a job is running whose method a node of release 0.4.0 has not recorded; wait until it \
+             has finished, or cancel it"
+        );
+        let classes = [JOB_CLASS_NAME, CURSOR_CLASS_NAME].map(compute_class_id).into_iter();
+        let classes = classes.filter(|&class| active.get_class(class).is_some());
+        reservations
+            .extend(classes.map(|class| describe_messages(class, RESERVATION_METHOD.into(), number, &conflict)));
+    }
     reservations
 }
 

@@ -306,3 +306,13 @@ fn a_job_gets_the_counts_of_a_batch_before_the_cursor_lists_further_pages() {
     }
     assert!(visit_count == 4 && checked_count > 0);
 }
+
+#[test]
+fn a_reservation_that_an_earlier_engine_has_stored_refuses_every_incompatible_change() {
+    let (mut harness, changed) = (Harness::new(JOB_SOURCE), JOB_SOURCE.replace("bonus", "tax"));
+    harness.call("start", &[]).unwrap();
+    let (timer, _) = harness.store.messages.iter_mut().find(|(message, _)| message.method == "job:pay").unwrap();
+    (timer.target.class, timer.method) = (compute_class_id("VatlineJob"), RESERVATION_METHOD.into());
+    assert!(plan_source(&harness, &changed).is_err_and(|conflict| conflict.contains("a node of release 0.4.0")));
+    assert!(plan_source(&harness, JOB_SOURCE).is_ok());
+}
