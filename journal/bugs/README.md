@@ -42,6 +42,7 @@
 - [A recovery trusted the reports of an idle vat's former nodes](backup/recovery-trusts-false-proof.md)
 - [After a restore, a reference into a newer vat blocked a channel for good](backup/reference-into-vat-newer-than-backup.md)
 - [Archived objects were overwritten, and a complete backup was reported as failed](backup/repeated-object-writes.md)
+- [An accepted copy of a restored node that had run only briefly could not found its spare vats](backup/restored-disks-are-unregistered.md)
 - [A host's files of another cluster took effect](backup/restored-node-keeps-old-secrets.md)
 - [A restored node waited for the members of the old cluster](backup/restored-node-waits-for-old-members.md)
 - [A survivor that had missed a rotation of the cluster key refused the salvage](backup/salvage-after-missed-key-rotation.md)
@@ -50,8 +51,10 @@
 - [A salvage halves payments between two healthy vats](backup/salvage-halves-payment-of-healthy-vats.md)
 - [A salvage had objects that no deploy could read](backup/salvage-has-forgotten-generation.md)
 - [A salvage listed transactions as partial that the restore completed, and omitted partial ones](backup/salvage-lists-completed-transactions.md)
+- [A salvage combined rows with an older cluster map](backup/salvage-map-is-older-than-rows.md)
 - [A salvage did not name the old partial transactions of a vat without turns](backup/salvage-of-empty-replica.md)
 - [A salvage left a payment half applied, and did not say which](backup/salvage-partial-transaction.md)
+- [A salvage took a vat from an abandoned disk, and dropped the later commits of a running node](backup/salvage-prefers-abandoned-history.md)
 - [A salvage reported whole payments as partial](backup/salvage-reports-whole-payment-as-partial.md)
 - [A salvage searched only the record of each node's first shard](backup/salvage-searches-first-shard.md)
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
@@ -123,10 +126,12 @@
 - [A deleted field returned after a rollback](deploys/deleted-field-returns-after-rollback.md)
 - [An unrelated deploy restored a deleted field](deploys/deleted-field-returns.md)
 - [A deploy changed the method of a running job or of a pending task](deploys/deploy-changes-method-of-job-or-task.md)
+- [A deploy removed the class of a task's `replyTo`, and the task ran for ever](deploys/deploy-removes-reply-class.md)
 - [A deploy recreated a destroyed root](deploys/deploy-revives-root.md)
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
 - [A deploy relied on a leader's uncommitted rows](deploys/deploy-trusts-uncommitted-rows.md)
 - [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
+- [A destroyed task queue refused each change of its reply methods](deploys/destroyed-queue-keeps-reservations.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
 - [Nodes ran earlier code on the data of a later deploy, and after `deploy` had returned](deploys/earlier-code-follows-later-code.md)
 - [An idle object ran a computed initializer with a later constant](deploys/edited-constant-changes-initializer.md)
@@ -154,6 +159,7 @@
 - [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
 - [A new initializer read a field that the same deploy converts](deploys/initializer-reads-field-of-same-deploy.md)
 - [A migration that another one caused read a third object between two of that one's changes](deploys/inner-migration-reads-unfinished-one.md)
+- [A deploy renamed the base class of a running job, which skipped the remaining objects](deploys/job-loses-its-subclasses.md)
 - [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
@@ -162,6 +168,7 @@
 - [A moved enum member passed for a converted one](deploys/moved-enum-member-passes-for-converted.md)
 - [A migration ran twice after it moved within a hierarchy](deploys/moved-migration-runs-twice.md)
 - [A property with the same name hid a stale one](deploys/namesake-hides-stale-property.md)
+- [Nested migrations conflicted on additions to a Counter, and not on a stale read](deploys/nested-migrations-have-wrong-conflicts.md)
 - [An old step creates an object that skips its migration](deploys/old-step-creates-unmigrated-object.md)
 - [An idle object missed the initializer of a field that became optional again](deploys/optional-field-misses-intermediate-initializer.md)
 - [An overridden initializer aborted an upgrade](deploys/overridden-initializer-aborts-upgrade.md)
@@ -186,6 +193,7 @@
 - [A deploy succeeded and was not installed](deploys/result-commits-without-its-edit.md)
 - [After 60 s of a partition, old code created objects of a dropped class](deploys/retirement-expires.md)
 - [A conditional return in an old step skips the later steps](deploys/return-in-old-step-skips-new-step.md)
+- [The second deploy after an upgrade exchanged the arguments of a job of 0.4.0](deploys/second-deploy-misreads-earlier-job.md)
 - [A second enum made a correct migration abort](deploys/second-enum-aborts-migration.md)
 - [A second enum in a union or an intersection made a correct migration abort](deploys/second-enum-in-union-aborts-migration.md)
 - [Two deploys that the model of deploy histories found](deploys/sleeping-objects-skip-comparison.md)
@@ -206,6 +214,7 @@
 - [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
 - [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
 - [An upgrade ignored an argument of `super`](deploys/upgrade-ignores-super-argument.md)
+- [An accepted deploy turned the queued visits of a job into dead letters](deploys/visit-checked-against-wrong-deploy.md)
 
 ## directory
 
@@ -260,6 +269,7 @@
 - [A founding permit that was mounted as one file stopped its node](disks/permit-is-mount-point.md)
 - [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
+- [A start with a lower shard count deleted the last copies of lost vats](disks/removed-shard-deletes-last-copy.md)
 - [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
 - [Returning the original data directories emptied new vats](disks/returned-directories-lose-new-vats.md)
 - [The return of a missing disk lost the vats that were created meanwhile](disks/returned-disk-loses-new-vats.md)
@@ -270,6 +280,7 @@
 - [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
 - [A start on an old snapshot hid the next rollback](disks/second-rollback-passes-witness.md)
 - [A node without replicas served data that its witness proved old](disks/single-node-serves-rolled-back-data.md)
+- [On slow disks, healthy mirrors were replaced and healthy vats were reported as unavailable](disks/timeouts-ignore-sync-time.md)
 - [A truncated log passed as intact](disks/truncated-log.md)
 - [Two old copies from one stop lose commits](disks/two-old-copies.md)
 - [A disk that the accepted copies had never met returned as trusted](disks/unknown-disk-misses-rollback.md)
@@ -285,6 +296,7 @@
 - [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
 - [Inboxes and queued handlers held the memory that they waited for](memory/queues-exhaust-memory.md)
 - [Requests without a token took a node far beyond its memory budget](memory/requests-exceed-memory-budget.md)
+- [A change of the shard count filled the memory budget of a cluster with many idle vats](memory/shard-count-change-exhausts-memory.md)
 - [The memory of other work turned a large message into a dead letter](memory/shortage-fails-handler.md)
 - [Connections that sent nothing escaped the memory budget](memory/silent-connections.md)
 - [Stalled HTTP uploads exceeded the memory budget, and left no room for valid calls](memory/stalled-uploads.md)
@@ -302,6 +314,7 @@
 - [A handler with many lookups was `overloaded` forever](messages/many-lookups-block-channel.md)
 - [A message overtook that of a transaction whose write its sender had read](messages/message-order.md)
 - [Other work decided whether a handler with many lookups failed for good](messages/other-work-decides-row-limit.md)
+- [A due timer never fired while calls kept cancelling it and aborting](messages/readers-starve-due-timer.md)
 - [A handler that had waited kept its old time, so its timers fired early](messages/stale-handler-time.md)
 - [A stalled channel got the senders of healthy channels refused](messages/stalled-channel-refuses-senders.md)
 - [Handlers that needed a lost timeline stopped unrelated work](messages/stalled-handlers.md)
@@ -335,6 +348,7 @@
 - [A query saw a client's second transaction without its first](queries/query-order.md)
 - [A query that followed changing references restarted until it timed out](queries/query-restarts-without-bound.md)
 - [A query showed calls of a hot object that then aborted](queries/query-sees-unchosen-batch.md)
+- [A query showed a later turn of a vat without an earlier one](queries/query-skips-earlier-turn.md)
 - [A watch kept a replaced token in its result](queries/watch-keeps-replaced-token.md)
 - [Watchers of a query that read the time updated each other for ever](queries/watchers-of-time-update-each-other.md)
 
@@ -414,7 +428,9 @@
 - [The data types of `vatline` refused every argument](runtime/data-types-without-guards.md)
 - [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
 - [A changed copy of an entry was lost after two writes, and a stored one was reported as lost](runtime/entry-copy-has-wrong-source.md)
+- [The new rule for copies of entries lost a debit, and aborted correct programs](runtime/entry-copy-rule-loses-and-refuses-changes.md)
 - [A cursor escaped the range of `listPage`, and `{ ...this }` returned an index's own reference](runtime/index-gives-excess-authority.md)
+- [A job counted the retry of a dead letter before its failure](runtime/job-counts-retry-before-failure.md)
 - [The token of `job run` allowed the job's internal methods, and other objects than the root could start a job](runtime/job-gives-excess-authority.md)
 - [Objects shared a mutable constant that a library had returned](runtime/library-constant-shared.md)
 - [A library with state aborted the nodes under `RLIMIT_DATA`](runtime/library-under-data-limit.md)
@@ -469,6 +485,7 @@
 - [A mirror that returned did not decide the pending batches](streams/mirror-lacks-chosen-batch.md)
 - [On 6 nodes, the loss of the hot timeline locked healthy accounts](streams/mirrors-on-sequencer-nodes.md)
 - [A sequencer that answered and could not decide kept its participants locked](streams/partial-partition-locks-connected-vat.md)
+- [A call that timed out was repeated as the youngest, and starved](streams/repeat-loses-its-age.md)
 - [Three suspicions about streams](streams/stream-leads.md)
 - [A streamed call took an object above its size limit](streams/streamed-write-exceeds-object-limit.md)
 

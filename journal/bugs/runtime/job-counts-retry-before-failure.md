@@ -1,7 +1,7 @@
 # A job counted the retry of a dead letter before its failure
 
 - **Finder:** an independent tester, which is a model.
-- **Script:** `reproductions/open/recent/job_status_fails_after_early_retry`.
+- **Script:** `reproductions/reproductions/job_status_fails_after_early_retry`.
 
 ## Symptom
 
