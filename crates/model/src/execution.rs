@@ -323,6 +323,9 @@ pub trait Turn {
         None
     }
 
+    /// Announces an element of [`Execution::UpgradesRequired`], which is committed even if the execution cannot be completed.
+    fn list_upgrade(&mut self, _arguments: Bytes) {}
+
     /// Undoes all writes, messages and claims, for another execution. The reads remain. Requires that no savepoint is open.
     fn restart(&mut self);
 

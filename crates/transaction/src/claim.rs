@@ -201,6 +201,12 @@ pub(crate) fn execute_turn(
     if source.is_over_budget() {
         return (Execution::OverBudget, workspace);
     }
+    if execution == Execution::Incomplete
+        && !workspace.needs.upgrades.is_empty()
+        && (workspace.needs.oversized_scan.is_some() || (claim.is_some() && workspace.check_limits().is_err()))
+    {
+        execution = Execution::UpgradesRequired(std::mem::take(&mut workspace.needs.upgrades));
+    }
     // Its upgrades have limits of their own.
     if matches!(execution, Execution::UpgradesRequired(_)) {
         return (execution, workspace);

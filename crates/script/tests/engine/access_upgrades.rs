@@ -296,3 +296,25 @@ fn migrations_that_interleave_in_both_orders_abort_until_one_makes_its_call_firs
         expect_json(result, "[0, 0]");
     }
 }
+
+#[test]
+fn a_call_commits_if_only_its_discarded_execution_lacks_memory() {
+    let format_source = |item_members: &str| {
+        format!(
+            "export class Item extends Persistent {{ {item_members} }}
+             export default class Root extends Persistent {{
+               make() {{ return create(Item, []); }}
+               async allocate(item: Ref<Item>) {{
+                 const length = await getRefStatus(item) === 'active' ? 48 : 0;
+                 return Array.from({{ length }}, () => new Uint8Array(1 << 20)).length;
+               }}
+             }}"
+        )
+    };
+    let mut harness = Harness::new(&format_source(""));
+    harness.engine.set_memory_budget(&vatline_model::MemoryBudget::new(1 << 30, || 1 << 30));
+    let arguments = [harness.call("make", &[]).unwrap()];
+    expect_failure(harness.call("allocate", &arguments), ErrorCode::Overloaded, "memory");
+    harness.deploy(&format_source("static version = 2; migrate() { destroy(this); }"));
+    expect_json(harness.call("allocate", &arguments), "0");
+}

@@ -277,6 +277,7 @@ impl Interpreter<'_> {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
             Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
+            Step::ListUpgrade(ref upgrade) => self.turn.list_upgrade(encode_payload(upgrade)),
             Step::RequireUpgrades(ref upgrades) => {
                 let arguments: Vec<_> = upgrades.iter().map(encode_payload).collect();
                 let failure = arguments.iter().find_map(|arguments| self.turn.find_upgrade_failure(arguments));

@@ -163,6 +163,8 @@ pub enum Step {
     Prefetch(Field),
     /// Ends the execution, which must first commit these programs as upgrades, or fails as one of them has.
     RequireUpgrades(Vec<Program>),
+    /// Announces an upgrade that a later [`Self::RequireUpgrades`] has.
+    ListUpgrade(Program),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -211,3 +211,29 @@ fn streamed_calls_continue_after_the_upgrade_of_their_hot_object() -> TestResult
     assert!(execution_counts[1] < 10 * execution_counts[0], "execution_counts={execution_counts:?}");
     Ok(())
 }
+
+#[test]
+fn call_and_handler_commit_if_only_their_discarded_execution_needs_a_lost_timeline() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let placement = simulation.clients.placement.clone();
+    let [own_hosts, lost_hosts] = [A, C].map(|timeline| &placement[timeline.0 as usize]);
+    assert!(own_hosts.iter().filter(|node| lost_hosts.contains(node)).count() < 2, "placement={placement:?}");
+    lost_hosts.iter().filter(|node| !own_hosts.contains(node)).for_each(|&node| simulation.cluster.isolate_node(node));
+    simulation.run_for(TIMEOUT)?;
+    for index in 1..=4 {
+        let mut access = create_outdated_object(&mut simulation, get_field(A, index), Vec::new())?;
+        let Step::IfUnequal { steps, .. } = &mut access else { unreachable!() };
+        let Step::RequireUpgrades(upgrades) = steps[0].clone() else { unreachable!() };
+        steps.splice(..0, [Step::ListUpgrade(upgrades[0].clone()), read(C, 0)]);
+        let first_step = if index % 2 == 0 { Step::ExceedBudget } else { read(A, 0) };
+        let mut steps = vec![first_step, access, append(A, 10 + index)];
+        if index > 2 {
+            steps = vec![send_to_self(&mut simulation, steps)];
+        }
+        let task = simulation.submit_call(A, steps).1;
+        expect_commit(&mut simulation, task)?;
+        simulation.run_for(TIMEOUT)?;
+        assert_eq!(get_length(&mut simulation, A, 10 + index)?, 1, "index={index}");
+    }
+    Ok(())
+}

@@ -114,6 +114,8 @@ pub struct Needs {
     pub(crate) scans: BTreeMap<(TimelineId, Scan), bool>,
     /// The replica count of each missing vat.
     pub(crate) vats: Vec<Option<u8>>,
+    /// The arguments of [`vatline_model::Turn::list_upgrade`] since the last fetch.
+    pub(crate) upgrades: Vec<Bytes>,
     /// It is one of the results of [`Self::split_rounds`].
     pub(crate) is_partial: bool,
     /// The timeline of the first miss. Later ones can be for queued operations that never run, so their loss fails nothing.
@@ -151,7 +153,8 @@ impl Needs {
         for (address, is_needed) in self.rows {
             rounds.entry(choose_round(address.timeline, 1)).or_default().rows.insert(address, is_needed);
         }
-        rounds.entry(0).or_default().vats = self.vats;
+        let first_round = rounds.entry(0).or_default();
+        (first_round.vats, first_round.upgrades) = (self.vats, self.upgrades);
         rounds
             .into_values()
             .map(|needs| Self { is_partial: true, blocking_timeline: self.blocking_timeline, ..needs })

@@ -540,6 +540,10 @@ impl Turn for WorkspaceTurn<'_> {
         self.source.find_upgrade_failure(arguments).cloned()
     }
 
+    fn list_upgrade(&mut self, arguments: bytes::Bytes) {
+        self.workspace.needs.upgrades.push(arguments);
+    }
+
     fn restart(&mut self) {
         let workspace = &mut *self.workspace;
         let is_created = |(row, footprint): &(&RowAddress, &RowFootprint)| {

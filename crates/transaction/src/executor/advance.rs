@@ -59,6 +59,10 @@ impl Executor {
             }
         }
         let Some(mut transaction) = self.continue_ordering(context, transaction) else { return };
+        if !transaction.reads.listed_upgrades.is_empty() && transaction.forced_failure.take().is_some() {
+            let arguments = std::mem::take(&mut transaction.reads.listed_upgrades);
+            return self.commit_upgrades(context, transaction, &Workspace::default(), arguments);
+        }
         if let Some(failure) = transaction.forced_failure.clone() {
             // Only an exceeded limit is the verdict of an execution, and that one has read a snapshot.
             if failure.code != ErrorCode::LimitExceeded {

@@ -17,6 +17,7 @@ const SPARE_VAT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Executor {
     pub(super) fn fetch(&mut self, context: &mut Context, mut transaction: Box<Transaction>, mut needs: Needs) {
+        transaction.reads.listed_upgrades.append(&mut needs.upgrades);
         needs.drop_unlikely_prefetches(transaction.get_root());
         if transaction.reserves_fetches() {
             transaction.reservations.drop_unreserved_prefetches(&mut needs);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use vatline_model::{Row, RowAddress};
 
 use super::{
@@ -31,6 +32,9 @@ pub(super) struct Reads {
     pub load_count: u32,
     /// A wait for spare vats has timed out, so the execution that confirms the failure does not wait again.
     pub has_vat_timeout: bool,
+    /// The upgrades that the latest execution has listed before its last fetch. They take the place of a failure to fetch,
+    /// because the execution on upgraded objects may not need those rows.
+    pub listed_upgrades: Vec<Bytes>,
 }
 
 impl Reads {
@@ -47,6 +51,7 @@ impl Reads {
             loads: RowLoads::default(),
             load_count: 0,
             has_vat_timeout: false,
+            listed_upgrades: Vec::new(),
         }
     }
 
@@ -66,6 +71,7 @@ impl Reads {
     }
 
     pub fn begin_execution(&mut self) {
+        self.listed_upgrades.clear();
         match self.get_active_snapshot() {
             Some(read) => read.has_guessed = false,
             None => self.snapshot_read = None,

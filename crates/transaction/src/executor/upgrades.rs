@@ -49,6 +49,7 @@ impl Executor {
             }
         }
         requester.invalidate_reads();
+        requester.reads.listed_upgrades.clear();
         requester.reads.round += 1;
         self.release_reservations(context, &mut requester);
         let mut session = SessionId([0; 16]);

@@ -2,7 +2,7 @@
 //!
 //! Within another transaction, a migration would see and change the state of unfinished methods. So any other execution
 //! lists the outdated objects that it meets, is discarded, and runs again when their upgrades have ended. It upgrades them
-//! in memory only to find all that it needs.
+//! in memory only to find all that it needs. If it cannot fetch a row, the executor commits those that it has listed so far.
 
 use std::{cell::RefCell, rc::Rc};
 
@@ -52,7 +52,12 @@ impl Runner<'_> {
         if self.is_outdated(&instance.header.get()) && self.find_upgrade_failure(instance).is_none() {
             let mut objects = self.upgrades.required.0.borrow_mut();
             let position = objects.len();
-            objects.entry(instance.reference).or_insert(position);
+            objects.entry(instance.reference).or_insert_with(|| {
+                if !self.is_speculative() {
+                    self.turn().list_upgrade(encode_upgrade_arguments(instance.reference));
+                }
+                position
+            });
         }
         Ok(false)
     }
@@ -96,6 +101,8 @@ impl Runner<'_> {
         {
             return execution;
         }
+        // A shortage of memory would replace the result, although each upgrade has a limit of its own.
+        self.context.budget().heap_account.take();
         let mut objects = Vec::from_iter(self.upgrades.required.0.take());
         objects.sort_unstable_by_key(|&(object, position)| (position, object));
         Execution::UpgradesRequired(objects.into_iter().map(|(object, _)| encode_upgrade_arguments(object)).collect())
