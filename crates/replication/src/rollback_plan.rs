@@ -27,6 +27,8 @@ pub struct DiskDescription {
     pub(crate) log_groups: Vec<(LogAttributes, Vec<(TimelineId, LogEnd)>)>,
     /// The highest serial of each timeline that was removed from the disk.
     pub(crate) removed_serials: BTreeMap<TimelineId, u32>,
+    /// The ends of the latest logs of an earlier acceptance, until the disk's replicas have caught up with them.
+    pub(crate) min_log_ends: BTreeMap<TimelineId, LogEnd>,
 }
 
 /// What many logs of a disk have in common.
@@ -58,7 +60,8 @@ pub struct RollbackPlan {
     pub acceptance: Acceptance,
     /// The timelines whose latest log could not win an election after the acceptance.
     pub leaderless_timelines: BTreeSet<TimelineId>,
-    /// The timelines that may lack a commit that another timeline has, because their majority needs a refuted disk.
+    /// The timelines that may lack a commit that another timeline has, because their majority needs a refuted disk, or
+    /// because the latest log of an earlier acceptance is absent.
     pub incomplete_timelines: BTreeSet<TimelineId>,
 }
 
@@ -132,7 +135,8 @@ impl RollbackPlan {
         if !is_voter(latest) || has_commits_without_voter || !candidates.any(can_elect) {
             self.leaderless_timelines.insert(timeline);
         }
-        self.incomplete_timelines.extend((!is_complete).then_some(timeline));
+        let lacks_accepted_log = disks.values().any(|disk| disk.min_log_ends.get(&timeline) > Some(&latest.end));
+        self.incomplete_timelines.extend((!is_complete || lacks_accepted_log).then_some(timeline));
 
         let mut nodes: BTreeSet<_> = logs.iter().map(|log| log.disk.node).chain(membership.voters()).collect();
         if !membership.is_at_target() {

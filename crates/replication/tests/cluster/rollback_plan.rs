@@ -37,6 +37,7 @@ fn copies_wait_for_a_later_replica_that_they_do_not_know_until_the_operator_omit
             [NODE_1, NODE_2].into_iter().for_each(|node| cluster.start_node(node));
         }
         if is_omitted {
+            assert_eq!(cluster.plan_rollback().incomplete_timelines, [TIMELINE].into());
             accept_rollback_to(&mut cluster, old_step_count);
         } else {
             cluster.start_node(NODE_4);

@@ -61,6 +61,9 @@ impl Replicator {
             history: self.get_history_id(),
             log_groups: log_groups.into_iter().collect(),
             removed_serials,
+            min_log_ends: (self.context.peers.min_log_ends.iter())
+                .map(|(&timeline, end)| (timeline, LogEnd(end.term, end.index)))
+                .collect(),
         }
     }
 
