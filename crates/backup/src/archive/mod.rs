@@ -271,8 +271,8 @@ impl Archiver {
     /// Queues the result of `capture`, whose argument says whether it must have full reports. It does not block.
     pub fn queue_capture(&self, capture: impl FnOnce(bool) -> ArchiveCapture) {
         let is_full = mem::take(&mut self.shared.lock_state().needs_full_capture);
-        let capture = capture(is_full);
-        self.shared.rollback_detector.observe_capture(&capture);
+        let mut capture = capture(is_full);
+        self.shared.rollback_detector.register_capture(&mut capture);
         self.shared.lock_state().queue.push_back(capture);
         self.shared.spool_request.notify_one();
     }

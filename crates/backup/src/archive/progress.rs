@@ -13,7 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use vatline_model::{NodeId, TimelineId, Timestamp, admin::rollback::HistoryId};
 use vatline_replication::{ReplicaReport, ReplicaRole};
 
-use super::format::{Index, Span};
+use super::{
+    format::{Index, Span},
+    rollback::INCARNATION_KEY,
+};
 
 /// The archive has every entry up to `clock`, and every entry that was committed by the wall time `time`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -189,7 +192,9 @@ impl Progress {
                 progress.first_covered_vat = coverage.as_ref().map_or(0, |coverage| coverage.term);
             }
         }
-        for (id, report) in reports.iter().filter(|(id, _)| *id != ReplicaReport::COVERAGE_KEY) {
+        for (id, report) in
+            reports.iter().filter(|(id, _)| ![ReplicaReport::COVERAGE_KEY, INCARNATION_KEY].contains(id))
+        {
             let is_observed = |report: &&ReplicaReport| self.observer.is_none_or(|node| report.voters.contains(&node));
             if let Some(timeline) = self.timelines.get_mut(id) {
                 timeline.reports.retain(|(reporter, _)| *reporter != node);

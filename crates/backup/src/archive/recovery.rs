@@ -4,7 +4,7 @@
 //! everything in it. It is valid once every timeline that exists at the cut is complete up to it; see `progress`.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -49,6 +49,7 @@ pub struct Recovery {
     /// The entry index of the proof of each timeline that has one.
     pub(super) proven_indexes: BTreeMap<TimelineId, u64>,
     pub(super) times: WallTimes,
+    pub(super) backup_manifest: Manifest,
     /// That of the backup, with the cut, the code and the timelines of the recovery. The positions are still the backup's.
     pub manifest: Manifest,
     /// The cut has every call that was acknowledged by this wall time.
@@ -91,6 +92,7 @@ impl Recovery {
         let has_entries = cut > manifest.cut;
         Ok(Self {
             manifest: planner.build_manifest(cut, time),
+            backup_manifest: manifest.clone(),
             time,
             archive_time: planner.archive_time,
             limiting_timeline: planner.limiting_timeline,
@@ -230,6 +232,8 @@ impl<'a> Planner<'a> {
     /// The inner error is damage, and the outer one can be transient.
     async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<Result<()>> {
         let (header, had_current_reports) = (index.header, self.progress.has_current_reports(id.node));
+        let is_copy = |(block, _): &(&BlockRecord, _)| self.progress.has_entries(block.timeline, &block.span);
+        let copy_offsets = BTreeSet::from_iter(index.locate_blocks().filter(is_copy).map(|(_, range)| range.start));
         if !self.progress.add_index(id.node, index) {
             if !self.earlier_histories.contains(&header.history) {
                 let defect = "it continues after an accepted rollback, which needs a later backup";
@@ -259,8 +263,11 @@ impl<'a> Planner<'a> {
         });
         let ranges = Vec::from_iter(blocks.iter().map(|(_, range)| range.clone()));
         let encoded_runs = read_blocks(store, id, &ranges).await?;
-        Ok(blocks.iter().zip(encoded_runs).try_for_each(|((block, _), encoded)| {
-            let run = split_run(&mut &encoded[..])?;
+        Ok(blocks.iter().zip(encoded_runs).try_for_each(|((block, range), encoded)| {
+            let run = match split_run(&mut &encoded[..]) {
+                Err(_) if copy_offsets.contains(&range.start) => return Ok(()),
+                result => result?,
+            };
             if let Some(time) = self.find_split_time(block, interval) {
                 let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
                 self.target_clock = self.target_clock.max(Some(interval.find_required_clock(&run, leader_term, time)));

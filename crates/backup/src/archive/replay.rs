@@ -1,15 +1,16 @@
 //! Applies the archived entries of a recovery, and verifies that they are whole: each timeline continues the digest of the
 //! backup, overlapping runs are equal, and its end agrees with the proof by which the plan has chosen the cut.
+//! A damaged block is an error only if the cut may need one of its entries, and no other block has it.
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use vatline_model::{Key, RowUpdate, TimelineId, Timestamp, admin::replication::ChainPosition};
-use vatline_replication::fold_entries;
+use vatline_replication::{HistoryRun, fold_entries};
 
 use super::{
-    Recovery,
+    Recovery, RecoveryTarget,
     format::{BlockRecord, Index, ObjectId, split_run},
     progress::{Point, get_predecessor},
     recovery::format_time,
@@ -19,6 +20,10 @@ use crate::location::read_object;
 /// The objects that are folded together. A row that changes several times within them is written once.
 const BATCH_BYTES: usize = 256 << 20;
 const MAX_CONCURRENT_OBJECTS: usize = 16;
+/// The resolution of a printed time.
+const NANOS_PER_MILLISECOND: u64 = 1_000_000;
+/// The first step of the search for an earlier restorable time. Each further step is twice as long.
+const FIRST_STEP_NANOS: u64 = 16 * NANOS_PER_MILLISECOND;
 
 struct PendingBlock {
     record: BlockRecord,
@@ -37,35 +42,47 @@ struct TimelineReplay {
     unproven_clock: Option<Timestamp>,
     /// Those that do not continue `position` yet, in the order of their uploads.
     blocks: Vec<PendingBlock>,
+    /// Each with its last entry index, in the order of their discovery.
+    damaged_blocks: Vec<(u64, Damage)>,
 }
 
 impl TimelineReplay {
-    /// Removes the blocks that continue the position or overlap it. An earlier upload precedes a later one where it can.
-    fn take_contiguous_blocks(&mut self) -> Vec<PendingBlock> {
-        let (mut blocks, mut last_index) = (Vec::new(), self.position.entry_index);
+    /// Decodes the blocks that continue the position or overlap it. An earlier upload precedes a later one where it can.
+    fn take_contiguous_runs(&mut self) -> Vec<(HistoryRun, (ObjectId, Point))> {
+        let (mut runs, mut last_index) = (Vec::new(), self.position.entry_index);
         loop {
             let previous_index = last_index;
-            blocks.extend(self.blocks.extract_if(.., |PendingBlock { record, .. }| {
-                let is_contiguous = record.span.first_entry_index <= last_index + 1 || record.is_first;
-                last_index = last_index.max(if is_contiguous { record.span.last_entry_index } else { 0 });
-                is_contiguous
-            }));
+            self.blocks.retain(|PendingBlock { record: BlockRecord { span, is_first, .. }, bytes, object }| {
+                let is_contiguous = span.first_entry_index <= last_index + 1 || *is_first;
+                if is_contiguous && span.last_entry_index >= self.position.entry_index {
+                    match split_run(&mut &bytes[..]) {
+                        Ok(run) => {
+                            last_index = last_index.max(span.last_entry_index);
+                            runs.push((run, *object));
+                        }
+                        Err(error) => self.damaged_blocks.push((span.last_entry_index, (*object, error))),
+                    }
+                }
+                !is_contiguous
+            });
             if last_index == previous_index {
                 break;
             }
         }
         self.blocks.iter_mut().for_each(|block| block.bytes = Bytes::copy_from_slice(&block.bytes));
-        blocks.retain(|block| block.record.span.last_entry_index >= self.position.entry_index);
-        blocks
+        runs
+    }
+
+    /// Returns the damaged blocks with entries that the replay lacks.
+    fn take_unreplaced_blocks(&mut self) -> Vec<Damage> {
+        let is_lacking = |last_index| !self.has_reached_cut && last_index > self.position.entry_index;
+        let damaged_blocks = std::mem::take(&mut self.damaged_blocks).into_iter();
+        damaged_blocks.filter_map(|(last_index, damage)| is_lacking(last_index).then_some(damage)).collect()
     }
 
     /// An error has the point that is restorable without its object.
     fn fold_blocks(&mut self, cut: Timestamp, hash_seed: u64) -> Result<Vec<(Key, RowUpdate)>, Damage> {
-        let decode_block = |PendingBlock { bytes, object, .. }| match split_run(&mut &bytes[..]) {
-            Ok(run) => Ok((run, object)),
-            Err(error) => Err((object, error)),
-        };
-        let runs = self.take_contiguous_blocks().into_iter().map(decode_block).collect::<Result<Vec<_>, _>>()?;
+        let runs = self.take_contiguous_runs();
         // They include the first entry above the cut.
         let (mut entries, mut positions) = (Vec::new(), vec![self.position]);
         for (run, object) in &runs {
@@ -113,29 +130,59 @@ impl Recovery {
         self.objects.len()
     }
 
-    fn describe_restorable_time(&self, point: Point) -> String {
-        format!("the last restorable time is --until {}", format_time(self.times.find_restorable_time(point)))
+    /// Names a time whose plan cuts within `point`. Beside a clock jump, a plan can cut above the point of its time.
+    async fn describe_restorable_time(&self, point: Point) -> String {
+        let (mut time, mut step_nanos) = (self.times.find_restorable_time(point), FIRST_STEP_NANOS);
+        let backup_time = self.times.get_backup_time();
+        while time > backup_time {
+            let target = RecoveryTarget::Time(Timestamp(time.0 - time.0 % NANOS_PER_MILLISECOND));
+            let plan = Self::plan(&self.location, &self.backup_manifest, target).await;
+            if plan.is_ok_and(|plan| plan.manifest.cut <= point.clock.max(self.backup_manifest.cut)) {
+                break;
+            }
+            time = backup_time.max(Timestamp(time.0.saturating_sub(step_nanos)));
+            step_nanos = step_nanos.saturating_mul(2);
+        }
+        format!("the last restorable time is --until {}", format_time(time))
     }
 
-    fn describe_damage(&self, (object, point): (ObjectId, Point)) -> String {
-        format!("cannot use {}, so {}", object.to_path(), self.describe_restorable_time(point))
+    async fn explain_damage(&self, ((object, point), error): Damage) -> anyhow::Error {
+        error.context(format!("cannot use {}, so {}", object.to_path(), self.describe_restorable_time(point).await))
+    }
+
+    /// Fails with the earliest of `damages`, if there is one.
+    async fn report_damage(&self, damages: Vec<Damage>) -> Result<()> {
+        match damages.into_iter().min_by_key(|((_, point), _)| *point) {
+            Some(damage) => Err(self.explain_damage(damage).await),
+            None => Ok(()),
+        }
     }
 
     /// Fails unless each timeline has ended above the cut or at its proof.
-    fn verify_ends(&self, replays: &[TimelineReplay]) -> Result<()> {
+    async fn verify_ends(&self, replays: &mut [TimelineReplay]) -> Result<()> {
+        let mut damages = Vec::new();
+        for replay in &mut *replays {
+            let unreplaced = replay.take_unreplaced_blocks();
+            // The objects before it have all entries within the cut, which are those before the block.
+            let is_above_cut = |((_, point), _): &Damage| self.manifest.cut <= point.clock;
+            replay.has_reached_cut |= !unreplaced.is_empty() && unreplaced.iter().all(is_above_cut);
+            damages.extend(unreplaced.into_iter().filter(|damage| !is_above_cut(damage)));
+        }
+        self.report_damage(damages).await?;
         let refutations = replays.iter().filter_map(|replay| Some((replay.unproven_clock?, replay.timeline)));
         if let Some((clock, timeline)) = refutations.min() {
-            let restorable_time = self.describe_restorable_time(Point { clock: get_predecessor(clock), ..Point::MAX });
+            let restorable_time =
+                self.describe_restorable_time(Point { clock: get_predecessor(clock), ..Point::MAX }).await;
             bail!(
                 "the archive has entries of timeline={timeline} that the reports of its nodes deny; {restorable_time}"
             );
         }
-        for TimelineReplay { timeline, position, has_reached_cut, proven_index, .. } in replays {
+        for TimelineReplay { timeline, position, has_reached_cut, proven_index, .. } in &*replays {
             ensure!(
                 *has_reached_cut || position.entry_index >= *proven_index,
                 "the archive has a gap in timeline={timeline} after entry_index={}; {}",
                 position.entry_index,
-                self.describe_restorable_time(Point::default())
+                self.describe_restorable_time(Point::default()).await
             );
         }
         Ok(())
@@ -155,13 +202,17 @@ impl Recovery {
             proven_index: self.proven_indexes.get(&timeline).copied().unwrap_or(0),
             unproven_clock: None,
             blocks: Vec::new(),
+            damaged_blocks: Vec::new(),
         };
         let mut replays: Vec<_> = (0..self.manifest.timelines.len() as u32).map(TimelineId).map(start_replay).collect();
         let download = async |&object: &(ObjectId, Point)| {
             let bytes = read_object(&*self.store, &object.0.to_path())
                 .await
                 .with_context(|| format!("cannot read {}", self.location))?;
-            anyhow::Ok((object, Index::decode(&bytes).with_context(|| self.describe_damage(object))?, bytes))
+            match Index::decode(&bytes) {
+                Ok(index) => Ok((object, index, bytes)),
+                Err(error) => Err(self.explain_damage((object, error)).await),
+            }
         };
         let mut downloads = stream::iter(&self.objects).map(&download).buffered(MAX_CONCURRENT_OBJECTS);
         let (mut byte_count, hash_seed) = (0, crate::generate_random_number());
@@ -184,15 +235,13 @@ impl Recovery {
                         Ok(updates) => rayon::iter::Either::Left((replay.timeline, updates)),
                         Err(damage) => rayon::iter::Either::Right(damage),
                     });
-                if let Some((object, error)) = damages.into_iter().min_by_key(|((_, point), _)| *point) {
-                    return Err(error.context(self.describe_damage(object)));
-                }
+                self.report_damage(damages).await?;
                 write_updates(updates)?;
                 byte_count = 0;
             }
             report_progress();
         }
-        self.verify_ends(&replays)?;
+        self.verify_ends(&mut replays).await?;
         Ok(replays.into_iter().map(|replay| replay.position).collect())
     }
 }

@@ -355,6 +355,23 @@ fn only_the_incarnation_that_has_lost_a_fence_compares_its_runs() {
     assert!(!is_rolled_back(ArchiveCapture { incarnation: 1, ..build_first_capture(None, 50) }));
 }
 
+#[test]
+fn uploads_of_another_disk_prove_a_rollback_only_in_another_history() {
+    // The disk has uploaded fence 20, and then another disk fence 30.
+    for (inherited_ceiling, history, expected) in [(20, 0, false), (19, 0, true), (20, 1, true)] {
+        let directory = TempDir::new().unwrap();
+        upload_once(directory.path(), CLUSTER_ID);
+        upload_captures(directory.path(), CLUSTER_ID, [build_first_capture(None, 20)]);
+        let mut other = ArchiveCapture { incarnation: 1, ..build_first_capture(None, 30) };
+        other.header.history.0 = history;
+        upload_captures(directory.path(), CLUSTER_ID, [other]);
+        let archiver =
+            upload_captures(directory.path(), CLUSTER_ID, [build_first_capture(Some(inherited_ceiling), 40)]);
+        let is_rolled_back = archiver.shared.rollback_detector.is_disk_rolled_back();
+        assert_eq!(is_rolled_back, expected, "inherited_ceiling={inherited_ceiling}, history={history}");
+    }
+}
+
 fn build_first_capture(inherited_ceiling: Option<u64>, fence: u64) -> ArchiveCapture {
     let header = CaptureHeader { fence: Timestamp(fence), is_full: true, ..CaptureHeader::default() };
     ArchiveCapture { header, inherited_ceiling: inherited_ceiling.map(Timestamp), ..ArchiveCapture::default() }

@@ -63,7 +63,6 @@ impl<'a> Uploader<'a> {
         shared.identity.verify_id(&**store).await?;
         let node = shared.options.node;
         let series = list_node_series(&**store, node).await?.pop().map_or(0, |last| last + 1);
-        shared.rollback_detector.read_last_upload(&**store, node, series).await?;
         let last_inherited_path = shared.spool.list_files()?.pop().map(|(path, _)| path);
         shared.lock_state().needs_full_capture = true;
         Ok(Self {
@@ -99,7 +98,7 @@ impl<'a> Uploader<'a> {
     async fn upload_object(&mut self, is_flush: bool) -> Result<bool> {
         let (mut index, file_count) = (Index::default(), self.files.len());
         self.take_new_files(&mut index)?;
-        self.shared.rollback_detector.detect_rollback()?;
+        self.shared.rollback_detector.detect_rollback(&**self.store, self.next_id.node, self.next_id.series).await?;
         let blocks = self.take_due_blocks(&mut index, is_flush)?;
         let has_object = self.files.len() > file_count || !blocks.is_empty();
         if has_object {

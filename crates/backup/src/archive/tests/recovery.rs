@@ -304,6 +304,43 @@ fn a_damaged_archive_is_whole_up_to_its_time_or_names_a_restorable_one() {
     assert!(error_count > 20, "error_count={error_count}");
 }
 
+/// Changes a bit of the last block of the object, or undoes that.
+fn flip_last_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn damage_in_one_of_two_copies_of_a_run_fails_no_recovery() {
+    let mut model = Model::start_with_backup();
+    model.run_for(2000);
+    let vats = model.vats.clone();
+    model.upload_object(2, |_| {});
+    model.vats = vats;
+    model.run_for(3000);
+    let copy_paths = ["log/2/1/0/4", "log/2/1/0/5"].map(|path| model.directory.path().join(CLUSTER_ID).join(path));
+    let expected = model.recover(RecoveryTarget::Latest).unwrap();
+    flip_last_bit(&copy_paths[0]);
+    assert_eq!(model.recover(RecoveryTarget::Latest), Ok(expected));
+    flip_last_bit(&copy_paths[1]);
+    model.expect_failure("cannot use log/2/1/0/4");
+}
+
+#[test]
+fn the_time_that_a_damaged_block_names_is_restorable_although_a_waiting_call_extends_its_cut() {
+    // The entries are of an earlier term, so the headers do not bound the clock of their leader.
+    let raise_term =
+        |index: &mut Index| index.reports.iter_mut().flat_map(|(_, report)| report).for_each(|report| report.term = 2);
+    let mut model = Model::start_with_backup();
+    model.run_with_reports(2010, |_, index| raise_term(index));
+    // Its last entry is that of a call that has waited since 2507 ms.
+    model.upload_object(2, raise_term);
+    model.run_with_reports(3000, |_, index| raise_term(index));
+    flip_last_bit(&model.directory.path().join(CLUSTER_ID).join("log/1/0/0/5"));
+    assert!(model.expect_failure("cannot use log/1/0/0/5") > convert_ms(3000));
+}
+
 #[test]
 fn a_missing_object_before_the_backup_is_an_error() {
     let mut model = Model::start();
