@@ -23,6 +23,8 @@ const LEADER_TIMEOUT_MS = 3000;
 const DECISION_TIMEOUT_MS = 10_000;
 /** How long a step waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s. */
 const ACTIVATION_TIMEOUT_MS = 2000;
+/** The time between two pages of idle vats in a search for the end, in which earlier ones become idle again. */
+const PAGE_INTERVAL_MS = 2000;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -237,12 +239,22 @@ export class RecordFollower {
   async findEnd(): Promise<RecordCursor> {
     const waits = new Map<number, { initial: LeaderEnd; requiredIndex?: number }>();
     const finishedTimelines = new Set<number>();
+    // It is set once the idle vats have exceeded one page.
+    let nextPageTime: number | undefined;
     for (let [deadline, idleCount] = [performance.now() + DECISION_TIMEOUT_MS, 0]; ; await sleep(POLL_INTERVAL_MS)) {
-      const found = await this.#pollEnds(true);
+      const found = await this.#pollEnds(nextPageTime === undefined);
+      if (nextPageTime !== undefined) {
+        // A confirmation is a use, which would keep the finished vats active.
+        const pending = [...found.ends.keys()].filter((vat) => !finishedTimelines.has(vat));
+        found.ends = pending.length > 0 ? (await this.#pollEnds(true, pending)).ends : new Map();
+      }
       const idleVats = this.#selectFollowed(listIdleVats(found.idleReports)).filter((vat) => !finishedTimelines.has(vat));
       if (idleVats.length < idleCount) deadline = performance.now() + DECISION_TIMEOUT_MS;
       idleCount = idleVats.length;
-      await this.#activateVats(idleVats);
+      if ((nextPageTime ?? 0) <= performance.now()) {
+        await this.#activateVats(idleVats);
+        if (idleCount > MAX_ACTIVATED_VAT_COUNT) nextPageTime = performance.now() + PAGE_INTERVAL_MS;
+      }
       for (const [timeline, end] of found.ends) {
         // A later leader can lack the pending turns, and have their attempts prepared.
         if (waits.get(timeline)?.initial.term !== end.term) waits.set(timeline, { initial: end });
@@ -484,7 +496,7 @@ export class RecordFollower {
   }
 
   /** Asks every node for the timelines that it leads. Unless `isConfirmed`, the ends can be those of deposed leaders. */
-  async #pollEnds(isConfirmed: boolean): Promise<ClusterEnds> {
+  async #pollEnds(isConfirmed: boolean, timelines = this.#timelines): Promise<ClusterEnds> {
     type Membership = { member: { id: number; client_address: string }; state: string };
     const [mapNode, listRequest] = [this.#mapNode, { directory: "list_members" }];
     const listMembers = () => this.#askAnyNode<Membership[]>(listRequest);
@@ -499,7 +511,7 @@ export class RecordFollower {
       if (connection && !connection.isReady) connection.address = member.client_address;
     }
 
-    const results = await this.#askForEnds(this.#timelines, isConfirmed);
+    const results = await this.#askForEnds(timelines, isConfirmed);
     const replies = results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
     const failures = results.flatMap((result, index) =>
       result.status === "rejected" ? [{ reason: result.reason, state: this.#members[index]!.state }] : [],

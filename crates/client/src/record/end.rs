@@ -29,6 +29,8 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How many idle vats a reader activates at a time.
 pub(super) const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
+/// The time between two such pages in a search for the end, in which earlier ones become idle again.
+const PAGE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -165,15 +167,30 @@ impl Client {
         let (mut ends, mut waits, mut map_node, mut progress_time) =
             (BTreeMap::new(), BTreeMap::new(), None, Instant::now());
         let mut idle_count = 0;
+        // It is set once the idle vats have exceeded one page.
+        let mut next_page_time = None;
         loop {
-            let current = self.poll_ends(timelines, true, map_node).await?;
+            let mut current = self.poll_ends(timelines, next_page_time.is_none(), map_node).await?;
             map_node = Some(current.map_node);
+            if next_page_time.is_some() {
+                // A confirmation is a use, which would keep the finished vats active.
+                let pending = std::mem::take(&mut current.ends).into_keys().filter(|vat| !ends.contains_key(vat));
+                let pending = Vec::from_iter(pending);
+                if !pending.is_empty() {
+                    current.ends = self.poll_ends(Some(&pending), true, map_node).await?.ends;
+                }
+            }
             let uncovered_vats: TimelineSet =
                 current.idle_reports.list_idle_vats().iter().filter(|vat| !ends.contains_key(vat)).collect();
             if uncovered_vats.len() < std::mem::replace(&mut idle_count, uncovered_vats.len()) {
                 progress_time = Instant::now();
             }
-            self.activate_vats(&uncovered_vats, current.map_node).await?;
+            if next_page_time.is_none_or(|time| time <= Instant::now()) {
+                self.activate_vats(&uncovered_vats, current.map_node).await?;
+                if uncovered_vats.len() > MAX_ACTIVATED_VAT_COUNT {
+                    next_page_time = Some(Instant::now() + PAGE_INTERVAL);
+                }
+            }
             for (&timeline, &end) in &current.ends {
                 if waits.entry(timeline).or_insert_with(|| EndWait::new(end)).handle_end(end) {
                     ends.insert(timeline, end);

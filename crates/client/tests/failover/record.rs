@@ -1,9 +1,16 @@
 //! Readers of the record, while a leader has not noticed its successor.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use serde_json::json;
 use vatline_client::{ErrorCode, Failure, RecordCursor, TimelineId};
+use vatline_model::TimelineSet;
 use vatline_model::admin::{
     AdminRequest,
     directory::DirectoryRequest,
@@ -91,4 +98,38 @@ async fn a_follower_refuses_unknown_timelines_in_a_list_of_any_length() {
         assert_eq!(follower.read_turns(1, Duration::ZERO).await.map(drop).map_err(|error| error.code()), expected);
         assert_eq!(follower.skip_to_end().await.map_err(|error| error.code()), expected);
     }
+}
+
+/// Node 1 is the only voter of 6,000 idle vats, which is more than one page.
+#[tokio::test]
+async fn search_for_the_end_confirms_each_activated_vat_once() {
+    const TIMELINE_COUNT: u32 = 6001;
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let (members, confirmation_count) = (cluster.describe_members(), Arc::new(AtomicUsize::new(0)));
+    let (mut active_vats, count) = (TimelineSet::default(), confirmation_count.clone());
+    cluster.state.lock().admin_handler = Some(Box::new(move |node, request| match request {
+        AdminRequest::Directory(DirectoryRequest::ListMembers) => Ok(members.clone()),
+        AdminRequest::Directory(DirectoryRequest::FindVatWithoutMajority { timelines, .. }) => {
+            Ok(json!(timelines.and_then(|listed| listed.first().copied())))
+        }
+        AdminRequest::Record(RecordRequest::FindEnds { timelines, is_confirmed }) => {
+            let mut reply = json!({"cluster_id": "mock", "node": node, "map_version": 1, "timeline_count": TIMELINE_COUNT, "ends": []});
+            if node == 1 {
+                active_vats.extend(timelines.iter().flatten().copied());
+                let vats = timelines.unwrap_or_else(|| active_vats.iter().collect());
+                count.fetch_add(vats.len() * usize::from(is_confirmed), Ordering::Relaxed);
+                let describe_end =
+                    |vat| json!({"timeline": vat, "leader": 1, "term": 1, "last_turn": "1-1", "pending_turn_count": 0});
+                let mut idle_vats = TimelineSet::from_range(1..TIMELINE_COUNT);
+                idle_vats -= &active_vats;
+                reply["ends"] = vats.into_iter().map(describe_end).collect();
+                reply["idle_vats"] = json!([[{"membership_version": 0, "voter_count": 1}, idle_vats]]);
+            }
+            Ok(reply)
+        }
+        _ => Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
+    }));
+    let mut follower = cluster.create_client().follow_record(RecordCursor::default(), None);
+    follower.skip_to_end().await.unwrap();
+    assert_eq!((follower.cursor().positions.len(), confirmation_count.load(Ordering::Relaxed)), (6000, 6000));
 }
