@@ -12,7 +12,7 @@ FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /source/target/release/vatline /usr/local/bin/
 COPY deploy/entrypoint.sh /usr/local/bin/
-RUN install -d -o 10001 -g 10001 /var/lib/vatline
+RUN install -d -o 10001 -g 10001 /var/lib/vatline /var/lib/vatline/config
 USER 10001:10001
 ENV VATLINE_CONFIG=/var/lib/vatline/config
 VOLUME /var/lib/vatline

@@ -1,3 +1,6 @@
+{{- if and (ne .Values.topologyKey "kubernetes.io/hostname") (gt (int .Values.nodeCount) (int .Values.domainCount)) }}
+{{- fail (printf "nodeCount=%d exceeds domainCount=%d, so one value of topologyKey=%s could hold the majority of a vat. Lower nodeCount (drain running nodes first), set domainCount to the number of values that this label has, or set topologyKey=kubernetes.io/hostname to tolerate only the loss of a host." (int .Values.nodeCount) (int .Values.domainCount) .Values.topologyKey) }}
+{{- end }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -21,21 +24,33 @@ spec:
         # A recursive chown changes the boot file, so the node would distrust its disk as a copy.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: {type: RuntimeDefault}
-      topologySpreadConstraints:
-        - maxSkew: 1
-          topologyKey: {{ .Values.topologyKey }}
-          whenUnsatisfiable: DoNotSchedule
-          labelSelector:
-            matchLabels: {{ include "vatline.labels" . }}
       affinity:
+        # The anti-affinity does not restrict a host that lacks the label.
+        nodeAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            nodeSelectorTerms:
+              - matchExpressions: [{key: {{ .Values.topologyKey }}, operator: Exists}]
+        # The cluster takes each pod for a failure domain, since a StatefulSet cannot assign an index to a zone.
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
-            - topologyKey: kubernetes.io/hostname
+            - topologyKey: {{ .Values.topologyKey }}
               labelSelector:
                 matchLabels: {{ include "vatline.labels" . }}
+      initContainers:
+        - name: copy-config
+          image: &image {{ required "set image to a build of deploy/Dockerfile" .Values.image | quote }}
+          command: [sh, -c, {{ .Files.Get "files/copy-config.sh" | toJson }}, copy-config, /data/config, /witness]
+          resources: {{ toJson .Values.resources }}
+          securityContext: &securityContext
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: witness, mountPath: /witness}
       containers:
         - name: vatline
-          image: {{ required "set image to a build of deploy/Dockerfile" .Values.image | quote }}
+          image: *image
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
@@ -58,13 +73,11 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 3
           resources: {{ toJson .Values.resources }}
-          securityContext:
-            readOnlyRootFilesystem: true
-            allowPrivilegeEscalation: false
-            capabilities: {drop: [ALL]}
+          securityContext: *securityContext
           volumeMounts:
             - {name: config, mountPath: /etc/vatline, subPathExpr: $(POD_NAME), readOnly: true}
             - {name: data, mountPath: /var/lib/vatline}
+            - {name: witness, mountPath: /var/lib/vatline/config}
       volumes:
         - name: config
           projected:
@@ -81,13 +94,16 @@ spec:
                     - {key: {{ . }}, path: {{ $pod }}/{{ . }}}
                     {{- end }}
               {{- end }}
+  # The log's witness detects a rollback of the data only from another volume.
   volumeClaimTemplates:
+    {{- range $name, $size := dict "data" .Values.storage.size "witness" .Values.storage.witnessSize }}
     - metadata:
-        name: data
+        name: {{ $name }}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.storage.className }}
+        {{- with $.Values.storage.className }}
         storageClassName: {{ . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.storage.size }}}
+          requests: {storage: {{ required "set storage.size and storage.witnessSize" $size }}}
+    {{- end }}
