@@ -11,3 +11,5 @@
 **Cost.** The search takes 2 s for every 4,096 idle vats.
 
 **Test.** `search_for_the_end_confirms_each_activated_vat_once`. The pause between pages and the Node.js client are covered only by the script.
+
+**Remaining.** In one longer run each, both searches ended after 43 s with at most 11,253 active replicas. The node that served the HTTP request still refused 5 of 1,146 calls. That is not traced.

@@ -88,3 +88,14 @@ fn a_change_that_a_later_value_derives_from_commits() {
         run_body(body).unwrap();
     }
 }
+
+#[test]
+fn known_issue_a_change_that_its_value_does_not_reveal_commits() {
+    for body in [
+        "map.set(1, { ...copy }); copy.count++;",
+        "const last = await map.get(1); last.count++; map.set(1, { ...copy });",
+        "copy.count++; await this.increment();",
+    ] {
+        assert!(run_body(body).is_ok(), "the lost change is now detected, so this is no known issue");
+    }
+}
