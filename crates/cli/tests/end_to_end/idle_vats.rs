@@ -18,6 +18,7 @@ export class User extends Persistent {
 }
 export default class Root extends Persistent {
   createUser() { return create(User, [], { newVat: true }); }
+  async createUsers(count: number) { for (let index = 0; index < count; index++) await this.createUser(); }
 }"#;
 
 pub fn start_cluster() -> TestCluster {
@@ -94,6 +95,25 @@ fn periodic_follower_gets_the_turns_of_idle_vats_beside_a_busy_one() {
         cursor = follower.cursor().clone();
     }
     panic!("idle_addition_count={idle_addition_count}");
+}
+
+#[test]
+fn step_of_a_follower_activates_a_bounded_number_of_vats() {
+    let cluster = TestCluster::start(1);
+    cluster.restart_with_setting(1, "replication.max_active_replica_count = 0");
+    let (root, vat_count) = (deploy_source(&cluster, SOURCE), 4800);
+    (0..vat_count / 200).for_each(|_| _ = cluster.run(&["call", &root, "createUsers", "200"]));
+    let count_deactivations = || {
+        wait_until_idle(&cluster);
+        let metrics = cluster.send_http(1, "GET", "/metrics", b"").unwrap().1;
+        let lines = metrics.lines().filter(|line| line.starts_with("vatline_replication_deactivations_total"));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let initial_count = count_deactivations();
+    let (status, page) = crate::record::read_record(&cluster, json!({"limit": 1, "wait_ms": 20_000}));
+    assert_eq!((status, page["turns"].as_array().map(Vec::len)), (200, Some(1)), "page={page}");
+    let activation_count = count_deactivations() - initial_count;
+    assert!((1..vat_count).contains(&activation_count), "activation_count={activation_count}");
 }
 
 #[test]

@@ -87,7 +87,7 @@ pub fn send_operator_request(cluster: &TestCluster, method_and_path: &str, body:
     (response[9..12].parse().unwrap(), serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap())
 }
 
-fn read_record(cluster: &TestCluster, request: Json) -> (u16, Json) {
+pub fn read_record(cluster: &TestCluster, request: Json) -> (u16, Json) {
     send_operator_request(cluster, "POST /v1/record", &request.to_string())
 }
 

@@ -124,17 +124,20 @@ impl RecordFollower {
             let (read_vats, unread_vats) = found.idle_reports.compare_with_cursor(&self.cursor);
             covered_timelines |= &read_vats;
             covered_timelines -= &unread_vats;
-            self.client.activate_vats(&unread_vats, found.map_node).await?;
+            // While a step waits for these, it activates no others, so that it uses a bounded number of active replicas.
+            let awaited_vats: &TimelineSet =
+                activated_vats.get_or_insert_with(|| unread_vats.iter().take(MAX_ACTIVATED_VAT_COUNT).collect());
+            let idle_vats = awaited_vats.iter().filter(|vat| unread_vats.contains(*vat)).collect();
+            self.client.activate_vats(&idle_vats, found.map_node).await?;
             map_node = Some(found.map_node);
             // They would be idle again at the next step of a slow reader, so busy vats would hide their turns for ever.
-            let activated_vats: &Vec<_> =
-                activated_vats.get_or_insert_with(|| unread_vats.iter().take(MAX_ACTIVATED_VAT_COUNT).collect());
-            if activated_vats.iter().any(|vat| !found.ends.contains_key(vat))
+            if awaited_vats.iter().any(|vat| !found.ends.contains_key(&vat))
                 && start_time.elapsed() < ACTIVATION_TIMEOUT
             {
                 sleep(POLL_INTERVAL).await;
                 continue;
             }
+            activated_vats = None;
             if !backlogs.is_empty() || !is_confirmed {
                 return Ok(backlogs.into());
             }
