@@ -57,4 +57,4 @@ pub use vatline_value::{
 pub use watch::Watch;
 /// For a node's HTTP API.
 #[doc(hidden)]
-pub use watch::{ResultBudget, WatchOptions};
+pub use watch::{BytePool, ResultBudget, WatchOptions};

@@ -12,6 +12,7 @@ mod budget;
 
 use std::{
     collections::HashMap,
+    pin::pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, watch},
     task::AbortHandle,
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use vatline_model::{
     ErrorCode, NodeId, Token,
@@ -33,7 +34,7 @@ use vatline_model::{
 use vatline_value::Value;
 
 use self::answers::{Answers, Refusal};
-pub use self::budget::ResultBudget;
+pub use self::budget::{BytePool, ResultBudget};
 use crate::{
     Client, Error,
     client::{check_request_size, decode_result, encode_timeout},
@@ -45,7 +46,7 @@ const HOLD_TIMEOUT: Duration = MAX_WATCH_HOLD_TIME.saturating_add(Duration::from
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A result that a watch has not taken for this long leaves its budget to the feeds that wait.
+/// A result that a watch has not taken for this long leaves its budget to the feeds that lack room.
 const EVICTION_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -74,6 +75,8 @@ struct Feed {
     answers: watch::Sender<Answers>,
     /// See [`WatchOptions::is_resumed`].
     is_resumed: AtomicBool,
+    /// A watch waits for a result that was dropped, so the next request reserves room for it.
+    needs_reservation: AtomicBool,
     result_budget: Option<Arc<ResultBudget>>,
 }
 
@@ -106,6 +109,8 @@ struct Membership {
     answers: watch::Receiver<Answers>,
     join_number: u64,
     seen_version: u64,
+    /// While a dropped result is fetched again: the `join_count` of that request, and its share of [`WatchOptions::refetch_pool`].
+    refetch: Option<(u64, Option<OwnedSemaphorePermit>)>,
     handle: Arc<FeedHandle>,
 }
 
@@ -124,6 +129,8 @@ pub struct WatchOptions {
     pub outage_timeout: Option<Duration>,
     /// Equal watches use that of the first.
     pub result_budget: Option<Arc<ResultBudget>>,
+    /// Bounds the dropped results that the watches of one reader fetch again at a time.
+    pub refetch_pool: Option<Arc<BytePool>>,
 }
 
 /// The results of a live query. Drop it to end the query.
@@ -159,6 +166,7 @@ impl Client {
                 joined: Notify::new(),
                 answers: watch::Sender::default(),
                 is_resumed: AtomicBool::new(false),
+                needs_reservation: AtomicBool::new(false),
                 result_budget: options.result_budget.clone(),
             });
             let handle = Arc::new(FeedHandle { task: tokio::spawn(feed.clone().run()).abort_handle(), feed });
@@ -168,7 +176,7 @@ impl Client {
         handle.feed.is_resumed.fetch_or(options.is_resumed, Ordering::SeqCst);
         let seen_version = handle.feed.update_silently(Answers::add_member);
         let join_number = handle.feed.request_fresh_result();
-        Membership { answers: handle.feed.answers.subscribe(), join_number, seen_version, handle }
+        Membership { answers: handle.feed.answers.subscribe(), join_number, seen_version, refetch: None, handle }
     }
 
     /// Returns a channel that closes when `connection` no longer uses `first_hop`. One task checks that for all held requests.
@@ -209,19 +217,22 @@ impl Watch {
 
     /// Like [`Self::next_result`], without decoding it.
     pub async fn next_encoded_result(&mut self) -> Result<Bytes, Error> {
-        let Membership { answers: receiver, join_number, seen_version, handle } =
+        let Membership { answers: receiver, join_number, seen_version, refetch, handle } =
             self.membership.get_or_insert_with(|| self.client.join_feed(&self.query, &self.options));
         let outage_timeout = self.options.outage_timeout.unwrap_or(Duration::MAX);
         let result = loop {
             receiver.mark_unchanged();
+            let mut dropped_bytes = None;
             let result = handle.feed.update_silently(|answers| {
+                refetch.take_if(|(join_count, _)| answers.get_join_count() >= *join_count);
                 let result = match (&answers.result, &answers.contents) {
                     (Some((_, Ok(digest))), _) if Some(*digest) == self.digest => None,
                     (Some((join_count, _)), _) if join_count < join_number => None,
                     (Some((_, Ok(digest))), Some((contents, _))) => Some(Ok((*digest, contents.clone()))),
                     (Some((_, Ok(_))), None) => {
-                        // The result was evicted.
-                        *join_number = handle.feed.request_fresh_result();
+                        // After a refusal, the feed repeats its request anyway.
+                        dropped_bytes =
+                            (refetch.is_none() && answers.refusal.is_none()).then_some(answers.result_bytes);
                         None
                     }
                     (Some((_, Err(error))), _) => Some(Err(error.clone())),
@@ -237,8 +248,21 @@ impl Watch {
             if let Some(result) = result {
                 break result;
             }
-            receiver.changed().await.expect("the membership keeps the sender");
+            let reserve_refetch = async {
+                let byte_count = dropped_bytes?;
+                let Some(pool) = &self.options.refetch_pool else { return Some(None) };
+                Some(Some(pool.reserve_bytes(byte_count).await))
+            };
+            tokio::select! {
+                biased;
+                Some(permit) = reserve_refetch => {
+                    handle.feed.needs_reservation.store(true, Ordering::SeqCst);
+                    *refetch = Some((handle.feed.request_fresh_result(), permit));
+                }
+                change = receiver.changed() => change.expect("the membership keeps the sender"),
+            }
         };
+        *refetch = None;
         self.options.is_resumed |= result.is_ok();
         self.digest = result.as_ref().ok().map(|(digest, _)| *digest);
         self.membership.take_if(|_| result.is_err());
@@ -255,8 +279,6 @@ impl Watch {
 enum Restart {
     Joined,
     Failed(Error),
-    /// A result of this size has found no room in the budget.
-    Dropped(usize),
 }
 
 impl Feed {
@@ -266,9 +288,10 @@ impl Feed {
 
     async fn send_requests(&self) {
         let (mut held, mut retry_delay) = (None::<HeldRequest>, MIN_RETRY_DELAY);
-        let (mut reserved, mut outage_start) = (None, None::<Instant>);
+        let mut outage_start = None::<Instant>;
         self.wait_for_join(0).await;
         loop {
+            let reserved = self.reserve_dropped_result(&mut held).await;
             let join_count = self.join_count.load(Ordering::SeqCst);
             let request = self.create_request(self.is_resumed.load(Ordering::SeqCst).then_some(ResultDigest::UNKNOWN));
             let timeline = self.query.target.reference.timeline;
@@ -279,15 +302,8 @@ impl Feed {
                 (retry_delay, outage_start) = (MIN_RETRY_DELAY, None);
                 self.is_resumed.store(true, Ordering::SeqCst);
             }
-            let error = match self.follow_results(join_count, result, &mut held, reserved.take()).await {
+            let error = match self.follow_results(join_count, result, &mut held, reserved).await {
                 Restart::Joined => continue,
-                Restart::Dropped(byte_count) => {
-                    // Its answer would wait outside the budget.
-                    held = None;
-                    let budget = self.result_budget.as_ref().expect("only a budget drops results");
-                    reserved = Some(budget.reserve_bytes(byte_count).await);
-                    continue;
-                }
                 Restart::Failed(error) => error,
             };
             // A timeout can be the effect of load, which a client that changes its node would only add to.
@@ -304,6 +320,27 @@ impl Feed {
         }
     }
 
+    /// Waits for room if a watch has asked for a dropped result. Meanwhile, first values fail after the query's timeout.
+    async fn reserve_dropped_result(&self, held: &mut Option<HeldRequest>) -> Option<OwnedSemaphorePermit> {
+        let budget = self.result_budget.as_ref().filter(|_| self.needs_reservation.swap(false, Ordering::SeqCst))?;
+        let byte_count = self.update_silently(|answers| answers.contents.is_none().then_some(answers.result_bytes))?;
+        let mut reservation = pin!(budget.reserve_bytes(byte_count));
+        if let Ok(permit) = timeout(Duration::ZERO, &mut reservation).await {
+            return Some(permit);
+        }
+        // Its answer would wait outside the budget.
+        *held = None;
+        loop {
+            let join_count = self.join_count.load(Ordering::SeqCst);
+            if let Ok(permit) = timeout(self.query.timeout.max(MIN_RETRY_DELAY), &mut reservation).await {
+                return Some(permit);
+            }
+            let error = Error::Timeout { id: None, timeout: self.query.timeout };
+            let refusal = Refusal { join_count, error, outage_duration: Duration::ZERO };
+            self.answers.send_modify(|answers| answers.refusal = Some(refusal));
+        }
+    }
+
     /// Publishes `result` and its successors.
     async fn follow_results(
         &self,
@@ -313,23 +350,13 @@ impl Feed {
         mut reserved: Option<OwnedSemaphorePermit>,
     ) -> Restart {
         loop {
-            let (digest, byte_count) = match &result {
+            let digest = match &result {
                 Err(error) if error.is_retryable() => return Restart::Failed(error.clone()),
-                Err(_) => (None, 0),
-                Ok((digest, contents)) => (Some(*digest), contents.len()),
+                Err(_) => None,
+                Ok((digest, _)) => Some(*digest),
             };
-            let is_published = self.answers.send_if_modified(|answers| {
-                answers.contents = None;
-                let permit = self.result_budget.as_ref().map(|budget| budget.try_reserve(byte_count, reserved.take()));
-                let has_room = !matches!(permit, Some(None));
-                if has_room {
-                    answers.publish_result(join_count, result, permit.flatten());
-                }
-                has_room
-            });
-            if !is_published {
-                return Restart::Dropped(byte_count);
-            }
+            let budget = self.result_budget.as_deref();
+            self.answers.send_modify(|answers| answers.publish_result(join_count, result, budget, reserved.take()));
             result = tokio::select! {
                 biased;
                 () = self.wait_for_join(join_count) => return Restart::Joined,
@@ -343,10 +370,14 @@ impl Feed {
         let Some(budget) = &self.result_budget else { return };
         let mut receiver = self.answers.subscribe();
         loop {
-            let version = receiver.wait_for(Answers::uses_budget).await.expect("the feed keeps the sender").version;
+            let version =
+                receiver.wait_for(Answers::uses_budget).await.expect("the feed keeps the sender").first_unread_version;
+            let drop_count = budget.get_drop_count();
             sleep(EVICTION_DELAY).await;
             self.update_silently(|answers| {
-                answers.contents.take_if(|_| answers.version == version && budget.has_waiters());
+                answers
+                    .contents
+                    .take_if(|_| answers.first_unread_version == version && budget.is_contended(drop_count));
             });
         }
     }

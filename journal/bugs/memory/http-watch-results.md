@@ -13,6 +13,7 @@ use it too. A node-wide permit for conversions was rejected, because a few slow 
 
 A feed drops a result when its watches have seen it. Until then the result counts toward a sixteenth of the budget. A feed without room drops it, waits for its turn and
 repeats the query, and a result that nobody has taken for 2 s gives way to such feeds. The peaks of the two memory scripts are 90 and 64 MiB.
+The turns of all feeds in one queue were a [regression](../clients/slow-client-delays-other-watches.md).
 
 **Test:** `equal_watches_of_a_large_result_share_its_memory`, `distinct_results_that_exceed_the_memory_all_arrive` and `unread_results_hold_no_threads`, which failed before the
 fix, and `chunks_are_bounded_and_equal_the_stream`.

@@ -8,6 +8,7 @@
 
 **Fix:** a result above 4 KiB waits, shared by its digest, until it fits into half of the free buffer room. The first one goes after 1 s in any case, so that the
 limit disconnects clients that do not read. When the distinct waiting results exceed half of the limit, further requests are interrupted. The script's peak is 331 MiB.
+The single queue was a [regression](../clients/slow-client-delays-other-watches.md), and is now one for each connection.
 
 **Test:** `watch_results_wait_for_room_and_all_arrive`.
 

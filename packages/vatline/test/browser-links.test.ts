@@ -119,3 +119,17 @@ test("no copy of a request is sent while its response is arriving", OPTIONS, asy
   assert.equal(await client.query(account).getBalance(), 1);
   assert.equal(requests.length, 1);
 });
+
+test("a watch without answers does not make new watches time out", OPTIONS, async (context) => {
+  const { client, account, requests } = createClient(context, 1, (request) =>
+    streamChunks(request.signal, async function* () {
+      // Only the first request has an answer for the first watch.
+      const indexes = [...request.body.keys()].slice(request === requests[0] ? 0 : 1);
+      yield indexes.map((index) => `id: ${index}\ndata: {"result":1}\n\n`).join("");
+      for (; ; await sleep(20)) yield ":\n\n";
+    }),
+  );
+  assert.equal((await client.watch(account).getBalance().next()).value, 1);
+  // From the second of these watches on, each replaces a request that lacks an answer.
+  for (let index = 0; index < 3; index++) assert.equal((await client.watch(account, { timeoutMs: 3500 }).getBalance().next()).value, 1);
+});

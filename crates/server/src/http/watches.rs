@@ -21,7 +21,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, watch},
     time::sleep,
 };
-use vatline_client::{Error, ResultBudget, Watch, WatchOptions};
+use vatline_client::{BytePool, Error, ResultBudget, Watch, WatchOptions};
 use vatline_model::{ErrorCode, Failure, MemoryBudget};
 
 use super::{
@@ -43,6 +43,8 @@ const OUTAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// What a watch counts for beside its arguments.
 const WATCH_OVERHEAD_BYTES: usize = 4096;
+/// The dropped results that one response fetches again at a time, and so the reservations that a slow reader can hold.
+const MAX_REFETCH_BYTES: usize = 256 << 10;
 
 /// The document of an event.
 type Answer = Result<Bytes, ApiError>;
@@ -81,8 +83,8 @@ struct HttpWatch {
 }
 
 impl HttpWatch {
-    /// See [`WatchOptions::is_resumed`].
-    fn new(gateway: &Gateway, request: ApiRequest, is_resumed: bool) -> Result<Self, Failure> {
+    /// The limits of the node complete `options`.
+    fn new(gateway: &Gateway, request: ApiRequest, options: WatchOptions) -> Result<Self, Failure> {
         let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
         let byte_count = WATCH_OVERHEAD_BYTES + method.len() + request.arguments.len();
         let permit = acquire_permits(&gateway.watch_limits.bytes, byte_count, "memory")?;
@@ -91,7 +93,7 @@ impl HttpWatch {
         let watch = client.watch_encoded(request.target, &method, request.arguments);
         let watch = watch.map_err(|error| Failure::new(error.code(), error.to_string()))?;
         let result_budget = Some(gateway.watch_limits.results.clone());
-        let options = WatchOptions { is_resumed, outage_timeout: Some(OUTAGE_TIMEOUT), result_budget };
+        let options = WatchOptions { outage_timeout: Some(OUTAGE_TIMEOUT), result_budget, ..options };
         Ok(Self { watch: watch.with_options(options), secrets, has_result: false, _permit: permit })
     }
 
@@ -190,7 +192,7 @@ pub async fn handle_watch(
 ) -> Result<Response, ApiError> {
     let (request, _) = read_request(body, &gateway).await?;
     let permit = acquire_permits(&gateway.watch_limits.streams, 1, "connections")?;
-    let mut watch = HttpWatch::new(&gateway, request, false)?;
+    let mut watch = HttpWatch::new(&gateway, request, WatchOptions::default())?;
     let first_result = watch.receive_result().await.map_err(|error| caller.convert_error(error, || None))?;
     let later_answers = stream_answers(caller, Ok(watch), AbortHandle::new_pair().0);
     let answers = stream::once(ready(Ok(first_result))).chain(later_answers).map(|answer| (None, answer));
@@ -208,9 +210,11 @@ pub async fn handle_watches(
     let requests = read_requests(body, &gateway).await?;
     let permit = acquire_permits(&gateway.watch_limits.streams, 1, "connections")?;
     let (mut streams, (outage_handle, outage_registration)) = (Vec::new(), AbortHandle::new_pair());
+    let refetch_pool = Some(BytePool::new(MAX_REFETCH_BYTES).into());
+    // A client repeats its established watches here, and no event can refuse one for a while.
+    let options = WatchOptions { is_resumed: true, refetch_pool, ..WatchOptions::default() };
     for (index, request) in requests.into_iter().enumerate() {
-        // A client repeats its established watches here, and no event can refuse one for a while.
-        match request.and_then(|request| HttpWatch::new(&gateway, request, true)) {
+        match request.and_then(|request| HttpWatch::new(&gateway, request, options.clone())) {
             // The error of an event is final.
             Err(failure) if failure.code == ErrorCode::Overloaded => return Err(failure.into()),
             watch => {

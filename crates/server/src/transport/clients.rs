@@ -263,7 +263,11 @@ impl Transport {
     ///
     /// The spare capacity of the largest does not count, so that one connection can use the whole limit.
     pub(super) fn enforce_client_memory_limit(&mut self) {
-        let max_bytes = self.config.max_client_buffer_bytes;
+        self.shrink_client_buffers(self.config.max_client_buffer_bytes);
+    }
+
+    /// Like [`Self::enforce_client_memory_limit`], with `max_bytes` as the limit.
+    pub(super) fn shrink_client_buffers(&mut self, max_bytes: usize) {
         let is_counted = |connection: &Connection| matches!(connection.role, Role::Client { .. } | Role::Accepted);
         let counted = self.connections.iter().filter(|(_, connection)| is_counted(connection));
         let allocations =
@@ -283,7 +287,10 @@ impl Transport {
         for (buffered_bytes, spare_bytes, id) in sizes {
             total_bytes += buffered_bytes;
             if total_bytes > max_bytes {
-                let message = format!("client_buffer_bytes={total_bytes} exceeds max_client_buffer_bytes={max_bytes}");
+                let message = format!(
+                    "client_buffer_bytes={total_bytes} exceeds the available_bytes={max_bytes} of max_client_buffer_bytes={}",
+                    self.config.max_client_buffer_bytes
+                );
                 self.close_connection(id, &StreamError::Protocol(message));
             }
             total_bytes += spare_bytes;

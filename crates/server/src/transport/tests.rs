@@ -622,6 +622,38 @@ fn watch_results_wait_for_room_and_all_arrive() {
 }
 
 #[test]
+fn clients_that_do_not_read_do_not_block_the_watch_results_of_another() {
+    let create_response = |request_id: u64, digest_byte: u8, result: &bytes::Bytes| {
+        let digest = vatline_model::client::ResultDigest([digest_byte; 16]);
+        Response { request_id, body: ResponseBody::WatchResult { digest, result: result.clone() } }
+    };
+    // The last case fills the buffers with one result for each connection.
+    for (paused_count, answer_count, digest_count, byte_count) in
+        [(1, 3000, 1, 1 << 20), (1, 200, 200, 1 << 20), (8, 1, 1, 12 << 20)]
+    {
+        let (mut endpoint, mut clients) = connect_idle_clients(paused_count + 1);
+        let (transport, result) = (&mut endpoint.transport, bytes::Bytes::from(vec![7; byte_count]));
+        transport.config.max_client_buffer_bytes = 32 << 20;
+        let mut reader = clients.pop().unwrap();
+        let reader_address = reader.0.sock.local_addr().unwrap();
+        let connections = transport.connections.iter().map(|(_, client)| (client.remote_address, client.id));
+        let (reader_ids, paused_ids): (Vec<_>, Vec<_>) =
+            connections.partition(|(address, _)| *address == reader_address);
+        for (_, id) in paused_ids {
+            for request_id in 0..answer_count {
+                transport.send_response(id, &create_response(request_id, (request_id % digest_count) as u8, &result));
+            }
+        }
+        let response = create_response(1, u8::MAX, &result);
+        transport.send_response(reader_ids[0].1, &response);
+        thread::scope(|scope| {
+            let thread = scope.spawn(|| assert!(reader.read_message::<Response>() == response));
+            run_until(&mut [endpoint], |_| thread.is_finished());
+        });
+    }
+}
+
+#[test]
 fn ciphertext_for_a_full_socket_counts_as_buffered() {
     let (Endpoint { mut transport, .. }, _clients) = connect_idle_clients(1);
     let stream = &mut transport.connections[0].stream;

@@ -15,6 +15,8 @@ const MAX_WATCH_COUNT = 10_000;
 const MIN_REQUEST_DURATION_MS = 250;
 /** A request whose first answers have stopped arriving for this long moves to the next URL. */
 const ANSWER_TIMEOUT_MS = 4000;
+/** While a new watch waits for a replacement, an established one is awaited for this long beyond twice its last latency. */
+const ANSWER_MARGIN_MS = 500;
 const ANSWER_CHECK_INTERVAL_MS = 50;
 /** A node sends a comment after 5 s of silence. */
 const SILENCE_TIMEOUT_MS = 8000;
@@ -28,6 +30,10 @@ interface Watch {
   timeoutMs: number;
   /** The data of its latest event. */
   data?: string;
+  /** A request has included it. */
+  isSent?: boolean;
+  /** The time from the start of a request to its first answer there. */
+  latencyMs?: number;
   /** Set after it has missed an answer. Until `endTime`, a missing answer neither delays nor causes a replacement. */
   grace?: { durationMs: number; endTime: number };
   wake?: () => void;
@@ -38,7 +44,9 @@ interface WatchRequest {
   controller: AbortController;
   watches: Watch[];
   unanswered: Set<Watch>;
-  /** When it began, or a part of a first answer last arrived. */
+  startTime: number;
+  hasHeaders?: boolean;
+  /** When it began, or its headers or a part of a first answer last arrived. */
   progressTime: number;
   /** The client's watches are no longer `watches`. */
   isOutdated: boolean;
@@ -100,7 +108,9 @@ export class Watches {
     await sleepUnlessAborted(0, this.transport.signal);
     while (this.#watches.size > 0 && !this.transport.signal.aborted) {
       const [url, controller, watches] = [this.transport.preferredUrl, new AbortController(), [...this.#watches]];
-      const request: WatchRequest = { url, controller, watches, unanswered: new Set(watches), progressTime: performance.now(), isOutdated: false };
+      const startTime = performance.now();
+      const request: WatchRequest = { url, controller, watches, unanswered: new Set(watches), startTime, progressTime: startTime, isOutdated: false };
+      for (const watch of watches) watch.isSent = true;
       let [isReplaced, minDelayMs] = [false, 0];
       this.#request = request;
       void this.#waitForReplacement(request).then(() => {
@@ -142,6 +152,14 @@ export class Watches {
         }
         return this.transport.avoidUrl(request.url);
       }
+      const unsentTimeouts = [...this.#watches].filter(({ isSent }) => !isSent).map(({ timeoutMs }) => timeoutMs);
+      const maxDelayMs = Math.min(...unsentTimeouts) / 2;
+      const getDelay = ({ latencyMs = Infinity }: Watch) => Math.min(maxDelayMs, request.hasHeaders ? ANSWER_MARGIN_MS + 2 * latencyMs : Infinity);
+      if (unsentTimeouts.length > 0 && awaited.every((watch) => now >= request.progressTime + getDelay(watch))) {
+        // Otherwise, constant changes would keep the page on a node that answers nothing.
+        if (request.unanswered.size === request.watches.length) this.transport.avoidUrl(request.url);
+        return;
+      }
       if (request.unanswered.size > 0) await sleepUnlessAborted(ANSWER_CHECK_INTERVAL_MS, signal);
       else await waitForCallback(Infinity, signal, (finish) => (request.wake = finish));
     }
@@ -159,6 +177,7 @@ export class Watches {
       if (this.#failureCount >= MIN_POLL_FAILURE_COUNT) await this.#pollWatches(request, watches.filter(({ data }) => data));
       throw new Error(error!.message);
     }
+    [request.hasHeaders, request.progressTime] = [true, performance.now()];
     const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
     let [partialLine, index] = ["", -1];
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
@@ -193,7 +212,10 @@ export class Watches {
 
   #publishData(request: WatchRequest, watch: Watch, data: string): void {
     if (request.controller.signal.aborted) return;
-    if (request.unanswered.delete(watch)) request.progressTime = performance.now();
+    if (request.unanswered.delete(watch)) {
+      request.progressTime = performance.now();
+      watch.latencyMs = request.progressTime - request.startTime;
+    }
     // An error is final, also if the reader has not taken it yet.
     if (!data.startsWith('{"result":')) this.#watches.delete(watch);
     Object.assign(watch, { data, grace: undefined }).wake?.();

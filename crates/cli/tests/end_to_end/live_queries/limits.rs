@@ -1,6 +1,13 @@
 //! Watches at the memory limits of a node.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    thread,
+    time::Duration,
+};
 
 use serde_json::json;
 use vatline_client::{Client, ClientConfig, ErrorCode, Value, parse_token};
@@ -99,6 +106,39 @@ fn distinct_results_that_exceed_the_memory_all_arrive() {
     set_field(&cluster, &root, "setLength", length);
     read_results(length);
     assert_peak_within_limit(&cluster);
+}
+
+#[test]
+fn slow_reader_does_not_delay_the_watch_of_another() {
+    let (cluster, root) = start_limited_node();
+    let (watch_count, length) = (600, 1_000_000);
+    let create_request = |index: usize| json!({"ref": root, "method": "getText", "args": [format!("{index:03}")]});
+    let mut slow = Response::open(&cluster, 1, "/v1/watches", "", &(0..watch_count).map(create_request).collect());
+    (0..watch_count).for_each(|_| _ = slow.read_result());
+    set_field(&cluster, &root, "setLength", length);
+    let read_count = Arc::new(AtomicUsize::new(0));
+    let weak_count = Arc::downgrade(&read_count);
+    let reader = thread::spawn(move || {
+        while weak_count.upgrade().map(|count| count.fetch_add(1, Ordering::Relaxed)).is_some() {
+            assert_eq!(slow.read_result().as_str().unwrap().len(), 3 + length);
+            thread::sleep(Duration::from_millis(100));
+        }
+    });
+    wait_until(|| read_count.load(Ordering::Relaxed) >= 40);
+    wait_until(|| {
+        let mut response = Response::open(&cluster, 1, "/v1/watch", "", &create_request(999));
+        // The leader refuses queries while it repeats the other ones.
+        if response.head.contains(" 429 ") {
+            return false;
+        }
+        assert!(response.head.contains(" 200 "), "head={}", response.head);
+        assert_eq!(response.read_result().as_str().unwrap().len(), 3 + length);
+        true
+    });
+    let earlier_count = read_count.load(Ordering::Relaxed);
+    assert!(earlier_count < watch_count / 3, "the result has waited for earlier_count={earlier_count} others");
+    drop(read_count);
+    reader.join().unwrap();
 }
 
 #[test]
