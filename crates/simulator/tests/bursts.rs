@@ -100,7 +100,9 @@ fn run_burst() -> Result<(), Violation> {
     assert!(count_commits(&simulation, &tasks[1], SECOND / 4) >= 585);
     assert!(burst_count >= 4000, "burst_count={burst_count}");
     simulation.verify()?;
+    println!("before={before} after={after} recovery_count={recovery_count}");
     assert!(before + after >= 1194, "before={before} after={after}");
+    assert!(recovery_count <= 50, "recovery_count={recovery_count}");
     assert_eq!((before, after, recovery_count), (600, 600, 0), "late calls or recoveries");
     Ok(())
 }

@@ -61,6 +61,7 @@ impl Code {
 }
 
 /// A deploy that has been sent.
+#[derive(Clone)]
 pub struct DeployTask {
     request: AdminRequest,
     task: TaskId,
@@ -169,6 +170,11 @@ impl MigrationSimulation {
         tracing::info!(time = ?self.simulation.time(), ?code, ?options, "deploy");
         let request = build_deploy_request(self.simulation.rng.random(), Some(self.deploy), code, options.clone());
         DeployTask { task: self.simulation.submit_admin(Route::AnyNode, &request), request, code, options }
+    }
+
+    /// Sends the request of `deploy` again, as a client does after a lost answer.
+    pub fn repeat_deploy(&mut self, deploy: DeployTask) -> DeployTask {
+        DeployTask { task: self.simulation.submit_admin(Route::AnyNode, &deploy.request), ..deploy }
     }
 
     /// Continues the deploy until it is stored or refused. If its node fails, the request is repeated at any node.

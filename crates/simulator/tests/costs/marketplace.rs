@@ -22,6 +22,8 @@ pub const BUSY_INTERVAL: Duration = Duration::from_micros(100);
 const CLEANUP_TIME: Duration = Duration::from_secs(3);
 /// Long enough for the directory to drop the unused spare vats and balance the rest.
 const SETUP_CLEANUP_TIME: Duration = Duration::from_secs(150);
+/// The fraction by which a cost on one seed may differ from the median.
+const MAX_SEED_DEVIATION: f64 = 0.125;
 
 #[derive(Debug)]
 pub struct Cost {
@@ -178,6 +180,7 @@ pub fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
 }
 
 /// Returns the medians of five seeds, because the costs depend on the nodes of the mirror and the relays.
+/// Each seed must be near them, so their bounds limit it too.
 pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
     let costs = measure_seeds(1..6, |seed| {
         Marketplace::with_seed(seed, node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
@@ -186,7 +189,10 @@ pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
     let get_median = |get_count: fn(&Cost) -> f64| {
         let mut counts = Vec::from_iter(costs.iter().map(get_count));
         counts.sort_by(f64::total_cmp);
-        counts[counts.len() / 2]
+        let median = counts[counts.len() / 2];
+        let is_near_median = |count: &f64| (count - median).abs() <= MAX_SEED_DEVIATION * median;
+        assert!(counts.iter().all(is_near_median), "counts={counts:?} exceed max_deviation={MAX_SEED_DEVIATION}");
+        median
     };
     Cost {
         trip_count: get_median(|cost| cost.trip_count),

@@ -357,10 +357,12 @@ fn restored_cluster_continues_the_backfill() -> TestResult {
 
 #[test]
 fn node_with_many_vats_runs_a_bounded_number_of_tasks() -> TestResult {
-    vatline_simulator::check_seeds("no dry run", || {
+    let results = vatline_simulator::repeat_scenario(|| {
         let mut options = ClusterOptions::new(3);
         options.network_latency = Duration::from_millis(20);
         let mut cluster = MigrationSimulation::start(1, options, &[20; 150])?;
+        // Like the real client. A random timeout before the first progress report would repeat the deploy.
+        cluster.simulation.clients.are_nodes_pinged = true;
         let deploy = cluster.submit_deploy(Code::new(2), DeployOptions::default());
         let mut max_task_count = 0;
         cluster.simulation.run_until(Duration::from_millis(500), |simulation| {
@@ -369,10 +371,26 @@ fn node_with_many_vats_runs_a_bounded_number_of_tasks() -> TestResult {
             false
         })?;
         assert_eq!(max_task_count, 128);
-        let answer = cluster.wait_for_deploy(deploy)?.unwrap();
-        assert_eq!(answer.dry_run.expect("the answer has no dry run").checked_count, 3000);
+        assert_eq!(cluster.wait_for_deploy(deploy)?.unwrap().dry_run.unwrap().checked_count, 3000);
         cluster.verify().map(drop)
-    })
+    });
+    results.into_iter().collect()
+}
+
+/// Only the operation that has finished the dry run has its summary. The directory stores none.
+#[test]
+#[should_panic(expected = "the repeated answer has no dry_run")]
+fn known_issue_answer_to_a_repeated_deploy_has_its_dry_run() {
+    let mut cluster = MigrationSimulation::start(1, ClusterOptions::new(3), &[20; 3]).unwrap();
+    cluster.simulation.clients.are_nodes_pinged = true;
+    let deploy = cluster.submit_deploy(Code::new(2), DeployOptions::default());
+    let first_answer = cluster.wait_for_deploy(deploy.clone()).unwrap().unwrap();
+    assert_eq!(first_answer.dry_run.unwrap().checked_count, 60);
+    let repeated_deploy = cluster.repeat_deploy(deploy);
+    let repeated_answer = cluster.wait_for_deploy(repeated_deploy).unwrap().unwrap();
+    assert_eq!(repeated_answer.version, first_answer.version);
+    cluster.verify().unwrap();
+    assert_eq!(repeated_answer.dry_run.expect("the repeated answer has no dry_run").checked_count, 60);
 }
 
 #[test]

@@ -50,14 +50,20 @@ pub fn submit_calls(
 
 #[track_caller]
 pub fn expect_commits_within(simulation: &mut Simulation, tasks: &[TaskId], limit: Duration) -> TestResult {
+    expect_at_most("latency", measure_max_latency(simulation, tasks)?, limit);
+    Ok(())
+}
+
+/// Requires that all `tasks` commit.
+#[track_caller]
+fn measure_max_latency(simulation: &mut Simulation, tasks: &[TaskId]) -> Result<Duration, Violation> {
     let mut max_latency = None;
     for &task in tasks {
         expect_commit(simulation, task)?;
         let task = simulation.clients.get_task(task);
         max_latency = max_latency.max(Some(task.result.as_ref().unwrap().0 - task.submitted_at));
     }
-    expect_at_most("latency", max_latency.expect("no call was selected"), limit);
-    Ok(())
+    Ok(max_latency.expect("no call was selected"))
 }
 
 #[track_caller]
@@ -91,7 +97,17 @@ fn list_nodes_with(simulation: &Simulation, get_count: fn(&TransactionReport) ->
 pub fn list_mirror_nodes(simulation: &Simulation) -> Vec<NodeId> {
     let others =
         [DIRECTORY, HOT, get_buyer(0), get_buyer(1)].map(|timeline| get_replicas(simulation, timeline)).concat();
-    simulation.cluster.list_nodes().filter(|node| !others.contains(node)).collect()
+    let mut nodes = Vec::from_iter(simulation.cluster.list_nodes().filter(|node| !others.contains(node)));
+    let timelines = (0..).map(TimelineId).zip(&simulation.clients.placement);
+    let mirrors = Vec::from_iter(timelines.filter(|(_, replicas)| **replicas == nodes).map(|(timeline, _)| timeline));
+    let [mirror] = mirrors[..] else { panic!("nodes={nodes:?} must have one timeline, and have {mirrors:?}") };
+    let is_leader = |&node: &NodeId| {
+        let status = simulation.cluster.get_node(node).and_then(|node| node.replicator().get_replica_status(mirror));
+        status.is_some_and(|status| status.is_leader)
+    };
+    let leader_index = nodes.iter().position(is_leader).expect("the mirror has a leader");
+    nodes[..=leader_index].rotate_right(1);
+    nodes
 }
 
 /// Runs purchases, and returns the mirror of their stream.
@@ -172,8 +188,9 @@ impl NodeFault {
     }
 }
 
-/// `indexes` selects from [`list_mirror_nodes`].
-fn check_mirror_faults(indexes: Range<usize>, limit: Duration) -> TestResult {
+/// `indexes` selects from [`list_mirror_nodes`]. Every history is verified before `limit` is checked. Returns the longest latency.
+fn check_mirror_faults(indexes: Range<usize>, limit: Duration) -> Result<Duration, Violation> {
+    let mut max_latency = Duration::ZERO;
     for fault in NodeFault::ALL {
         println!("fault={fault:?} indexes={indexes:?}");
         let mut simulation = start_separated_cluster()?;
@@ -181,18 +198,23 @@ fn check_mirror_faults(indexes: Range<usize>, limit: Duration) -> TestResult {
             (count_streamed_commits(&simulation), submit_purchases(&mut simulation, 600, CALL_INTERVAL));
         simulation.run_for(50 * MILLISECOND)?;
         list_mirror_nodes(&simulation)[indexes.clone()].iter().for_each(|&node| fault.inject(&mut simulation, node));
-        expect_commits_within(&mut simulation, &tasks, limit)?;
+        max_latency = max_latency.max(measure_max_latency(&mut simulation, &tasks)?);
         assert!(count_streamed_commits(&simulation) >= initial_count + 500);
         verify_purchases(&mut simulation)?;
     }
-    Ok(())
+    expect_at_most("latency", max_latency, limit);
+    Ok(max_latency)
 }
 
 #[test]
 fn failed_follower_of_the_mirror_costs_no_timeout_and_its_leader_or_all_its_nodes_less_than_a_second() -> TestResult {
     vatline_simulator::check_seeds("exceeds limit=50ms", || {
-        [1..2, 2..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, 50 * MILLISECOND))?;
-        [0..1, 0..2, 0..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, SECOND))
+        let [first_latency, second_latency] =
+            [1..2, 2..3].map(|indexes| check_mirror_faults(indexes, 100 * MILLISECOND));
+        let follower_latency = first_latency?.max(second_latency?);
+        [0..1, 0..2, 0..3].into_iter().try_for_each(|indexes| check_mirror_faults(indexes, SECOND).map(drop))?;
+        expect_at_most("follower_latency", follower_latency, 50 * MILLISECOND);
+        Ok(())
     })
 }
 
@@ -418,7 +440,7 @@ fn call_with_an_outdated_hint_does_not_wait_for_the_window_of_a_lost_sequencer()
 #[test]
 fn calls_that_wait_for_a_lost_timeline_leave_the_window_of_their_stream() -> TestResult {
     vatline_simulator::check_seeds("exceeds limit=100ms", || {
-        let [root, payee] = get_parties(0);
+        let ([root, payee], mut late_latency) = (get_parties(0), Duration::ZERO);
         for (lost_timeline, step) in
             [(DIRECTORY, Step::CreateVat { replica_count: None }), (payee, Step::ListRecords(payee))]
         {
@@ -431,9 +453,11 @@ fn calls_that_wait_for_a_lost_timeline_leave_the_window_of_their_stream() -> Tes
             get_replicas(&simulation, lost_timeline).into_iter().for_each(|node| simulation.cluster.isolate_node(node));
             submit_calls(&mut simulation, 300, MILLISECOND / 10, |_| (root, vec![append(HOT, 0), step.clone()]));
             expect_commits_within(&mut simulation, &tasks, SECOND)?;
-            expect_commits_within(&mut simulation, &tasks[500..], 100 * MILLISECOND)?;
+            late_latency = late_latency.max(measure_max_latency(&mut simulation, &tasks[500..])?);
             simulation.verify()?;
         }
+        expect_at_most("late_latency", late_latency, 200 * MILLISECOND);
+        expect_at_most("late_latency", late_latency, 100 * MILLISECOND);
         Ok(())
     })
 }
@@ -669,9 +693,9 @@ fn failed_relay_is_replaced() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "exceeds limit=")]
+#[should_panic(expected = "exceeds limit=1.5s")]
 fn known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node() {
-    vatline_simulator::repeat_scenario(|| check_relay_faults(false, 1500 * MILLISECOND, 100 * MILLISECOND).unwrap());
+    vatline_simulator::repeat_scenario(|| check_relay_faults(false, 1500 * MILLISECOND, 2 * SECOND).unwrap());
 }
 
 /// Bounds that issue, and verifies the histories that its expected failure does not reach.
