@@ -298,7 +298,11 @@ fn a_drain_returns_when_the_node_has_uploaded_its_turns() {
     let node = cluster.find_leader(&account);
     let spool_path = cluster.path.join(format!("nodes/{node}/data/archive-spool"));
     wait_until(|| !list_files_with_runs(&spool_path).is_empty());
+    let mut earlier_files = Vec::from_iter(fs::read_dir(&spool_path).unwrap().map(|entry| entry.unwrap().path()));
     assert_eq!(cluster.run_json(&["node", "drain", &node.to_string()])["is_spool_empty"], true);
+    // Each capture reuses the name of the temporary file.
+    earlier_files.retain(|path| path.exists() && !path.ends_with("next.tmp"));
+    assert_eq!(earlier_files, Vec::<PathBuf>::new());
     assert_eq!(list_files_with_runs(&spool_path), Vec::<PathBuf>::new());
     assert!(has_archived_credit(&cluster, &archive_path, &timeline));
 }

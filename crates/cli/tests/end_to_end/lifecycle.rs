@@ -192,7 +192,8 @@ fn a_failed_write_stops_only_that_node_and_loses_nothing() {
 #[test]
 fn a_node_survives_sighup() {
     let cluster = TestCluster::start(1);
+    wait_until(|| cluster.send_http(1, "GET", "/ready", b"").unwrap().0 == 200);
     cluster.signal_node(1, Signal::HUP);
     wait_until(|| cluster.read_node_log(1).contains("ignoring SIGHUP"));
-    wait_until(|| cluster.send_http(1, "GET", "/ready", b"").unwrap().0 == 200);
+    assert_eq!(cluster.send_http(1, "GET", "/ready", b"").unwrap().0, 200);
 }
