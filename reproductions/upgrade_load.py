@@ -7,7 +7,7 @@ import argparse
 import asyncio
 import signal
 
-from backup_load import CELLS_PER_VAT, SOURCE, Load
+from backup_load import CELLS_PER_VAT, SOURCE, Load, confirm_migration
 from harness import OLD_BINARY, WORK_DIRECTORY, create_cluster, restore_cluster, run_script
 
 ARCHIVE_DIRECTORY = WORK_DIRECTORY / "archive"
@@ -20,16 +20,6 @@ QUERIES_SOURCE = SOURCE.replace("  units = 0;", '  static queries = ["dumpState"
 
 def build_source(source, version):
     return source.replace("VERSION = 1", f"VERSION = {version}").replace("version = 1", f"version = {version}")
-
-
-async def confirm_migration(cluster):
-    status = await cluster.read_json("migration", "resume", "--yes")
-    print("migration resume:", status["classes"])
-    state = status["state"]
-    while state != "stable":
-        assert state == "backfilling", f"migration state={state}"
-        await asyncio.sleep(0.5)
-        state = (await cluster.read_json("migration", "status"))["state"]
 
 
 async def check_product():

@@ -7,14 +7,16 @@
 | Test | Other seeds | Change |
 |---|---|---|
 | Two tests of overload, and `…with_syncs_of_60_ms` | | None. The product was fixed, for [overload](../admission/hot-vat-pays-for-its-node.md) and [slow disks](../disks/equally-slow-disk-seems-degraded.md) |
-| `burst_causes_no_recovery_…` | 1 of 8 failed in 0.4.0 | `check_seeds`, for late calls and recoveries |
+| `burst_causes_no_recovery_…` | 1 of 8 failed in 0.4.0 | `check_seeds`, for late calls and recoveries. Every seed has at most 6 and 50 |
 | `…while_a_zone_with_shards_is_paused` | 3 of 8 failed in 0.4.0 | Eight seeds. Two must meet the ratio of 1.5, and all one of 2.5. An expected failure has the earlier limit on every seed |
-| The costs of hot purchases | 21 trips on 1 of 5, and 20 on the others | The same limits on the medians of five seeds |
+| The costs of hot purchases | 21 trips on 1 of 5, and 20 on the others | The same limits on the medians of five seeds, and every seed within 12.5% of them |
 | The known issues of a failed relay and of a mirror's leader | | They expect a limit to fail on one of five seeds |
-| `failed_follower_of_the_mirror_…`, `calls_that_wait_for_a_lost_timeline_…`, `node_with_many_vats_…` | 1, 2 and 1 of 5 failed | `check_seeds`, for the limits of 50 and 100 ms, and for a deploy's answer without its dry run |
+| `failed_follower_of_the_mirror_…`, `calls_that_wait_for_a_lost_timeline_…` | 1 and 2 of 5 failed | `check_seeds`, for the limits of 50 and 100 ms. Every seed must meet twice the limit |
+| `node_with_many_vats_…` | 1 of 5 failed | All five seeds, with a client that repeats no deploy. [A repeat loses the dry run's summary](../deploys/repeated-deploy-has-no-dry-run.md) |
 | `wide_queries_on_slow_links_…` | 2 of 8 failed in 0.4.0 | Its clients abandoned refused queries, also that of the final verification |
 | `a_salvaged_vat_applies_no_branch_…`, `query_waits_for_the_entry_…` | | Their setups observe or force the state that they had assumed. The second had relied on a power loss to drop one entry |
 
 `check_seeds` runs an unchanged scenario with five seeds. Three must pass, and the other two may fail only at the named assertion. What those miss is a known issue.
+That assertion comes last, after the verification and a looser bound. [The review](../../decisions/testing/changed-tests.md#what-was-restored) lists what remains weaker.
 
 The tests are deterministic, so none fails only now and then on one commit.

@@ -420,3 +420,22 @@ A failure also ends its run, so the later assertions of that seed are skipped, e
 
 One limit of `docs/guarantees.md` is wider: the retries of a timer now slow down when many timers wait, not only those of its vat. No other changed line weakens a promise.
 `docs/backup.md` now allows a recovery to have later calls near a failed node or a clock jump.
+
+### What was restored
+
+Another model changed these tests after that review. Nobody has reviewed its changes.
+
+| Test | Now | What remains weaker than in 0.4.0, and why |
+|---|---|---|
+| `node_with_many_vats_…` | All five seeds must have the dry run. Its client keeps waiting for a responsive node, like the real one | Its client repeats no deploy. That [loses the summary](../../bugs/deploys/repeated-deploy-has-no-dry-run.md), and has an expected failure |
+| `failed_follower_of_the_mirror_…` | `list_mirror_nodes` asks the replicas for the leader. Every seed runs and verifies all cases, and a follower's failure must cost at most 100 ms | Two seeds may exceed 50 ms. One took 59 ms. The leader had already been first in all 84 calls that were printed, so the order was not the cause |
+| `calls_that_wait_for_a_lost_timeline_…` | Every seed verifies both cases, and must stay within 200 ms | Two seeds may exceed 100 ms. Two took 105 and 108 ms, so one more would fail the test |
+| `burst_causes_no_recovery_…` | At most 50 recoveries on every seed | Two seeds may have recoveries or six late calls. One had 12 recoveries |
+| The costs of hot purchases | Every seed must be within 12.5% of the medians | Two seeds may exceed a bound by that much. On 30 nodes two had 21 trips, against a bound of 20 |
+| The known issue of a failed relay | It expects `limit=1.5s` again, with a `late_limit` of 2 s | One failing seed of five satisfies it, as for the mirror's leader |
+| `backups`, for later calls | At most 1 s, unless a node failed or a clock jumped within 2 s. The allowance ends at the call's first acknowledgement. It has a new unit test, and no run of real faults yet | Near such a fault, the allowance lasts as long as a request, which `docs/backup.md` permits |
+| `a_drain_returns_when_the_node_has_uploaded_its_turns` | Every file from before the drain must be gone. It passed 20 times | A later file with only an index may exist, because each checkpoint spools one |
+| `a_node_survives_sighup` | It waits before the signal, and asserts after it. It passed 20 times | Nothing |
+| `backup_load.py --upgrade` | Restored, with the step `migration resume`. One run on 4 nodes found no problem in 9,907 calls and 4 restores | Nothing |
+
+No test requires its original seed, because any new message changes what that seed does. The other rows of the review are unchanged.
