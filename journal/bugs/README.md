@@ -27,6 +27,7 @@
 - [One cut link between the command and a node prevented every backup](backup/backup-needs-link-to-every-node.md)
 - [A backup held executions that the cluster had aborted](backup/backup-with-aborted-attempt.md)
 - [A backup stored a key that the cluster no longer used](backup/backup-with-outdated-key.md)
+- [A damaged copy of a run failed a recovery, and the time that the error named failed too](backup/damaged-block-fails-recovery.md)
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
 - [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
@@ -60,6 +61,7 @@
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+- [A start without the volumes flagged intact disks as rolled back](backup/unmounted-volume-flags-rollback.md)
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
 
 ## clients
@@ -84,10 +86,12 @@
 - [On a slow uplink, the TypeScript client repeated a large call until its timeout](clients/large-call-on-slow-uplink.md)
 - [Large responses never arrive on a slow link](clients/large-responses-on-slow-link.md)
 - [The Rust client hung when its relay was lost](clients/lost-relay-hangs-client.md)
+- [A browser's watch of an unavailable vat delayed its new watches](clients/lost-vat-delays-new-browser-watches.md)
 - [A missing result read as `undefined`](clients/missing-result-reads-undefined.md)
 - [`/v1/query` answered an object for a method that returns nothing](clients/query-of-undefined.md)
 - [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
 - [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
+- [One slow client delayed the watches of all others](clients/slow-client-delays-other-watches.md)
 - [The TypeScript client kept its process alive, or ended it](clients/typescript-client-and-its-process.md)
 - [HTTP watches kept old values on a node that was cut off from its peers](clients/watch-stalls-on-isolated-node.md)
 
@@ -133,6 +137,7 @@
 - [A deploy relied on a deposed leader's search for messages](deploys/deposed-leader-omits-pending-message.md)
 - [A destroyed task queue refused each change of its reply methods](deploys/destroyed-queue-keeps-reservations.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
+- [A call aborted for rows that only its discarded execution needed](deploys/discarded-execution-fails-call.md)
 - [Nodes ran earlier code on the data of a later deploy, and after `deploy` had returned](deploys/earlier-code-follows-later-code.md)
 - [An idle object ran a computed initializer with a later constant](deploys/edited-constant-changes-initializer.md)
 - [An edited constant changes an old step through a condition or a variable](deploys/edited-constant-in-old-condition.md)
@@ -188,6 +193,7 @@
 - [Removing a map made entries of another unreadable](deploys/removed-map-blocks-other-map.md)
 - [A removed overriding initializer precedes an initializer of the base class](deploys/removed-override-precedes-base-initializer.md)
 - [A migration left the members of a renumbered enum unconverted](deploys/renumbered-enum-left-unconverted.md)
+- [The answer to a repeated deploy has no summary of its dry run](deploys/repeated-deploy-has-no-dry-run.md)
 - [A step that replaced the previous one passed for a rollback](deploys/replaced-step-taken-for-rollback.md)
 - [A deploy moved a rest parameter under a pending timer](deploys/rest-parameter-moves-under-timer.md)
 - [A deploy succeeded and was not installed](deploys/result-commits-without-its-edit.md)
@@ -220,6 +226,7 @@
 
 - [A live vat was marked as an abandoned spare](directory/abandoned-live-vat.md)
 - [`node add` gave each node of a new host a failure domain of its own](directory/added-nodes-share-replicas.md)
+- [The Helm chart gave one zone the majority of a vat](directory/chart-gives-zone-majority.md)
 - [Cut links delay the repair of a dead node](directory/cut-links-delay-repair.md)
 - [A drain counted the time of its moves as silence](directory/drain-ignores-answers-during-moves.md)
 - [A drain or a move was accepted and never ended](directory/drain-or-move-never-ends.md)
@@ -245,6 +252,7 @@
 ## disks
 
 - [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
+- [With the Helm chart, the restore of one volume snapshot lost commits](disks/chart-keeps-witness-on-data-volume.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
@@ -270,6 +278,7 @@
 - [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
 - [A start with a lower shard count deleted the last copies of lost vats](disks/removed-shard-deletes-last-copy.md)
+- [A repeated acceptance without the latest replica left transactions partial, and listed none](disks/repeated-rollback-hides-partial-transactions.md)
 - [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
 - [Returning the original data directories emptied new vats](disks/returned-directories-lose-new-vats.md)
 - [The return of a missing disk lost the vats that were created meanwhile](disks/returned-disk-loses-new-vats.md)
@@ -373,6 +382,7 @@
 - [A follower accepted timelines that do not exist](record/follower-accepts-unknown-timelines.md)
 - [A TypeScript follower never learned that a seed had moved](record/follower-keeps-old-seed-address.md)
 - [After a return to old data directories, a follower skipped new turns](record/follower-skips-turns-after-rollback.md)
+- [One step of a follower activated several sets of idle vats](record/follower-step-activates-too-many-vats.md)
 - [Followers of the record never got the turns of idle vats](record/followers-miss-idle-vats.md)
 - [An object's history omitted transactions of release 0.1.0](record/history-omits-first-release.md)
 - [An object's history succeeded without the turns of stopped nodes](record/history-omits-stopped-nodes.md)
@@ -394,6 +404,7 @@
 - [The age of the restorable point was too high on a node with several shards](record/restorable-age-sums-shards.md)
 - [A return to old data directories lost the new turns of the archive](record/rollback-loses-archived-turns.md)
 - [A search by id omitted a call that had left the nodes](record/search-by-id-hides-expired-turns.md)
+- [The search for the record's end kept all idle vats active](record/search-for-end-activates-all-vats.md)
 - [A read error removed turns from the archive's spool](record/spool-read-error.md)
 - [A removed replica discarded its last turns](record/turns-of-removed-replica.md)
 - [Nodes uploaded into the mount point of a missing archive volume](record/unmounted-archive-passes-as-empty.md)
@@ -453,6 +464,7 @@
 - [Requests without a valid token activated idle vats](secrets/anonymous-requests-activate-vats.md)
 - [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
 - [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
+- [A container ignored its new secrets, members and permit](secrets/entry-point-ignores-changed-files.md)
 - [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
 - [The HTTP gateway routed tokens before anything had verified them](secrets/gateway-routes-invalid-tokens.md)
 - [An interrupted `node add` blocked rotations of the certificates](secrets/interrupted-add-blocks-rotation.md)

@@ -153,7 +153,9 @@
 - [Independent test of dry runs, backfills, hotfixes and reverts](testing/deploy-testing.md)
 - [Fault tests on real processes](testing/fault-tests.md)
 - [Checks after the last fixes](testing/final-checks.md)
+- [The state of the fixes after 0.4.0](testing/fixes-after-0-4-0.md)
 - [Independent test of disks, cursors and restores](testing/history-and-disk-testing.md)
+- [Leads of the testers after 0.4.0](testing/leads-after-0-4-0.md)
 - [One harness for the scripts on real processes](testing/one-reproduction-harness.md)
 - [Exceptions and leads that remain](testing/remaining-exceptions.md)
 - [A rerun of the testers' regression scripts](testing/rerun-of-regression-scripts.md)

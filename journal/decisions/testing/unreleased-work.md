@@ -20,6 +20,10 @@ paced rebuilds of many vats, followers that skip uploads, the refusal of queries
 | Large rows stalled a node | [Ported](../../bugs/queries/large-rows-stall-node.md) |
 | A hot object starved in a mixed overload; a burst caused recoveries | [Ported, but for one rule](../../bugs/admission/hot-vat-pays-for-its-node.md) |
 | A lock queue refused calls with slow disks | [Fixed differently](../../bugs/disks/equally-slow-disk-seems-degraded.md) |
+| The archive mixed histories after an undetected rollback; a drain requested a checkpoint of only one shard | Ported, in 95f2372e |
+| An abandoned vat kept a disk stale; a permit that is a mount point stopped its node | Ported, in ea5b081d |
+| `/ready` was true on an empty disk without its replicas | Superseded by 7538e72d |
+| The simulator's programs never guessed rows; few end-to-end modules ran on two shards | Not yet ported |
 | The harness could not start 0.1.0; faults on disks missed later shards; restored clusters had no check of tasks, jobs and indexes | Ported, with `upgrade_load.py` |
 
 ## Bugs that it found and left open

@@ -1,0 +1,170 @@
+# Leads of the testers after 0.4.0
+
+Independent testers, which are models, left these notes. A lead is a suspicion without a script, and its line numbers are those of the tested commit.
+
+## The core, on 0.4.0
+
+```text
+LEADS (paths are in crates/)
+1. With syncs of 300 ms, one client for each vat, after moves and a kill: calls over two vats conflicted for up to 8 rounds, and some passed 10 s (2 runs). Each seems to conflict with the locks of its own predecessor. Probably D38; not traced.
+2. A start of all 5 nodes with 2 shards, of which the one with a wrong clock came 1 s earlier, fired 3 of 30 timers an hour early (1 of 14 restarts of four kinds). Not repeated. replication/src/cluster_clock.rs:126.
+3. With default settings on saturated CPUs, a query over 24,000 vats, half of them idle, got timeline_unavailable with no fault (once). With syncs of 10 ms and all idle, it timed out after 15 and 20 s (2 of 3), in about 600 sequential rounds.
+4. After its result has expired, an assigned id that is repeated with other arguments gets 200 committed instead of id_reused (once, with faketime). transaction/src/outcomes/mod.rs intends that; docs/http-api.md does not say so.
+5. A failed tryCall does not restore new_vat_count (transaction/src/cells/workspace/savepoints.rs), so undone vats count toward the limit of 2,048. By reading; like D47.
+6. Not run: network delay and reordering (`tc qdisc add ... netem` exits with 2 here), relays, power loss, node add and drain, the native clients, the burst of G20, the commit gaps of G13.
+
+RUN WITHOUT A FIND
+open/harness_cuts_links.py passed, so the cuts take effect.
+replay_load.py (new): random programs on fields, shared objects, counters, maps, lists, large writes, creation, destruction, facets, replaceRef, tryCall, messages and queries. It replays the record on a serial model and compares every answer. `--corrupt 1` is rejected.
+  136 rounds, 761,000 requests and about 880 faults on 3 to 7 nodes: kills, pauses, cuts, loss, moves, deploys, upgrades, shard counts, idle vats, repairs after 1 s, small caches, slow disks and clock skew. No wrong result, lost commit, misordered message or crash.
+  With syncs of 250 ms and 60 contending clients, 47 of 1,105 requests had no final answer in 25 s (probably D38 and K8).
+open/history/version_load.py: 3 runs, 57,900 operations, 205 faults, no violation.
+starvation_load.py (new): 35 kinds of request beside 20 contended loads. All were answered; only those beside background-thread writers on saturated CPUs took over 2 s (at most 4.1 s).
+lost_vat_load.py (new): 144 requests that mention or use a vat without a majority, after a kill and in a partition. Each had the right answer within 1 s.
+Expiry of results at +23, +25 and +50 h: correct apart from lead 4. Creation of up to 20,000 vats by concurrent calls: no failure but overloaded.
+```
+
+## Clients, on 0.4.0
+
+```text
+LEADS, worst first
+1. The record orders a vat's turns by application, and snapshots order them by commit timestamp (see query_shows_later_turn_without_earlier). Not checked: whether `restore --until` or a backup has the same mismatch. Backups cut at log entries, so probably not.
+2. Seen twice in the Node.js client and once in the browser client: a result with 450,000 to 750,000 references takes 2 to 11 s, and later ones longer (over 50 s for four results), although the node has answered. Probably the WeakMap of stubs (packages/vatline/src/reference.ts:7); not profiled.
+3. Seen: an error's `data` is omitted if any string in it contains "vt1_", even without a token after it (crates/script/src/execution/thrown.rs, encode_error_data). The record redacts only 40 characters and more.
+4. Seen once: `joinIndex` that throws for an invalid key, caught in the same method, leaves the object a member (crates/compiler/src/indexes.ts, joinIndex pushes before it validates).
+5. Seen once: `vatline query root echo -0n` is a usage error, so a negative bigint needs `--`. cli.md says so only for strings.
+6. Seen once: the guard of `NonNullable<unknown>` accepts null, and that of `{ length: number }` refuses arrays and strings.
+7. Seen once: `new Date("2027-01-05t10:00:00z")` is invalid, unlike in Node.js and RFC 3339. `10 ** 23` is 1.0000000000000001e+23.
+8. By reading: a job's cursor is never destroyed if one of its dead letters is discarded (crates/compiler/src/jobs.ts, closeCursor).
+9. Not reproduced: the TypeScript follower rounds the 64-bit `clock` to 256 ns, but sequential calls never tied (7 runs with restarts).
+
+RUN WITHOUT A FURTHER FIND
+- Random programs through both TypeScript clients, replayed on a model in commit order: 30 runs, about 350,000 calls and 500 faults on 1 to 7 nodes (kill, SIGTERM, pause, partitions, two nodes, all nodes, moves, deploys; 1 to 3 shards; two with idle vats allowed, three with caches of 1 MiB).
+  They had counters, maps, lists, moved collections, tryCall, Promise.all, messages and their order, cancellable timers, tasks, jobs, an index, facets, replaceRef, destroy, new vats and transactions of over 512 KiB; later runs had more of these.
+  Checked: results, outcomes, state rebuilt from the record, equal TypeScript and HTTP followers, watches, 2,996 ends of the record and 1,836 search results. The only difference was the first find. No seeded bug has tested this checker.
+- 1,500 random values through both clients, watches, the record and (375) the command; 1,500 argument graphs with shared objects, holes and references; values nested 98 deep in each command.
+- Live and late followers through shard count changes, three adds and drains: with the default record, a record of 1 MiB, and only an archive.
+- Jobs over 100 vats through 3 backups and restores; a job over objects of up to 3.9 MB; calls beside a lost index vat.
+- Update latency of 35 shapes of watches with up to 5,000 objects; HTTPS watches and calls with up to 16 MB.
+NOT TRIED: Chromium, the Rust client as a library, `vatline test`, `vatline dev`, `import`, the console, clock steps, and watches across a restore.
+```
+
+## The operator's tools, on 0.4.0
+
+```text
+LEADS, worst first. Paths are under crates/.
+1. backup/src/cut.rs:124: the stale cached map of salvage_of_older_code_blocks_timers should also run the earlier code on values of a widened type, and block a channel of messages. By reading.
+2. backup/src/latest_map.rs:34: map versions are compared without their history, for a node that missed a rollback and reaches no peer. By reading.
+3. backup/src/partial.rs:100: only the root's turn names all participants. If the root and another participant are both lost, `missing_timelines` names only the root. By reading.
+4. With the nodes of salvage_prefers_abandoned_history, a second `accept-rollback --without 1` left the vat without a leader for the 10 s that I waited, although node 2 had every commit. Seen once; probably D6.
+5. backup/src/cut.rs (`departed`): a backup during moves of single replicas (1 to 2 nodes; 1 to 3 shards) took 23 s and 30 s. The second reported the 20 s timeout for a seal, and started again. Three in a row would fail it.
+6. cli/src/commands/restore.rs (find_key_ring): a cluster.key that is older than the backup's, with the same secret, passes and revives tokens that were replaced before the backup. By reading.
+7. Concurrent `node add` commands without --id choose the same id. The loser's error says to drain that id, which is the winner's valid node. Seen twice in one run.
+8. A drained node that still runs keeps /ready 200 after `rotate certificates`, while each request through it gets timeline_unavailable. 2 of 2; like upgrade 4.
+9. A restored salvage with 4,553 partial transactions was still being checked at my timeout of 150 s (calls to new vats). Not traced; it may be only the checker's speed, or J28.
+
+RUN WITHOUT A FIND
+- 21 runs of random add, drain, move, shard change, kill, pause, empty disk, rotation, deploy, prune and accept-rollback under load, on 1 to 6 nodes, with and without idle vats.
+  9 had partitions during backups, and 6 began on 0.1.0, 0.2.0 or 0.3.0 with a SIGKILL before the upgrade. 398 restores and recoveries were checked for atomicity, freshness, outcomes, repeats, messages and the deploy.
+  No seeded bug has shown that this checker can fail.
+- 58 salvages under load on 3 to 7 nodes. The 34 that matched transactions by their tag had no unlisted partial one, and later messages arrived.
+  The other 24 searched only the report's text, and flagged 5 hot calls. That search misses an entry without turns, but those 5 were not examined.
+- Timers of idle vats through drains, empty disks, shard changes, a rollback, a salvage, a recovery and a closed cluster (7 runs of 60 vats), and through upgrades and a restore with 6 quick restarts (3 runs of 6,000).
+- Backups during a drain and a shard change, and recoveries, with 20,000 and 15,000 vats.
+- 392 random steps of commands on local clusters, in 8 runs: set-address, copies, rotations, restores; in 5 of them, `timeline turns --from 1` after drains and shard changes. Two further runs gave rollback_after_quick_restore_loses_spares.
+- For each of 0.1.0, 0.2.0 and 0.3.0: jobs over its objects (review, "not tested"), its call ids and replaced tokens after an upgrade and a restore, an upgrade on copied directories, and a copy from before the upgrade.
+- A paused backfill, dead letters and 5 replicas through a restore and a recovery; a backup from before the first deploy; a corrected deploy after --before-deploy.
+
+NOT REACHED: J1's first case, J9, J21, J22, backend 8, access 2, 3 and 6, replication 1 and 5, recovery 2, 8 and 11, review 5, S3, power loss, wrong clocks, and the leads of clients, language, partitions and streams.
+```
+
+## After the fixes to migrations, deploys and imports
+
+```text
+All on b55921f7, compared with 0.4.0 where that is stated.
+
+SEEN ONCE, WITHOUT A SCRIPT
+1. `for (ref of refs) if (await getRefStatus(ref) === "active") await ref.method()` needs one round for each object that its migration destroys or whose reference it replaces:
+   6.5 s for 2,000 objects, and 10 ms afterwards. 0.4.0 aborts instead.
+2. Hot calls that each `tryCall` an object whose upgrade fails leave their stream: 940 calls in 5 s, and 14,078 on 0.4.0 (100 clients, shared cores).
+3. These commit on 0.4.0 and now abort, in agreement with the new docs/api.md, so they belong in the changelog:
+   - two arguments of 9 MiB each (limit_exceeded); an argument of depth 100 beside another object;
+   - `const result = getRef(this).readKey(key); this.map.set(key, value); await result` (a race), also with `getSize` and `delete`;
+   - one object passed twice, if the callee stores one parameter in a map and changes the other.
+4. `import` of a CSV row above 16 MiB names no line (import/content.rs, `compute_digest`). 0.4.0 does the same.
+5. An import of a file with tokens that 0.4.0 began is refused with "Repeat it unchanged, or pass a new --id", which would repeat rows. The journal knows that; the message does not say it.
+6. A title in the second of two columns (`,Orders` above `id,cents`) is taken for a data frame's header, with exit code 0. 0.4.0 does the same.
+
+RAN WITHOUT A FIND
+- Migrations beside hot calls, messages, timers, jobs and indexes, with pauses of the backfill, 5 nodes, 1 to 3 shards: 5 runs, 74 deploys, 188,000 requests, 33 kills, pauses and cuts.
+  One run mixed 0.4.0 and the newest binary. Totals, step counts, visits and the index matched a model.
+- Deploys of code under kills, pauses, and full, partial and one-way cuts, 7 nodes, 1 and 2 shards, idle vats, fast and slow loads: 4 runs, 90 deploys, 116,000 answers. None came from earlier code.
+  These loads did not check separately that each cut took effect; they use the harness of open/, and its clients saw timeouts.
+- A replica that missed two deploys, with the directory down: 5 variants; each committed with the latest code.
+- 640 new and 40 established watches over 16 deploys, half with a paused node.
+- 2,600 random sequences of deferred map reads, scans, writes and `tryCall` against a model; 1,821 calls of differential_load; import_load with 139,906 rows.
+- 53 deploys that rename a reply method, racing with 215 tasks. Jobs with inherited, overridden, newly overridden and hidden methods: each change was refused.
+- Tasks of 0.4.0 across the upgrade. Times, random ids, new vats, timers and the order of messages of separate upgrades. Shared arguments of `create`, calls and `tryCall`.
+
+NOT REACHED
+- A load that fails on some or all nodes (my bundle of 120 MiB loaded on nodes with 256 MiB), and the deploy that repairs it.
+- Deploys with a stalled disk, with a large bundle on a slow link, or after `accept-rollback`.
+- Objects of releases up to 0.3.0 in the state `unconfirmed`. Imports across a rotation of the cluster key.
+- The limit of 4,096 vats in a discarded execution, which probably behaves like discarded_migrations_exceed_limit_of_call.
+```
+
+## After the fixes to recoveries, moves and rollbacks
+
+```text
+Binaries: a3673494, then 426c138f. All three finds repeat on 426c138f.
+
+LEADS
+1. Cluster version 1 (upgraded, not finalized), 6 nodes in 3 zones, shards, moves: a rollout that empties one whole zone at a time after /ready left one
+   moving vat without a leader for the 40 s that I waited, and a node unready. `lost_timelines` was empty. Seen once, and not traced. Probably the
+   documented half of the voters in one domain. More than 10 such rollouts at version 2 passed.
+2. accept-rollback now refuses for the whole cluster if one waiting vat cannot get a leader, and has no override. 0.4.0 accepted the disks, and failed
+   afterwards. Documented. By reading, one vat that was lost earlier then blocks a later move of the whole cluster.
+3. accept-rollback exits with 0 and does not name a vat whose replicas are one trusted, one empty and one absent disk. It stays unavailable (3 times).
+4. `restore --archive` of 0.4.0 panics (entry.rs:55, DeserializeBadBool) on the archive of a version 2 cluster with moves, instead of naming the version.
+5. After accept-rollback on an overloaded machine, the restorable point was 3.7 s behind with upload_interval=1s (once; uploads were 2 s apart). 26 repeats passed.
+6. By reading: a learner of a move from 3 to 5 replicas waits while the other new node is down, so its node stays unready after a restart.
+
+RUN WITHOUT A FIND (upgrade_load.py and rollback_load.py are beside this file)
+- 6 complete runs that begin on 0.4.0, upgrade, go back and upgrade again under load and moves; 5 finalized, and one ended on 0.4.0 and restored with it.
+  Each checked the history, backups and recoveries. A further run lost vats when it emptied 0.4.0 nodes by their /ready, which is that release's known bug.
+- About 20 runs on the new release: zone loss, rollouts by /ready with empty disks and shard changes, old disks, add and drain, prune, wrong clocks,
+  --before-deploy, and accept-rollback of the latest directories during moves.
+- 35 random combinations of copies, empty and absent nodes; 25 interrupted acceptances (single-vat calls only); 9 sets of hot copies, which were all refused.
+- 50 foundings with kills and pauses; 2,164 status commands beside empty nodes; 300 damaged objects; emptied sources of slow moves and drains.
+- The checker reported missing calls when uploads had stopped, but no seeded bug tested it.
+
+NOT REACHED: S3, power loss, network delay (the kernel has no netem), mounted and expired permits, data of 0.1.0 to 0.3.0, a direct observation of memberships.
+```
+
+## After the fixes to clients, watches, access and timers
+
+```text
+Binary 426c138f, compared with 0.4.0 and its npm package (47dcc6f5).
+
+LEADS
+1. Seen in 2 of 2 rolling upgrades: the Node.js client delivers an equal value again (C24) when a watch whose result has a reference changes between a leader of 0.4.0 and a new one. Probably because the digest now covers tokens. No control run.
+2. While the TypeScript follower catches up on 60,000 idle vats, the turns of a busy vat arrive after 5 to 14 s (once).
+3. With one of three nodes down, the HTTP follower gets turns after 1 to 2 s, also in 0.4.0.
+4. By reading: send_response passes forwarded (detour) watch results before defer_watch_result, so they may escape the new bound.
+5. By reading: a feed keeps its reserved result bytes during the whole repeated query (client/src/watch.rs), so slow queries lengthen the queue of slow_http_reader_delays_watches_of_others.
+
+RUN WITHOUT A FIND
+- open/clients/watch_load.py 70 --idle --shards: 22 faults, about 7,000 calls, no violation.
+- HTTP watches on an isolated node: 60 watches, 4 timeouts, 5 kinds of cut. Each ended within 12 s or stayed current.
+- Stalled messages and timers of idle vats: 6 runs with restarts, a shard count change, a lost node, moves, a deploy, and a backup with a restore. None was lost, repeated, misordered or early. 150,000 messages to one hub: as fast as in 0.4.0.
+- One clock an hour ahead: 64 rounds of restarts and cuts on 3 and 5 nodes with 1 to 4 shards. No early timer.
+- Rolling upgrade, downgrade of one node, key rotation and finalize, with watches and timers, through the new and the old npm package: 2 runs.
+- Followers of 1,000 to 2,000 idle vats with a killed, paused or cut node: 6 runs, 150 of 150 turns each.
+- A new key's token at a node that missed the rotation: 6 rounds, 580 commits, no 403.
+- Debug logs, metrics and errors with tokens and arguments in 14 failing or slow calls, 600 contended ones and about 30 malformed requests: no secret.
+- Index cursors (52 ranges, 676 foreign cursors), 10 accesses to indexMemberships, and jobs from a timer, a replaced root and a restored cluster: as documented.
+
+- The scripts abandoned_invalid_tokens_leak_memory, forged_watches_delay_other_callers, requests_without_token_activate_idle_vats and client_stays_with_isolated_leader_of_moved_vat pass.
+
+NOT RUN: Chromium, the Rust client as a library, browser calls through a repeating proxy, accept-rollback with many idle vats.
+```
