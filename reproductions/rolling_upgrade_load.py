@@ -187,7 +187,7 @@ async def check_product():
             if result[0] or attempt: report("accept", (attempt, result))
             if result[0]:
                 log(summarize(await cluster.get_status()), await run_program(OLD, "node", "accept-rollback", "--cluster", cluster.directory))
-                run_shell(f"cp -a {cluster.directory} /dev/shm/b-storage/refused-{options.seed}"); raise AssertionError("refused")
+                raise AssertionError("refused")
             state["paused"] = False; await cluster.run_command("archive", "init")
             await wait_until_ready(cluster.node_ids); await take_backup()
         elif step == "prune":
@@ -306,7 +306,5 @@ async def check_product():
         elif (second := await run_verify(until))[0]: report("named time fails", (label, result[2][-260:], second[2][-260:]))
         elif result[0] and trial % 5 == 0: await check_restore(0, seconds + .0001)
         path.write_bytes(content)
-    if PROBLEMS: run_shell(f"mkdir -p /dev/shm/b-storage/keep-{options.seed}; cp -a {ARCHIVE} {WORK_DIRECTORY}/backup-* /dev/shm/b-storage/keep-{options.seed}/")
-    if PROBLEMS: Path(f"/dev/shm/b-storage/keep-{options.seed}/log").write_text("\n".join(cluster.list_log_lines()))
     return not PROBLEMS, f"problems={collections.Counter(PROBLEMS)} counts={dict(COUNTS)}"
 run_script(check_product)

@@ -7,17 +7,22 @@ An independent tester, a model, found it. Script: `open/streams/purchase_of_two_
 **Cause.** Such a call needs another timer handle after every sale, so it commits alone, after about 10 refusals by the stream. Its deadline ended it before that.
 The repeat was a new transaction, with the youngest priority and no refusals.
 
-**Fix.** A client's call that has had a conflict and ends without an outcome leaves its priority, its refusal score and its reservation round in its root's executor
+**Fix.** A client's call that has had a conflict and ends without an outcome leaves its priority and its reservation round in its root's executor
 (`executor/undecided_calls.rs`). The next request with that id takes them over. The round is needed because leaders ignore a reservation that is older than its release.
 
-That alone left the script's longest purchase at 18 to 29 s. Two more changes followed:
+**The first version caused a worse bug,** which another tester, a model, found (`reproductions/hot_object_stays_slow_after_pause`). It also passed on the refusals and the lock permit, and let an overdue call commit alone sooner.
+After any delay of 2.4 s, each call that committed alone stopped the stream, so that all others became overdue too. The rate stayed at 3% for as long as the load lasted.
 
-| Cause | Change | Longest purchase |
+| A repeat takes over | Longest purchase, s | Commits/s after a pause, from about 1,500 |
 |---|---|---|
-| The wait for a lock permit took about as long as the timeout, and each repeat queued again | The repeat of a call that has reserved takes its permit without waiting | 11 to 17 s |
-| Each of the 10 refusals cost a wait in the lock queue | A call that is older than the timeout of a streamed attempt commits alone at a wrong prediction, from its third refusal on | 9 to 14 s |
+| Age, refusals and permit, and an overdue call commits alone | 9 to 14 | 44 |
+| Age, refusals and permit | 8.6, 10.6, 10.7 | 49, 488, 1,061 |
+| Age and refusals | 21.7, 25.1 | 57, 58, 480, 1,119 |
+| Age and permit | 5.2, 5.7 | 1,023 to 1,286 in four runs |
+| **Only the age** | 6.4, 6.5 | 810 to 1,174 in four runs |
 
-**Test.** `call_keeps_its_age_through_repeats_after_timeouts` (simulator): without the fix a call stayed unanswered for the whole 30 s, and with the first change the longest took 4.1 s. The other two changes have only the script.
+So the inherited refusals caused both the long purchases and the collapse, and the two additions had only compensated for them. The permit was dropped too, because repeats could overdraw its limit.
+
+**Test.** `call_keeps_its_age_through_repeats_after_timeouts` (simulator): without the fix a call stayed unanswered for the whole 30 s. Only its script covers the collapse.
 
 **Cost.** A shard keeps up to 16,384 such records for 60 s. They are in memory, so a call loses its age when its root changes its leader.
-Repeats can overdraw the limit of lock permits. Such purchases still commit alone: nothing was done about their throughput.

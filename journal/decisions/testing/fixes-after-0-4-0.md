@@ -28,13 +28,13 @@ The first run of 47dcc6f5 followed the builds, and its delay is not traced. In t
 | The chart's zones | It refuses more pods than zones instead of spreading them. Its script does not read the chart, and cannot pass |
 | The recovery's checker | It allows no missing call, but later calls for up to 1 s, and longer beside a node's failure |
 | Secrets | The record shows numbered ids, and no test searches a fault run's output for every secret |
-| Hot purchases | The script takes up to 13.6 of its 15 s. The backlogs after faults and bursts were not attempted |
+| Hot purchases | The backlogs after faults and bursts were not attempted |
 | `open/clients/replaced_token_gets_later_error_data` | It passed once, probably by the fix of watches. It has no test of its own, so it stays listed |
 | A salvage of earlier code with later timers | Its script no longer reaches its trigger, which is no pass |
 
 ## Checks that are still to do
 
-- Testers have not tried the second fixes to imports, the archive, rollbacks, watches, the search for the record's end, and the chart.
+- Testers have not tried the second fixes to imports, the archive, rollbacks, watches, the search for the record's end, the age of repeats, and the chart.
 - Several tests [remain weaker](changed-tests.md) than in 0.4.0, and their last tightening has had no second reader. `calls_that_wait_for_a_lost_timeline_…` has no spare seed.
 - `vatline-simulator --effects --seed 300015` once left a call unanswered, on a build near d2449659. Seeds 770063940 of 47dcc6f5 and 57010674 of d97d768 are not traced.
 - `memory::large_messages_of_many_vats_for_one_are_all_handled` failed once at a load average of 80, and its message was not kept.

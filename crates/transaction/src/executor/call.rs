@@ -14,8 +14,6 @@ use crate::{
 const MAX_REFUSAL_SCORE: u32 = 48;
 /// What a conflict or a wrong prediction adds to the score. Every attempt adds 1.
 const REFUSAL_COST: u32 = 4;
-/// Replaces [`MAX_REFUSAL_SCORE`] at a wrong prediction of an overdue call. Each further refusal can cost it a whole lock queue.
-const MAX_OVERDUE_REFUSAL_SCORE: u32 = 3 * REFUSAL_COST;
 
 /// Who gets the answer of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,12 +98,6 @@ impl StreamHistory {
 
     pub fn record_refusal(&mut self) {
         self.refusal_score += REFUSAL_COST;
-    }
-
-    pub fn record_overdue_misprediction(&mut self) {
-        if self.refusal_score >= MAX_OVERDUE_REFUSAL_SCORE {
-            self.exclude_call();
-        }
     }
 
     pub fn exclude_call(&mut self) {

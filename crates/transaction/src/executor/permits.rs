@@ -2,7 +2,7 @@
 //!
 //! # Invariants
 //! - A transaction that waits for a limit holds no slot and no lock, so refusing it wastes nothing that others need.
-//! - A retry keeps its permit, and no reservation of a call outlives it. The repeat of a call that has reserved does not wait again.
+//! - A retry keeps its permit, and no reservation of a call outlives it.
 
 use std::time::Duration;
 
@@ -43,10 +43,6 @@ pub(super) struct Admission {
     /// It has started on [`Executor::log_reserve`].
     pub is_on_log_reserve: bool,
     pub has_conflicted: bool,
-    /// It has been admitted to a lock queue.
-    pub has_reserved: bool,
-    /// An earlier request with its id `has_reserved`. A wait as long as its timeout would otherwise recur in every repeat.
-    pub inherits_lock_permit: bool,
 }
 
 /// What a transaction in [`Phase::AwaitingPermit`] does when it has room.
@@ -151,13 +147,7 @@ impl Executor {
     ) -> Option<Box<Transaction>> {
         transaction.admission.has_conflicted = true;
         let resources = transaction.list_missing_resources(context, footprints.keys().copied().map(Resource::Locks));
-        if transaction.admission.inherits_lock_permit {
-            self.limits.extend_permit(context.host.now.monotonic, &mut transaction.admission.permit, &resources);
-        } else {
-            transaction = self.acquire_resources(context, transaction, resources, Some(footprints))?;
-        }
-        transaction.admission.has_reserved = true;
-        Some(transaction)
+        self.acquire_resources(context, transaction, resources, Some(footprints))
     }
 
     fn acquire_resources(

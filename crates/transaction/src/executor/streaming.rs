@@ -286,12 +286,6 @@ impl Executor {
             if matches!(refusal, Refusal::Conflict(_) | Refusal::Uncovered(_)) {
                 transaction.expect_call().stream_history.record_refusal();
             }
-            if matches!(refusal, Refusal::Uncovered(_))
-                && Duration::from_nanos(attempt.start.0.saturating_sub(transaction.priority.start.0))
-                    > context.services.timeouts().streamed_attempt
-            {
-                transaction.expect_call().stream_history.record_overdue_misprediction();
-            }
             self.retry(context, transaction, &streamed.footprints, vec![(timeline, refusal)]);
         }
     }

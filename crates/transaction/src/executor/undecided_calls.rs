@@ -1,6 +1,7 @@
 //! A call that has lost conflicts and ended without an outcome passes its age on to the next request with its id.
 //!
 //! Otherwise each repeat would be the youngest transaction, and a call whose turn takes longer than its timeout would starve.
+//! Its refusals by a stream are not passed on. They would make ever more calls commit alone, each of which stops the stream.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,8 +23,6 @@ struct UndecidedCall {
     priority: Priority,
     /// Leaders ignore the reservations of `priority` up to this round, which it has released.
     round: u32,
-    refusal_score: u32,
-    has_reserved: bool,
     ended_at: Duration,
 }
 
@@ -43,8 +42,7 @@ impl UndecidedCalls {
             && self.calls.get(&id).is_none_or(|other| priority < other.priority)
         {
             let round = transaction.reads.round;
-            let has_reserved = transaction.admission.has_reserved || transaction.admission.inherits_lock_permit;
-            self.calls.insert(id, UndecidedCall { priority, round, refusal_score, has_reserved, ended_at: now });
+            self.calls.insert(id, UndecidedCall { priority, round, ended_at: now });
             self.expiry_queue.push_back((now, id));
             self.remove_expired_calls(now);
         }
@@ -59,10 +57,7 @@ impl UndecidedCalls {
         let Some(previous) = transaction.get_call_id().and_then(|id| self.calls.remove(&id)) else { return };
         transaction.priority = transaction.priority.min(previous.priority);
         transaction.reads.round = transaction.reads.round.max(previous.round);
-        transaction.admission.inherits_lock_permit |= previous.has_reserved;
-        let call = transaction.expect_call();
-        call.stream_history.refusal_score = call.stream_history.refusal_score.max(previous.refusal_score);
-        call.is_continued = true;
+        transaction.expect_call().is_continued = true;
     }
 
     fn remove_expired_calls(&mut self, now: Duration) {
