@@ -5,20 +5,23 @@ Every transaction and handler appends to the logs of its boxes, so the final log
 """
 import argparse
 import asyncio
+import atexit
 import collections
 import graphlib
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from time import monotonic
 
 from harness import WORK_DIRECTORY, restore_cluster, run_script, start_cluster
 
 parser = argparse.ArgumentParser()
-for name, default in dict(nodes=4, vats=200, rate=15.0, seconds=80, seed=1, shards="1", archive=0, follower=1, upgrade=0, operations="deploy,move,move,backup",
+for name, default in dict(nodes=4, vats=200, rate=15.0, seconds=80, seed=1, shards="1", archive=0, minio="", follower=1, upgrade=0, operations="deploy,move,move,backup",
                           faults="kill,kill,kill_two,kill_all,pause,isolate,terminate,empty_disk,old_disk").items():
     parser.add_argument("--" + name, type=type(default), default=default)
 options = parser.parse_args()
@@ -142,13 +145,28 @@ def check_states(name, read_time_ms, states, writes, reads, acknowledged_until):
     print_event(f"{name}: write_count={sum(bool(positions[key]) for key in writes)} handler_count={len(delays) - 1} longest_delays_ms={sorted(delays)[-3:]}")
 
 
+def start_minio():
+    """Starts the binary options.minio in this network namespace, and returns the location of an empty bucket."""
+    for name in [name for name in os.environ if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
+        del os.environ[name]
+    user, password = "vatline", "vatline-test"
+    os.environ.update(AWS_ACCESS_KEY_ID=user, AWS_SECRET_ACCESS_KEY=password, AWS_ENDPOINT="http://10.9.0.254:9000", AWS_ALLOW_HTTP="true")
+    environment = dict(MINIO_ROOT_USER=user, MINIO_ROOT_PASSWORD=password, MINIO_UPDATE="off", MINIO_BROWSER="off", HOME=str(WORK_DIRECTORY))
+    atexit.register(subprocess.Popen([options.minio, "server", "--quiet", WORK_DIRECTORY / "minio"], env=environment).kill)
+    subprocess.run(["curl", "--silent", "--fail", "--retry", "5", "--retry-all-errors", "--aws-sigv4", "aws:amz:us-east-1:s3",
+                    "--user", f"{user}:{password}", "--request", "PUT", "http://127.0.0.1:9000/bucket"], check=True)
+    return "s3://bucket"
+
+
 async def check_product():
     random.seed(options.seed)
-    archive = WORK_DIRECTORY / "archive"
-    archive.mkdir()
+    storage = start_minio() if options.minio else WORK_DIRECTORY
+    archive = f"{storage}/archive"
+    (WORK_DIRECTORY / "archive").mkdir()
     environments = {node: {"VATLINE_SHARDS": random.choice(options.shards.split(","))} for node in range(1, options.nodes + 1)}
     configuration = CONFIGURATION + options.archive * f"[archive]\nlocation = '{archive}'\n"
     async with start_cluster(SOURCE.replace("VERSION", "1"), options.nodes, configuration, node_environments=environments) as cluster:
+        key_path = shutil.copy(cluster.directory / "cluster.key", WORK_DIRECTORY)
         queue, boxes = await cluster.fetch_result(cluster.root, "createQueue"), []
         while len(boxes) < options.vats:
             boxes += await asyncio.gather(*(cluster.fetch_result(cluster.root, "createBox") for _ in range(10)))
@@ -268,7 +286,7 @@ async def check_product():
         async def run_operator(kind):
             while monotonic() < deadline - 15:
                 await asyncio.sleep(random.uniform(1, 4) if kind == "move" else random.uniform(8, 15))
-                start, location = monotonic(), WORK_DIRECTORY / f"backup-{random.getrandbits(32)}"
+                start, location = monotonic(), f"{storage}/backup-{random.getrandbits(32)}"
                 if kind == "deploy":
                     result = await cluster.deploy_source(SOURCE.replace("VERSION", str(versions[-1] + 1)), requires_success=False, timeout=70)
                     versions.extend([versions[-1] + 1] * (result[0] == 0))
@@ -313,7 +331,7 @@ async def check_product():
         print_event(dict(sorted(COUNTS.items())))
 
     async def check_restore(location, acknowledged_until, *arguments):
-        restored = await restore_cluster(location, 3, *arguments, configuration=CONFIGURATION, environment={"VATLINE_SHARDS": options.shards.split(",")[-1]})
+        restored = await restore_cluster(location, 3, "--cluster-key", key_path, *arguments, configuration=CONFIGURATION, environment={"VATLINE_SHARDS": options.shards.split(",")[-1]})
         check_states("recovery" if arguments else "restore", *await drain_and_read(restored, queue, boxes), writes, [], acknowledged_until)
         restored.remove_cluster()
     restores = [check_restore(*backup) for backup in random.sample(backups, min(2, len(backups)))]

@@ -6,6 +6,7 @@ import argparse, asyncio, collections, json, random, shutil, signal
 from time import monotonic
 import backup_load
 from backup_load import *
+from harness import BINARY, OLD_BINARY
 SOURCE = (SOURCE.replace("create, send,", "create, send, destroy, PersistentList,")
   .replace("export class Cell", """export class Session extends Persistent {
   entries = new PersistentMap<number, number>();

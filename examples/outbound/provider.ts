@@ -1,4 +1,5 @@
-// A mock payment provider. Like real ones, it pays once for each idempotency key. It prints its URL and each payment.
+// A mock payment provider. Like real ones, it pays once for each idempotency key. It prints its URL and each payment,
+// and declines the card `tok_declined`.
 //
 //     npx tsx provider.ts [PORT]
 
@@ -11,6 +12,7 @@ const paidKeys = new Set<string>();
 const server = createServer(async (request, response) => {
   const [key, payment] = [request.headers["idempotency-key"], await text(request).catch(() => undefined)];
   if (typeof key !== "string" || !payment) return response.writeHead(400).end();
+  if (payment.includes('"card":"tok_declined"')) return response.writeHead(402).end("the card was declined");
   console.log(paidKeys.has(key) ? "repeated" : "paid", payment);
   paidKeys.add(key);
   return response.end();

@@ -13,6 +13,7 @@
 - [A burst of queries stopped the calls on their objects](admission/queries-starve-calls.md)
 - [A few slow queries get most quick ones refused (partly open)](admission/query-windows-never-grow.md)
 - [Quiet vats are refused in a burst of many others](admission/quiet-vats-refused-in-burst.md)
+- [A burst caused recoveries of attempts that were about to commit](admission/recoveries-in-burst.md)
 - [Short waits for locks, or a distant second round, got most queries refused](admission/slow-rounds-shrink-query-windows.md)
 - [Calls that waited for a vat stopped the other calls of a hot object](admission/stream-window-held-by-waiting-calls.md)
 
@@ -210,6 +211,7 @@
 
 ## disks
 
+- [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
 - [A copied disk waited forever for a removed node](disks/copied-disk-waits-for-removed-node.md)
 - [An old copy of a disk acknowledged a deposed leader](disks/copy-follows-deposed-leader.md)
@@ -358,6 +360,7 @@
 - [A call missed a queued `PersistentMap.set`](runtime/call-misses-queued-write.md)
 - [A compiled class had callable private methods and no guards](runtime/compiled-class-exposes-private-method.md)
 - [A namespace failed to load, and static constants were shared](runtime/constants-beside-libraries.md)
+- [The data types of `vatline` refused every argument](runtime/data-types-without-guards.md)
 - [Dates, Chinese text and a function's name differed from Node.js](runtime/dates-and-collation.md)
 - [Objects shared a mutable constant that a library had returned](runtime/library-constant-shared.md)
 - [A library with state aborted the nodes under `RLIMIT_DATA`](runtime/library-under-data-limit.md)

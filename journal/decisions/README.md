@@ -8,6 +8,7 @@
 - [Backlogs that sustained themselves](admission/backlogs.md)
 - [A backlog that outlasted its cause](admission/contention-collapse.md)
 - [Flow control of fetches](admission/fetch-flow-control.md)
+- [Hot purchases keep their share in an overload of one-vat calls](admission/mixed-overload.md)
 - [Permits that follow reported queues replace the congestion windows](admission/permits.md)
 - [The restart after a bulk load](admission/restart-after-overload.md)
 
@@ -23,6 +24,7 @@
 
 - [How the client finds a new leader](clients/client-failover.md)
 - [The HTTP API as a client](clients/http-gateway.md)
+- [The store example](clients/store-example.md)
 - [The TypeScript client under a burst](clients/typescript-client.md)
 
 ## concurrency
@@ -77,6 +79,7 @@
 
 - [Slow nodes and cut links](network/degraded-nodes.md)
 - [Failure detection and elections without ticks](network/failure-detection.md)
+- [A follower pings its leader when a waiting node probes it](network/leader-pings.md)
 - [Linked members](network/linked-members.md)
 - [Packets per transaction](network/packets.md)
 - [Peer connections](network/peer-connections.md)
@@ -97,12 +100,14 @@
 - [200 million turns on one timeline](performance/long-timeline.md)
 - [The release build is profile-guided](performance/profile-guided-builds.md)
 - [The protocol thread's event loop](performance/protocol-thread.md)
+- [Shards and the shorter commit path on separate machines](performance/separate-machines.md)
 - [One process per machine](performance/shards.md)
 
 ## queries
 
 - [Live queries](queries/live-queries.md)
 - [Queries without log entries or restarts](queries/queries.md)
+- [A query waits for one confirmation of its leaders](queries/query-confirmations.md)
 
 ## record
 
@@ -161,6 +166,7 @@
 - [The simulator](testing/simulator.md)
 - [An independent test of concurrent functions and of `static queries`](testing/testing-concurrency-and-queries.md)
 - [Testing idle vats, shards, rolling upgrades and point-in-time recovery](testing/testing-idle-vats-shards-and-recovery.md)
+- [Upgrades from each release, on real processes](testing/upgrades-from-each-release.md)
 
 ## tools
 
@@ -180,4 +186,4 @@
 - [A commit with one round of replication](transactions/short-commit.md)
 - [Who owns what in the transaction layer](transactions/transaction-structure.md)
 - [Calls and queries as typed states](transactions/typed-transactions.md)
-- [Votes return rows: built twice, not shipped](transactions/votes-return-rows.md)
+- [Votes return rows instead of a fetch](transactions/votes-return-rows.md)

@@ -4,15 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use object_store::{
-    ClientOptions, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AmazonS3ConfigKey::*},
+    BackoffConfig, ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AmazonS3ConfigKey::*, Checksum},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
     },
 };
 
-/// How long a failing request is repeated.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a failing request is repeated. It exceeds `IDLE_TIMEOUT`, so that a request that timed out is repeated too.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(40);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How long the server may be silent when it owes bytes.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The progress of an upload is not observable, so it gets the time that it takes at this rate.
@@ -32,7 +33,10 @@ pub fn build_store(builder: AmazonS3Builder, idle_timeout: Duration) -> Result<A
     // An error means that the process has a provider already.
     #[allow(deprecated, reason = "the rest of the process uses ring too")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = builder.with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() });
+    let backoff = BackoffConfig { max_backoff: MAX_RETRY_DELAY, ..Default::default() };
+    let builder = builder.with_retry(RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: RETRY_TIMEOUT });
+    // A bucket with object lock and a default retention refuses an upload without a checksum.
+    let builder = builder.with_checksum_algorithm(Checksum::SHA256);
     Ok(builder.with_http_connector(Connector { idle_timeout }).build()?)
 }
 
@@ -131,12 +135,7 @@ mod tests {
     async fn upload_that_outlasts_the_timeouts_succeeds_at_its_first_attempt() {
         let (timeout, step_count, step_bytes) = (Duration::from_millis(50), 4, 1 << 20);
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let builder = AmazonS3Builder::new()
-            .with_client_options(ClientOptions::new().with_allow_http(true).with_timeout(timeout))
-            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
-            .with_bucket_name("bucket")
-            .with_access_key_id("mock")
-            .with_secret_access_key("mock");
+        let builder = create_mock_builder(&listener, ClientOptions::new().with_timeout(timeout));
         let server = thread::spawn(move || {
             let mut stream = BufReader::new(listener.accept().unwrap().0);
             stream.by_ref().lines().map(Result::unwrap).find(String::is_empty);
@@ -149,5 +148,49 @@ mod tests {
         let store = build_store(builder, timeout).unwrap();
         store.put(&"object".into(), vec![7; step_count * step_bytes].into()).await.unwrap();
         server.join().unwrap();
+    }
+
+    fn create_mock_builder(listener: &TcpListener, options: ClientOptions) -> AmazonS3Builder {
+        AmazonS3Builder::new()
+            .with_client_options(options.with_allow_http(true))
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_bucket_name("bucket")
+            .with_access_key_id("mock")
+            .with_secret_access_key("mock")
+    }
+
+    /// Uploads to a mock that first answers 503 `failure_count` times. Returns the head of the last request.
+    async fn upload_to_mock(failure_count: usize) -> Vec<String> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = build_store(create_mock_builder(&listener, ClientOptions::new()), IDLE_TIMEOUT).unwrap();
+        let answer_request = move |status: u16| {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            let head: Vec<_> =
+                stream.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+            stream.read_exact(&mut [0]).unwrap();
+            let response = format!("HTTP/1.1 {status} \r\nETag: 1\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+            stream.get_mut().write_all(response.as_bytes()).unwrap();
+            head
+        };
+        let server = thread::spawn(move || {
+            for _ in 0..failure_count {
+                answer_request(503);
+            }
+            answer_request(200)
+        });
+        store.put(&"object".into(), vec![7].into()).await.unwrap();
+        server.join().unwrap()
+    }
+
+    #[tokio::test]
+    async fn upload_has_a_checksum_header() {
+        let head = upload_to_mock(0).await;
+        assert!(head.iter().any(|line| line.starts_with("x-amz-checksum-sha256:")), "{head:?}");
+    }
+
+    #[tokio::test]
+    async fn upload_is_repeated_beyond_the_default_retry_count() {
+        let head = upload_to_mock(RetryConfig::default().max_retries + 1).await;
+        assert_eq!(head[0], "PUT /bucket/object HTTP/1.1");
     }
 }

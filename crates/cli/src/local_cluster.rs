@@ -21,6 +21,7 @@ use vatline_model::{
     admin::{
         AdminRequest,
         directory::{ClusterStatus, DirectoryRequest},
+        server::ServerReport,
     },
 };
 use vatline_server::{ClusterDirectory, ManifestNode, NodePlan, check_listen_address, config::Config};
@@ -120,6 +121,18 @@ impl LocalCluster {
             );
             sleep(POLL_INTERVAL.max(Duration::from_millis(nodes.len() as u64))).await;
         }
+    }
+
+    /// Returns when the timelines of a new cluster, which its first shards have founded, are spread over all shards.
+    pub async fn wait_for_shards(&mut self) -> anyhow::Result<()> {
+        let client = Client::new(ClientConfig::load(self.directory.path())?)?;
+        let (deadline, nodes) = (Instant::now() + START_TIMEOUT, self.select_nodes(None)?);
+        while let Err(error) = check_shards(&client, &nodes).await {
+            self.check_children()?;
+            ensure!(Instant::now() < deadline, "not all shards serve after timeout={START_TIMEOUT:?}: {error}");
+            sleep(POLL_INTERVAL.max(Duration::from_millis(nodes.len() as u64))).await;
+        }
+        Ok(())
     }
 
     async fn spawn_stopped_nodes(&mut self, nodes: &[ManifestNode]) -> anyhow::Result<()> {
@@ -266,6 +279,25 @@ async fn find_startup_delay(client: &Client, nodes: &[ManifestNode]) -> anyhow::
         bail!("the nodes are running, but there are {description}");
     }
     Ok(status.and_then(|status| check_status(&status, nodes)).err().map(|error| error.to_string()))
+}
+
+/// Succeeds if the directory lists every shard of `nodes`, each is ready, and no timeline moves.
+async fn check_shards(client: &Client, nodes: &[ManifestNode]) -> anyhow::Result<()> {
+    #[derive(serde::Deserialize)]
+    struct NodeReport {
+        server: ServerReport,
+    }
+    let status: ClusterStatus = ask_directory(client, DirectoryRequest::GetStatus).await?;
+    let requests = nodes.iter().map(|node| (node.id, AdminRequest::GetNodeReport));
+    for (id, report) in ask_nodes::<NodeReport>(client, requests).await {
+        let ServerReport { shard_cpu_seconds, is_ready, .. } = report?.server;
+        let shard_count = shard_cpu_seconds.len();
+        let is_listed =
+            status.nodes.iter().any(|node| node.member.id == id && usize::from(node.shard_count) == shard_count);
+        ensure!(is_listed && is_ready, "node {id} with shard_count={shard_count} is not ready");
+    }
+    ensure!(status.moving_timeline_count == 0, "{} timeline(s) are moving", status.moving_timeline_count);
+    check_status(&status, nodes)
 }
 
 /// Succeeds if `nodes` reach each other and every timeline has a leader.

@@ -98,7 +98,7 @@ impl Drop for DevelopmentServer {
 
 #[test]
 fn examples_pass_their_tests() {
-    for example in ["auction", "checkout", "escrow", "tutorial"] {
+    for example in ["auction", "checkout", "escrow", "store", "tutorial"] {
         run_vatline(&get_repository_path("examples"), &["test", example], true);
     }
 }

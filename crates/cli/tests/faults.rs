@@ -111,5 +111,6 @@ async fn promises_hold_while_restarts_change_the_shard_counts() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn recoveries_to_random_times_match_the_history() {
-    assert_promises_hold_with(5, LOAD, &[Recover, KillLeader, Recover, Move, Deploy, Recover]).await;
+    let load = LoadOptions { effect_worker_count: 1, ..LOAD };
+    assert_promises_hold_with(5, load, &[Recover, KillLeader, Recover, Move, Deploy, Recover]).await;
 }

@@ -234,7 +234,8 @@ impl ResourceManager {
                     Some(BallotStatus::Propose(proposal)) => send_proposal(descriptor, proposal, effects),
                     Some(BallotStatus::Chosen(decision)) => {
                         effects.extend(descriptor.iter_voters().map(|(attempt, timeline, amendment)| {
-                            Effect::Send(timeline, Message::Decide { attempt, decision, amendment }, Gate::Open)
+                            let message = Message::Decide { attempt, decision: decision.clone(), amendment };
+                            Effect::Send(timeline, message, Gate::Open)
                         }));
                     }
                     None => {}
@@ -280,7 +281,8 @@ impl ResourceManager {
     }
 
     fn continue_recovery(&mut self, instance: Descriptor, effects: &mut Vec<Effect>) {
-        let Some(default_decision) = self.polls.get(&instance.id).map_or(Some(Decision::Abort), |poll| poll.permitted)
+        let Some(default_decision) =
+            self.polls.get(&instance.id).map_or(Some(Decision::Abort), |poll| poll.permitted.clone())
         else {
             let root = instance.acceptors[0];
             let timelines = if root == self.timeline { instance.participants.to_vec() } else { vec![root] };
@@ -306,7 +308,7 @@ impl ResourceManager {
             let members = descriptor.get_links().iter().filter_map(|link| self.records.get(&link.member));
             let members = members.map(|stored| &stored.record.acceptor);
             let promised = members.clone().map(|member| member.promised).max().unwrap_or_default();
-            let accepted = members.filter_map(|member| member.accepted).max_by_key(|&(ballot, _)| ballot);
+            let accepted = members.filter_map(|member| member.accepted.clone()).max_by_key(|&(ballot, _)| ballot);
             let acceptor = Acceptor { promised, accepted };
             self.records.insert(attempt, StoredRecord::new(Record { descriptor, acceptor }));
         }

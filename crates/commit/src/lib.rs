@@ -19,6 +19,10 @@
 //! participant logs its acceptance. With every acceptance, `Commit` is chosen and the client is answered. A higher ballot
 //! proposes `Abort` unless it finds an accepted value, so an initiator that has proposed nothing can abort by itself.
 //!
+//! # Amendments
+//! A vote can carry a correction: the true values of what the execution had guessed. The initiator then executes again, under
+//! the locks of all votes, and proposes [`Decision::AmendedCommit`] or aborts. This crate interprets neither kind of bytes.
+//!
 //! # Forgetting
 //! The initiator's decision leaves no record. A participant that has missed it needs to learn only that another has closed
 //! the attempt without a record. Then either every participant has accepted `Commit` or none ever will, so its own acceptor
@@ -26,6 +30,7 @@
 //!
 //! # Invariants
 //! - A vote, a promise and an acceptance are durable before they are sent.
+//! - Only the initiator creates a commit value, and only one. It is amended if any vote has a correction.
 //! - Nothing prepares below the horizon of [`ResourceManager`].
 //! - Only a prepared participant is an acceptor, and a decision applies only where the attempt is still prepared.
 

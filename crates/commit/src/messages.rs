@@ -67,17 +67,23 @@ pub struct Descriptor {
     pub root: TimelineId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Decision {
     /// The timestamp is the maximum over the votes.
     Commit(Timestamp),
     Abort,
+    /// A commit of other writes than the prepared ones. It has the amendments of all participants, because the witness
+    /// decides with any one of them.
+    AmendedCommit(Timestamp, Bytes),
 }
 
 impl Decision {
     /// Returns `None` for `Abort`.
-    pub fn get_timestamp(self) -> Option<Timestamp> {
-        if let Self::Commit(timestamp) = self { Some(timestamp) } else { None }
+    pub fn get_timestamp(&self) -> Option<Timestamp> {
+        match self {
+            Self::Commit(timestamp) | Self::AmendedCommit(timestamp, _) => Some(*timestamp),
+            Self::Abort => None,
+        }
     }
 }
 
@@ -93,9 +99,11 @@ pub enum Conclusion {
 }
 
 /// A message to the [`crate::Initiator`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Report {
     Prepared(Vote),
+    /// Like `Prepared`, with the true values of what the execution has guessed wrongly.
+    Corrected(Vote, Bytes),
     /// Phase 2b of ballot 0, with the commit timestamp.
     Accepted(Vote),
     /// The participant's validation has failed.
@@ -144,6 +152,12 @@ pub enum CommitMessage {
     Accept {
         attempt: AttemptId,
         timestamp: Timestamp,
+    },
+    /// Like `Accept`, for [`Decision::AmendedCommit`].
+    AcceptAmended {
+        attempt: AttemptId,
+        timestamp: Timestamp,
+        amendments: Bytes,
     },
     /// Applies only where the attempt is still prepared. `is_recovered` is false for the initiator's decision.
     Decide {

@@ -17,13 +17,13 @@ pub struct Ballot {
 }
 
 /// Phase 1a if `decision` is `None`, and phase 2a otherwise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     pub ballot: Ballot,
     pub decision: Option<Decision>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Answer {
     /// Phase 1b, with the acceptor's latest value.
     Promised(Option<(Ballot, Decision)>),
@@ -46,14 +46,14 @@ impl Acceptor {
             return Answer::Rejected(self.promised.round);
         }
         self.promised = ballot;
-        let Some(decision) = decision else { return Answer::Promised(self.accepted) };
+        let Some(decision) = decision else { return Answer::Promised(self.accepted.clone()) };
         self.accepted = Some((ballot, decision));
         Answer::Accepted
     }
 }
 
 /// A phase ends when a second acceptor answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
     Promising { first: Option<(TimelineId, Option<(Ballot, Decision)>)> },
     Accepting { decision: Decision, first: Option<TimelineId> },
@@ -89,7 +89,7 @@ impl Proposer {
             self.ballot.round = round.max(used_round) + 1;
             self.phase = Phase::Promising { first: None };
         }
-        let decision = if let Phase::Accepting { decision, .. } = self.phase { Some(decision) } else { None };
+        let decision = if let Phase::Accepting { decision, .. } = &self.phase { Some(decision.clone()) } else { None };
         Proposal { ballot: self.ballot, decision }
     }
 
@@ -99,17 +99,17 @@ impl Proposer {
         }
         match (answer, &mut self.phase) {
             (Answer::Promised(accepted), Phase::Promising { first }) => {
-                let (first_acceptor, first_accepted) = *first.get_or_insert((acceptor, accepted));
+                let (first_acceptor, first_accepted) = first.get_or_insert((acceptor, accepted.clone())).clone();
                 if first_acceptor == acceptor {
                     return None;
                 }
                 let highest = first_accepted.into_iter().chain(accepted).max_by_key(|&(ballot, _)| ballot);
-                let decision = highest.map_or(self.default_decision, |(_, decision)| decision);
-                self.phase = Phase::Accepting { decision, first: None };
+                let decision = highest.map_or(self.default_decision.clone(), |(_, decision)| decision);
+                self.phase = Phase::Accepting { decision: decision.clone(), first: None };
                 Some(BallotStatus::Propose(Proposal { ballot, decision: Some(decision) }))
             }
             (Answer::Accepted, Phase::Accepting { decision, first }) => {
-                (*first.get_or_insert(acceptor) != acceptor).then_some(BallotStatus::Chosen(*decision))
+                (*first.get_or_insert(acceptor) != acceptor).then_some(BallotStatus::Chosen(decision.clone()))
             }
             (Answer::Rejected(round), _) => {
                 self.superseding_round = self.superseding_round.max(Some(round));

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use vatline_model::{Epoch, TimelineId, Timestamp, prefetch::prefetch_value};
 
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
 pub enum Admission {
     /// The caller must now validate, and call [`ResourceManager::vote_prepared`] or [`ResourceManager::vote_aborted`].
     New,
-    /// The resource manager has seen the attempt, or it is below the horizon. The effects hold the answer.
+    /// The resource manager has seen the attempt, or it is below the horizon. The effects hold any answer.
     Answered,
 }
 
@@ -40,11 +41,6 @@ struct Prepared {
 impl Prepared {
     fn get_voter(&self) -> Voter {
         Voter { index: self.vote.participant_index, count: self.vote.descriptor.participants.get_count() as u32 }
-    }
-
-    fn send_vote(&self, effects: &mut Vec<Effect>) {
-        let report = Report::Prepared(Vote { voter: self.get_voter(), timestamp: self.vote.timestamp });
-        effects.push(Effect::Send(Outgoing::Executor(self.vote.descriptor.id, report), Gate::Commit));
     }
 
     /// Stores the acceptor if it differs from `previous`.
@@ -125,24 +121,27 @@ impl ResourceManager {
         self.closed.raise_horizon(horizon);
     }
 
-    /// The first step of handling a request to prepare.
+    /// The first step of handling a request to prepare. A vote is never repeated, because its correction is not stored.
     pub fn admit_prepare(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) -> Admission {
-        if let Some(prepared) = self.prepared.get(&attempt) {
-            prepared.send_vote(effects);
+        if self.prepared.contains_key(&attempt) {
+            Admission::Answered
         } else if self.closed.contains(attempt) {
             effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Interrupted), Gate::Open));
+            Admission::Answered
         } else {
-            return Admission::New;
+            Admission::New
         }
-        Admission::Answered
     }
 
     /// The caller stores `vote` with the attempt's writes, and holds its locks until [`Effect::ApplyDecision`].
-    pub fn vote_prepared(&mut self, vote: PreparedVote, effects: &mut Vec<Effect>) {
-        self.assert_has_not_voted(vote.descriptor.id);
+    pub fn vote_prepared(&mut self, vote: PreparedVote, correction: Option<Bytes>, effects: &mut Vec<Effect>) {
+        let (attempt, timestamp) = (vote.descriptor.id, vote.timestamp);
+        self.assert_has_not_voted(attempt);
         let prepared = Prepared { vote, acceptor: Acceptor::default(), root_ballot: None };
-        prepared.send_vote(effects);
-        self.prepared.insert(prepared.vote.descriptor.id, prepared);
+        let vote = Vote { voter: prepared.get_voter(), timestamp };
+        let report = correction.map_or(Report::Prepared(vote), |correction| Report::Corrected(vote, correction));
+        effects.push(Effect::Send(Outgoing::Executor(attempt, report), Gate::Commit));
+        self.prepared.insert(attempt, prepared);
     }
 
     pub fn vote_aborted(&mut self, attempt: AttemptId, effects: &mut Vec<Effect>) {
@@ -192,21 +191,19 @@ impl ResourceManager {
     pub fn handle_message(&mut self, message: CommitMessage, effects: &mut Vec<Effect>) {
         match message {
             CommitMessage::Accept { attempt, timestamp } => {
-                let (report, gate) =
-                    match self.accept_value(attempt, Ballot::default(), Decision::Commit(timestamp), effects) {
-                        Some(voter) => (Report::Accepted(Vote { voter, timestamp }), Gate::Commit),
-                        None => (Report::Interrupted, Gate::Open),
-                    };
-                effects.push(Effect::Send(Outgoing::Executor(attempt, report), gate));
+                self.accept_commit(attempt, timestamp, Decision::Commit(timestamp), effects)
+            }
+            CommitMessage::AcceptAmended { attempt, timestamp, amendments } => {
+                self.accept_commit(attempt, timestamp, Decision::AmendedCommit(timestamp, amendments), effects)
             }
             CommitMessage::Witnessed { attempt, ballot, decision } => {
-                if self.accept_value(attempt, ballot, decision, effects).is_some() {
+                if self.accept_value(attempt, ballot, decision.clone(), effects).is_some() {
                     self.decide_after_commit(attempt, decision, true, effects);
                 }
             }
             CommitMessage::Closed { attempt } => {
                 let Some(prepared) = self.prepared.get(&attempt) else { return };
-                let decision = prepared.acceptor.accepted.map_or(Decision::Abort, |(_, decision)| decision);
+                let decision = prepared.acceptor.accepted.clone().map_or(Decision::Abort, |(_, decision)| decision);
                 self.decide_after_commit(attempt, decision, false, effects);
             }
             CommitMessage::Decide { attempt, decision, is_recovered } => {
@@ -249,6 +246,15 @@ impl ResourceManager {
     fn assert_has_not_voted(&self, attempt: AttemptId) {
         let has_voted = self.closed.contains(attempt) || self.prepared.contains_key(&attempt);
         assert!(!has_voted, "second vote of timeline={} for attempt={attempt:?}", self.timeline);
+    }
+
+    /// Phase 2b of ballot 0.
+    fn accept_commit(&mut self, attempt: AttemptId, timestamp: Timestamp, commit: Decision, effects: &mut Vec<Effect>) {
+        let (report, gate) = match self.accept_value(attempt, Ballot::default(), commit, effects) {
+            Some(voter) => (Report::Accepted(Vote { voter, timestamp }), Gate::Commit),
+            None => (Report::Interrupted, Gate::Open),
+        };
+        effects.push(Effect::Send(Outgoing::Executor(attempt, report), gate));
     }
 
     /// Returns `None` unless `attempt` is prepared here, and its acceptor takes `decision` in `ballot`.
@@ -306,7 +312,7 @@ impl ResourceManager {
         self.closed.insert(attempt);
         let Some(prepared) = self.prepared.remove(&attempt) else { return };
         if is_recovered {
-            self.record_recovery(prepared.vote.descriptor, decision, effects);
+            self.record_recovery(prepared.vote.descriptor, decision.clone(), effects);
         }
         // It is the last effect, because the work that waits for its locks can end the log entry.
         effects.push(Effect::ApplyDecision { attempt, decision, is_recovered });
@@ -317,7 +323,7 @@ impl ResourceManager {
         let Descriptor { id: attempt, participants, root } = descriptor;
         let mut dependents = if root == self.timeline { participants.to_vec() } else { vec![root] };
         dependents.retain(|&timeline| timeline != self.timeline);
-        let message = CommitMessage::Decide { attempt, decision, is_recovered: true };
+        let message = CommitMessage::Decide { attempt, decision: decision.clone(), is_recovered: true };
         send(dependents.iter().copied(), &message, Gate::Open, effects);
         if root == self.timeline {
             effects.push(Effect::Send(Outgoing::Executor(attempt, Report::Interrupted), Gate::Open));
@@ -330,7 +336,7 @@ impl ResourceManager {
     fn send_final_state(&mut self, attempt: AttemptId, recipient: TimelineId, effects: &mut Vec<Effect>) {
         self.closed.insert(attempt);
         let message = match self.records.get_record(attempt) {
-            Some(record) => CommitMessage::Decide { attempt, decision: record.decision, is_recovered: true },
+            Some(record) => CommitMessage::Decide { attempt, decision: record.decision.clone(), is_recovered: true },
             None => CommitMessage::Closed { attempt },
         };
         send([recipient], &message, Gate::Commit, effects);

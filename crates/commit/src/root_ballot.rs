@@ -36,7 +36,9 @@ impl RootBallot {
     /// progress. `acceptor` is the root's.
     pub fn renew_proposal(&mut self, acceptor: &Acceptor) -> Proposal {
         let superseding_round = match self.phase {
-            Phase::Accepting(decision) => return Proposal { ballot: self.ballot, decision: Some(decision) },
+            Phase::Accepting(ref decision) => {
+                return Proposal { ballot: self.ballot, decision: Some(decision.clone()) };
+            }
             Phase::Promising(_) => (acceptor.promised > self.ballot).then_some(acceptor.promised.round),
             Phase::Superseded(round) => Some(round.max(acceptor.promised.round)),
         };
@@ -61,20 +63,22 @@ impl RootBallot {
         let find_highest = |values: [Option<(Ballot, _)>; 2]| values.into_iter().flatten().max_by_key(|value| value.0);
         match (answer, &mut self.phase) {
             _ if ballot != self.ballot => {}
-            (Answer::Promised(accepted), &mut Phase::Promising(earlier)) => {
-                let highest = find_highest([earlier, accepted]);
-                self.phase = Phase::Promising(highest);
+            (Answer::Promised(accepted), Phase::Promising(earlier)) => {
+                let highest = find_highest([earlier.take(), accepted]);
+                self.phase = Phase::Promising(highest.clone());
                 if !self.count_answer(voter) {
                     return None;
                 }
-                let decision = find_highest([highest, acceptor.accepted]).map_or(Decision::Abort, |(_, value)| value);
-                let proposal = Proposal { ballot, decision: Some(decision) };
-                if acceptor.handle_proposal(proposal) == Answer::Accepted {
+                let decision =
+                    find_highest([highest, acceptor.accepted.clone()]).map_or(Decision::Abort, |(_, value)| value);
+                let proposal = Proposal { ballot, decision: Some(decision.clone()) };
+                if acceptor.handle_proposal(proposal.clone()) == Answer::Accepted {
                     *self = Self { phase: Phase::Accepting(decision), ..Self::new(ballot, self.root) };
                     return Some(BallotStatus::Propose(proposal));
                 }
             }
-            (Answer::Accepted, &mut Phase::Accepting(decision)) => {
+            (Answer::Accepted, Phase::Accepting(decision)) => {
+                let decision = decision.clone();
                 return self.count_answer(voter).then_some(BallotStatus::Chosen(decision));
             }
             (Answer::Rejected(round), Phase::Promising(_) | Phase::Accepting(_)) => {

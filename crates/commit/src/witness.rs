@@ -35,16 +35,18 @@ impl Witness {
     pub fn handle_message(&mut self, message: CommitMessage, effects: &mut Vec<Effect>) {
         match message {
             CommitMessage::PromiseWitness { attempt, participants, participant, acceptor } => {
-                let stored = self.records.get_record(attempt).map(|record| (record.ballot, record.decision));
-                let (ballot, decision) =
-                    stored.filter(|&(ballot, _)| ballot >= acceptor.promised).unwrap_or_else(|| {
+                let stored = self.records.get_record(attempt).map(|record| (record.ballot, record.decision.clone()));
+                let (ballot, decision) = match stored {
+                    Some((ballot, decision)) if ballot >= acceptor.promised => (ballot, decision),
+                    _ => {
                         let highest = stored.into_iter().chain(acceptor.accepted).max_by_key(|&(ballot, _)| ballot);
                         let (ballot, decision) =
                             (acceptor.promised, highest.map_or(Decision::Abort, |(_, value)| value));
-                        self.records
-                            .store_record(Record { attempt, dependents: participants, ballot, decision }, effects);
+                        let record = Record { attempt, dependents: participants, ballot, decision: decision.clone() };
+                        self.records.store_record(record, effects);
                         (ballot, decision)
-                    });
+                    }
+                };
                 send([participant], &CommitMessage::Witnessed { attempt, ballot, decision }, Gate::Commit, effects);
             }
             CommitMessage::Finished { attempt, participant } => {

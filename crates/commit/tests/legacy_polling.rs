@@ -54,7 +54,10 @@ fn check_recovery(is_prepared: [bool; 3], states: [Option<RecordState>; 3], expe
                 }
             }
         }
-        assert_eq!(decisions, (0..3).filter(|&index| is_prepared[index]).map(|index| (index, expected)).collect());
+        assert_eq!(
+            decisions,
+            (0..3).filter(|&index| is_prepared[index]).map(|index| (index, expected.clone())).collect()
+        );
         assert!(managers.iter().all(ResourceManager::is_empty));
     }
 }

@@ -70,6 +70,17 @@ fn guards_follow_annotations() {
 }
 
 #[test]
+fn data_types_of_the_runtime_have_guards() {
+    let import = "import * as api from 'vatline'; import type { CallOutcome, ScanOptions, Sender } from 'vatline';";
+    check_guard(import, "a: Pick<ScanOptions<string>, 'start'>", "{ start: string | undefined }");
+    check_guard(import, "a: api.KeyPrefix<[string, number]>", "[string | undefined, number | undefined]");
+    check_guard(import, "a: Extract<CallOutcome<Date>, { ok: true }>", "{ ok: true; value: Date }");
+    check_guard(import, "a: Extract<api.CallFailure['code'], 'timeout' | 'other'>", "\"timeout\"");
+    check_guard(import, "a: Extract<api.Placement, { near: Ref }>", "{ near: Ref }");
+    check_guard(import, "a: Sender<Root>, b: Counter, c: Ref<api.Job>", "never, never, Ref");
+}
+
+#[test]
 fn guards_evaluate_type_operators() {
     let shape = "interface A { a: number; b?: string }";
     check_guard(

@@ -504,6 +504,11 @@ impl Directory {
         self.gossip.has_started() && self.context.map.get_member(self.context.node_id).is_some()
     }
 
+    /// Returns true while a new disk lacks a replica of a timeline that has a majority.
+    pub fn is_awaiting_repair(&self, replicator: &Replicator) -> bool {
+        Registration::is_awaiting_repair(&self.context, replicator, self.hosting.is_map_verified())
+    }
+
     /// Returns true if the map gives this node a timeline that no other node is known to have.
     pub fn has_sole_replica(&self) -> bool {
         self.hosting.has_sole_replica()

@@ -33,6 +33,15 @@ fn read_profile(map: &ClusterMap, node: NodeId) -> Option<NodeProfile> {
     })
 }
 
+/// Returns `requested` if `map` has the disk of each shard that it adds, and otherwise the stored counts. A shard gets
+/// timelines only after its registration, so that its disk covers them.
+fn select_shard_counts(map: &ClusterMap, node: NodeId, requested: ShardCounts) -> ShardCounts {
+    let stored = map.get_shard_counts(node);
+    let is_registered =
+        (stored.running..requested.running).all(|index| map.get_disks(node.with_shard(index)).is_some());
+    if is_registered { requested } else { stored }
+}
+
 /// Edits the leader's `map`. Another member may still be listed at the address, since two nodes can swap theirs.
 pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, archive, shard_counts }: NodeProfile) {
     let Some(stored) = read_profile(map, node) else { return };
@@ -50,6 +59,7 @@ pub fn write_profile(map: &mut ClusterMap, node: NodeId, NodeProfile { address, 
     if stored.archive != archive {
         map.set_archive(node, archive);
     }
+    let shard_counts = select_shard_counts(map, node, shard_counts);
     if stored.shard_counts != shard_counts {
         tracing::info!(%node, ?shard_counts, "a node has changed its number of shards");
         map.set_shard_counts(node, shard_counts);
@@ -71,14 +81,10 @@ impl ProfileAnnouncer {
     pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges) {
         self.is_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|result| result.is_ok());
         let Some(stored) = read_profile(&context.map, context.node_id).filter(|_| self.call.is_none()) else { return };
-        // A shard gets timelines only after its registration, so that its disk covers them.
-        let mut added_indexes = stored.shard_counts.running..self.profile.shard_counts.running;
-        let is_registered =
-            added_indexes.all(|index| context.map.get_disks(context.node_id.with_shard(index)).is_some());
-        let shard_counts = if is_registered { self.profile.shard_counts } else { stored.shard_counts };
-        let profile = NodeProfile { shard_counts, ..self.profile.clone() };
-        if !self.is_confirmed || stored != profile {
-            self.call = Some(exchanges.start_call(context, Command::SetProfile(profile), CALL_TIMEOUT));
+        // The leader selects the counts again, because this map can be the founding one, which has one shard per node.
+        let shard_counts = select_shard_counts(&context.map, context.node_id, self.profile.shard_counts);
+        if !self.is_confirmed || stored != (NodeProfile { shard_counts, ..self.profile.clone() }) {
+            self.call = Some(exchanges.start_call(context, Command::SetProfile(self.profile.clone()), CALL_TIMEOUT));
         }
     }
 }

@@ -538,6 +538,11 @@ impl Node {
         self.replicator.is_ready() && self.directory.is_ready()
     }
 
+    /// Returns true if the node has all its replicas, with what they missed before its start. Timelines without a majority do not count.
+    pub fn has_caught_up(&self) -> bool {
+        self.replicator.has_caught_up() && !self.directory.is_awaiting_repair(&self.replicator)
+    }
+
     /// Returns the ends of those of `timelines`, or else of all vats, that this node leads.
     pub fn find_leader_ends(&mut self, cluster_id: String, timelines: Option<Vec<TimelineId>>) -> LeaderEnds {
         let timelines = timelines.map(BTreeSet::from_iter);

@@ -170,9 +170,15 @@ impl Context {
         self.read_jobs.push_back(ReadJob { store: self.store.clone(), store_id, task });
     }
 
-    pub fn start_load(&mut self, store_id: TimelineId, reads: Vec<StoreRead>, waiter: LoadWaiter) {
+    pub fn start_load(
+        &mut self,
+        store_id: TimelineId,
+        reads: Vec<StoreRead>,
+        max_row_bytes: usize,
+        waiter: LoadWaiter,
+    ) {
         self.counters.background_reads_total += reads.len() as u64;
-        self.start_read(store_id, ReadTask::Load { reads, waiter });
+        self.start_read(store_id, ReadTask::Load { reads, max_row_bytes, waiter });
     }
 
     pub fn discard_rows(&mut self, rows: RowCache) {

@@ -18,6 +18,8 @@ pub(crate) struct FenceCeiling {
     /// No replica of this node has accepted a higher fence, in this process or an earlier one.
     pub highest_fence: Timestamp,
     pub durable: Timestamp,
+    /// The ceiling at the start, until a capture for the archive takes it or the disk is distrusted.
+    pub inherited: Option<Timestamp>,
     /// Higher ceilings, each with its record, in ascending order.
     unsynced: VecDeque<(LogSequence, Timestamp)>,
 }
@@ -29,8 +31,9 @@ impl FenceCeiling {
     }
 
     pub fn from_row(row: &Row) -> postcard::Result<Self> {
-        let ceiling = row.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
-        Ok(Self { highest_fence: ceiling, durable: ceiling, unsynced: VecDeque::new() })
+        let inherited = row.get_value().map(postcard::from_bytes).transpose()?;
+        let ceiling = inherited.unwrap_or_default();
+        Ok(Self { highest_fence: ceiling, durable: ceiling, inherited, unsynced: VecDeque::new() })
     }
 
     /// Returns `None` if the node has never accepted a fence.

@@ -72,6 +72,8 @@ pub(crate) enum NodeMessage {
         probe: ProbeId,
         differing: Vec<TimelineId>,
     },
+    /// Requests a heartbeat.
+    Ping,
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are

@@ -5,7 +5,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use vatline_model::{KeyRange, ReadTicket, StoreRead, TimelineId};
+use vatline_model::{KeyRange, ReadTicket, Scan, StoreRead, TimelineId};
 use vatline_storage::{RowReader, StateStore, StorageError};
 
 use crate::replicator::ChunkRows;
@@ -24,7 +24,7 @@ pub struct ReadJob {
 }
 
 pub(crate) enum ReadTask {
-    Load { reads: Vec<StoreRead>, waiter: LoadWaiter },
+    Load { reads: Vec<StoreRead>, max_row_bytes: usize, waiter: LoadWaiter },
     SnapshotChunk { session_id: u64, range: KeyRange, max_bytes: usize },
 }
 
@@ -45,9 +45,9 @@ impl ReadJob {
     pub fn execute(self) -> ReadResult {
         let Self { store, store_id, task } = self;
         ReadResult(match task {
-            ReadTask::Load { reads, waiter } => {
+            ReadTask::Load { reads, max_row_bytes, waiter } => {
                 // The waiter repeats the read, and handles its error.
-                _ = reads.iter().try_for_each(|read| load_rows(&*store, store_id, read));
+                _ = load_rows(&*store, store_id, &reads, max_row_bytes);
                 FinishedRead::Load(waiter)
             }
             ReadTask::SnapshotChunk { session_id, range, max_bytes } => {
@@ -58,11 +58,24 @@ impl ReadJob {
     }
 }
 
-fn load_rows(store: &dyn RowReader, store_id: TimelineId, read: &StoreRead) -> Result<(), StorageError> {
-    let (scan, max_bytes) = match read {
-        StoreRead::Row(key) => return store.get_row(store_id, key).map(drop),
-        StoreRead::Page { scan, max_bytes } => (scan, *max_bytes),
-    };
+fn load_rows(
+    store: &dyn RowReader,
+    store_id: TimelineId,
+    reads: &[StoreRead],
+    max_row_bytes: usize,
+) -> Result<(), StorageError> {
+    let mut row_bytes = 0;
+    for read in reads {
+        match read {
+            StoreRead::Row(_) if row_bytes > max_row_bytes => {}
+            StoreRead::Row(key) => row_bytes += store.get_row(store_id, key)?.get_byte_count(),
+            StoreRead::Page { scan, max_bytes } => load_page(store, store_id, scan, *max_bytes)?,
+        }
+    }
+    Ok(())
+}
+
+fn load_page(store: &dyn RowReader, store_id: TimelineId, scan: &Scan, max_bytes: usize) -> Result<(), StorageError> {
     let (mut live_count, mut deleted_count, mut byte_count) = (0, 0, 0);
     store.visit_rows(store_id, &scan.range, scan.is_reverse, &mut |key, row| {
         if row.is_empty() {
@@ -76,4 +89,48 @@ fn load_rows(store: &dyn RowReader, store_id: TimelineId, read: &StoreRead) -> R
             || deleted_count > MAX_DELETED_ROW_COUNT;
         if is_complete { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use vatline_model::{Key, KeySpace, Row};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct CountingReader {
+        row_count: AtomicUsize,
+        scan_count: AtomicUsize,
+    }
+
+    impl RowReader for CountingReader {
+        fn get_row(&self, _: TimelineId, _: &Key) -> Result<Row, StorageError> {
+            self.row_count.fetch_add(1, Ordering::Relaxed);
+            Ok(Row::from_value(&[0; 1000]))
+        }
+
+        fn visit_rows(
+            &self,
+            _: TimelineId,
+            _: &KeyRange,
+            _: bool,
+            _: &mut dyn FnMut(Key, Row) -> ControlFlow<()>,
+        ) -> Result<(), StorageError> {
+            self.scan_count.fetch_add(1, Ordering::Relaxed);
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn load_skips_rows_but_not_pages_after_max_row_bytes() {
+        let mut reads = vec![StoreRead::Row(Key::new(KeySpace::Object)); 10];
+        reads.push(StoreRead::Page { scan: Scan::forward(KeyRange::from_space(KeySpace::Entry), 1), max_bytes: 1 });
+        for (max_row_bytes, expected_row_count) in [(2500, 3), (usize::MAX, 10)] {
+            let reader = CountingReader::default();
+            load_rows(&reader, TimelineId(1), &reads, max_row_bytes).unwrap();
+            assert_eq!((reader.row_count.into_inner(), reader.scan_count.into_inner()), (expected_row_count, 1));
+        }
+    }
 }

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
 
 /// `host:port`, where the host is a name, an IPv4 address or an IPv6 address in brackets.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,18 +47,19 @@ impl Address {
         SocketAddr::new(address, self.port)
     }
 
-    /// Like [`Self::get_default_listen_address`], but a name that others can reach only by IPv6 listens on IPv6.
+    /// Like [`Self::get_default_listen_address`], but a name that may have only IPv6 addresses listens on both families.
     pub fn resolve_listen_address(&self) -> SocketAddr {
         // A machine need not know the name by which others reach it.
         let resolved = (self.host(), self.port).to_socket_addrs().into_iter().flatten();
-        self.choose_listen_address(resolved.map(|address| address.ip()))
+        let is_ipv6_supported = Socket::new(Domain::IPV6, Type::STREAM, None).is_ok();
+        self.choose_listen_address(resolved.map(|address| address.ip()), is_ipv6_supported)
     }
 
-    fn choose_listen_address(&self, resolved: impl Iterator<Item = IpAddr>) -> SocketAddr {
+    fn choose_listen_address(&self, resolved: impl Iterator<Item = IpAddr>, is_ipv6_supported: bool) -> SocketAddr {
         let mut address = self.get_default_listen_address();
         // Many systems also map their own name to a loopback address.
         let best = resolved.min_by_key(|ip| (ip.is_loopback(), ip.is_ipv6()));
-        if address.ip().is_unspecified() && best.is_some_and(|ip| ip.is_ipv6()) {
+        if address.ip().is_unspecified() && best.map_or(is_ipv6_supported, |ip| ip.is_ipv6()) {
             address.set_ip(Ipv6Addr::UNSPECIFIED.into());
         }
         address
@@ -105,11 +107,13 @@ mod tests {
             ("node", &["127.0.1.1", "fd00::1"], "[::]:1"),
             ("node", &["fd00::1", "10.0.0.1"], "0.0.0.0:1"),
             ("node", &["::1", "127.0.1.1"], "0.0.0.0:1"),
-            ("node", &[], "0.0.0.0:1"),
+            ("node", &[], "[::]:1"),
             ("localhost", &["::1"], "127.0.0.1:1"),
         ] {
             let resolved = resolved.iter().map(|ip| ip.parse().unwrap());
-            assert_eq!(Address::new(host, 1).unwrap().choose_listen_address(resolved).to_string(), expected);
+            assert_eq!(Address::new(host, 1).unwrap().choose_listen_address(resolved, true).to_string(), expected);
         }
+        let without_ipv6 = Address::new("node", 1).unwrap().choose_listen_address(std::iter::empty(), false);
+        assert_eq!(without_ipv6.to_string(), "0.0.0.0:1");
     }
 }

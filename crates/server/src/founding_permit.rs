@@ -5,7 +5,8 @@
 //! permits nothing. See `journal/decisions/replication/founding.md`.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
 };
 
@@ -35,9 +36,25 @@ fn get_spent_path(path: &Path) -> PathBuf {
     path.with_added_extension("spent")
 }
 
-/// Durably deletes the permit at `path`, if there is one, by renaming it.
+/// Durably deletes the permit at `path`, if there is one, by renaming it. A mount point is only marked as spent.
 pub fn delete_permit(path: &Path) -> anyhow::Result<()> {
-    match fs::rename(path, get_spent_path(path)) {
+    finish_deletion(path, fs::rename(path, get_spent_path(path)))
+}
+
+fn write_spent_copy(path: &Path) -> io::Result<()> {
+    let permit = fs::read(path)?;
+    // A crash after the truncation of an existing copy would make the permit valid again.
+    let mut file = fs::File::options().write(true).create(true).truncate(false).open(get_spent_path(path))?;
+    file.write_all(&permit)?;
+    file.set_len(permit.len() as u64)?;
+    file.sync_all()
+}
+
+fn finish_deletion(path: &Path, rename_result: io::Result<()>) -> anyhow::Result<()> {
+    match rename_result {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+            write_spent_copy(path).with_context(|| format!("cannot mark {} as spent", path.display()))?;
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         result => result.with_context(|| format!("cannot delete {}", path.display()))?,
     }
@@ -85,5 +102,21 @@ impl FoundingPermit {
 
     pub fn delete_file(self) -> anyhow::Result<()> {
         delete_permit(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_permit_that_is_a_mount_point_gets_a_spent_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FOUNDING_PERMIT_FILE);
+        for permit in ["permit of an earlier cluster", "permit"] {
+            fs::write(&path, permit).unwrap();
+            finish_deletion(&path, Err(io::ErrorKind::ResourceBusy.into())).unwrap();
+            assert_eq!(fs::read_to_string(get_spent_path(&path)).unwrap(), permit);
+        }
     }
 }

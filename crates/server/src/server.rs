@@ -195,6 +195,9 @@ fn bind_socket(address: SocketAddr) -> anyhow::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     // A restart must not wait for the previous process's connections to leave TIME_WAIT.
     socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
     socket.bind(&address.into()).map_err(|error| describe_listen_error(address, error))?;
     Ok(socket)
 }

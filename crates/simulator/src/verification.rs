@@ -205,7 +205,7 @@ impl Simulation {
     }
 
     /// Leaves out the nodes that do not host `timeline`.
-    fn describe_replicas(
+    pub fn describe_replicas(
         &mut self,
         timeline: TimelineId,
         nodes: &[NodeId],

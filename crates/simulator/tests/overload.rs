@@ -68,8 +68,8 @@ fn each_kind_keeps_80_percent_at_five_times_the_capacity_and_its_p99_is_back_wit
 }
 
 #[test]
-#[ignore = "fails for a known issue, after a minute"]
-fn known_issue_each_kind_keeps_80_percent_for_20_s_at_five_times_the_capacity() {
+#[ignore = "takes over a minute"]
+fn each_kind_keeps_80_percent_for_20_s_at_five_times_the_capacity() {
     let options =
         PeakOptions { burst_factor: Some(5), burst_seconds: 20, seconds: 22, ..create_furlong_mix(9, 20, 7000) };
     let run = run_peak_scenario(1, &options).unwrap();
@@ -130,8 +130,8 @@ fn submit_wide_payments(simulation: &mut Simulation, timelines: &[TimelineId], r
     (0..rate).map(submit_payment).collect()
 }
 
-#[test]
-fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers() {
+/// Returns 9 nodes with the processors of [`ProcessorCosts::for_large_machine`], and their vats.
+fn start_simulation(core_slowdown: u32) -> (Simulation, Vec<TimelineId>) {
     let mut simulation = Simulation::new(1, ClusterOptions::new(9));
     simulation.deploy(u32::MAX).unwrap();
     simulation.run_for(SECOND).unwrap();
@@ -141,8 +141,16 @@ fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers
     let start = simulation.time();
     for node in simulation.cluster.list_nodes() {
         let processor = Processor::new(simulation.rng.random(), start);
-        simulation.cluster.get_machine(node).processor.insert(processor).costs = ProcessorCosts::for_large_machine(10);
+        simulation.cluster.get_machine(node).processor.insert(processor).costs =
+            ProcessorCosts::for_large_machine(core_slowdown);
     }
+    (simulation, timelines)
+}
+
+#[test]
+fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers() {
+    let (mut simulation, timelines) = start_simulation(10);
+    let start = simulation.time();
     let rates = [400, 400, 800, 800, 800, 800, 400, 400];
     let mut tasks = Vec::new();
     for rate in rates {
@@ -157,4 +165,51 @@ fn wide_payments_keep_80_percent_of_their_commits_in_a_burst_of_retrying_callers
     }
     assert!(commit_counts[1] >= 380, "the first rate exceeds the capacity: commit_count={}", commit_counts[1]);
     assert!(commit_counts[2..].iter().all(|&count| count >= 320), "commit_counts={commit_counts:?}");
+}
+
+/// For one second, sends `rate` calls. Of each 50, one is a purchase that writes a hot field, and three write one of five accounts.
+/// Of each 200, one is followed by an audit of those six fields. Returns the purchases and the audits.
+fn submit_audited_purchases(simulation: &mut Simulation, timelines: &[TimelineId], rate: u32) -> [Vec<TaskId>; 2] {
+    let Simulation { rng, generator, clients, cluster, .. } = simulation;
+    let get_field = |timeline, index| Field { object: ObjectAddress { timeline, index }, index: 0 };
+    let audited_fields = Vec::from_iter(timelines[..6].iter().map(|&timeline| get_field(timeline, 0)));
+    let mut audits = Vec::new();
+    let submit_call = |index| {
+        let (time, root) = (cluster.time() + SECOND * index / rate, *timelines.choose(rng).unwrap());
+        let own_field = get_field(root, rng.random_range(1..=255));
+        let fields = match index % 50 {
+            0 => vec![own_field, audited_fields[0]],
+            1..=3 => vec![*audited_fields[1..].choose(rng).unwrap()],
+            _ => vec![own_field],
+        };
+        if index % 200 == 0 {
+            let audit = generator.create_program(audited_fields.iter().copied().map(Step::Read).collect());
+            audits.push(clients.submit_query(cluster, time, root, &audit));
+        }
+        let call = generator.create_program(fields.iter().copied().map(Step::Append).collect());
+        Some(clients.submit_call(cluster, time, fields[0].object.timeline, &call)).filter(|_| fields.len() > 1)
+    };
+    [(0..rate).filter_map(submit_call).collect(), audits]
+}
+
+#[test]
+fn audit_that_would_reserve_a_hot_object_is_refused_only_in_an_overload() {
+    let (mut simulation, timelines) = start_simulation(20);
+    (simulation.clients.abandon_probability, simulation.clients.are_refused_queries_abandoned) = (1.0, true);
+    let tasks = [4000, 4000, 0, 20_000, 20_000, 20_000, 20_000, 20_000, 0, 0].map(|rate| {
+        let tasks = submit_audited_purchases(&mut simulation, &timelines, rate);
+        simulation.run_for(SECOND).unwrap();
+        tasks
+    });
+    let count_results = |tasks: &[TaskId], is_counted: fn(&ResponseBody) -> bool| {
+        let results = tasks.iter().filter_map(|&task| simulation.clients.get_task(task).result.as_ref());
+        results.filter(|(_, body)| is_counted(body)).count()
+    };
+    let is_commit = |body: &ResponseBody| matches!(body, ResponseBody::Committed { .. });
+    let is_shed =
+        |body: &ResponseBody| matches!(body, ResponseBody::Refused(failure) if failure.message.contains("hot object"));
+    let commit_counts = tasks.each_ref().map(|[purchases, _]| count_results(purchases, is_commit));
+    let shed_counts = tasks.each_ref().map(|[_, audits]| count_results(audits, is_shed));
+    assert!(shed_counts[..3] == [0; 3] && shed_counts.iter().any(|&count| count > 0), "shed_counts={shed_counts:?}");
+    assert!(commit_counts[3..8].iter().all(|&count| count >= commit_counts[1]), "commit_counts={commit_counts:?}");
 }

@@ -99,7 +99,7 @@ pub struct Settings {
     pub suspicion_timeout: Duration,
     /// How long probes may fail before a timeline counts as unavailable.
     pub unavailability_timeout: Duration,
-    /// How long a participant stays prepared before it recovers the attempt.
+    /// How long a prepared participant waits for the proposal, and then for the decision, before it recovers the attempt.
     pub recovery_timeout: Duration,
     /// How long a timeline keeps the record of a recovery before it asks the participants.
     pub inquiry_timeout: Duration,

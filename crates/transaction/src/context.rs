@@ -15,6 +15,12 @@ pub(crate) struct Context<'a, 'host> {
 }
 
 impl Context<'_, '_> {
+    /// Precedes an execution. The commit timestamp then bounds the recorded time, also on a node whose own clock is behind.
+    pub fn follow_wall_time(&mut self) {
+        let wall = self.host.timelines.get_wall_time(self.host.now);
+        self.services.clock.follow_wall_time(vatline_model::Now { wall, ..self.host.now });
+    }
+
     /// Returns the epoch if this node serves `timeline`, and otherwise answers the request.
     pub fn require_leadership(&mut self, requester: Requester, timeline: TimelineId) -> Option<Epoch> {
         if let Some(leader) = self.leaders.get_mut(&timeline) {

@@ -27,6 +27,7 @@ mod codec;
 mod context;
 mod executor;
 mod expiry;
+mod fetch_backlog;
 mod idle_vats;
 mod leader;
 mod live;
@@ -79,7 +80,7 @@ use crate::{
     store_reads::LeaderStep,
     stream::{Sequencers, StreamMirrors, StreamWitness},
     timers::Timer,
-    wire::{Body, Request, Routed},
+    wire::{Body, FetchResult, Reply, Request, Routed},
     witness::AttemptWitness,
 };
 
@@ -278,6 +279,7 @@ impl Transactions {
         if self.expiry.is_none() {
             self.expire_results(host);
         }
+        self.services.fetch_backlog.start_run();
         self.services.router.advance_time(host, &self.services.settings);
         self.call_executor(host, Executor::review_queues);
         self.poll_held_requests(host);
@@ -310,6 +312,10 @@ impl Transactions {
             }
             this.call_executor(host, Executor::run_transaction)
         });
+        // New fetches have had the budget first, so that small ones do not wait behind a wide round.
+        while let Some(routed) = self.services.fetch_backlog.pop_fetch() {
+            self.serve_admitted_request(host, routed);
+        }
         while let Some((source, channel)) = self.services.channel_memory.pop_channel(&self.services.settings) {
             if let Some(leader) = self.leaders.get_mut(&source) {
                 leader.ship_queued_messages(&mut self.services, host, channel);
@@ -326,7 +332,10 @@ impl Transactions {
 
     /// Returns the monotonic time at which `run` is next needed. It is zero while there is queued work.
     pub fn get_deadline(&self) -> Duration {
-        let has_work = self.executor.has_ready_work() || self.sequencers.has_ready_work() || !self.inputs.is_empty();
+        let has_work = self.executor.has_ready_work()
+            || self.sequencers.has_ready_work()
+            || !self.inputs.is_empty()
+            || !self.services.fetch_backlog.is_empty();
         let has_bulk_work = self.executor.has_bulk_work() || !self.services.stepping_leaders.is_empty();
         let bulk_deadline = if has_bulk_work { self.next_bulk_step_at } else { Duration::MAX };
         let timer_deadline = match has_work || self.expiry.is_none() {
@@ -420,11 +429,22 @@ impl Transactions {
             Body::LeaderReport { timeline, reporter, status, is_serving } => {
                 self.services.router.handle_leader_report(host, timeline, reporter, status, is_serving);
             }
+            Body::CheckFollower { origin, task, round, timeline, follower } => {
+                let result =
+                    FetchResult::FollowerChecked { is_following: host.timelines.is_following(timeline, follower) };
+                self.services.router.reply(origin, Reply::Fetched { task, round, timeline, result });
+            }
             Body::Reply(reply) => self.call_executor(host, |executor, context| executor.handle_reply(context, reply)),
         }
     }
 
     fn serve_request(&mut self, host: &mut Host, routed: Routed) {
+        if let Some(routed) = self.services.fetch_backlog.admit_request(routed) {
+            self.serve_admitted_request(host, routed);
+        }
+    }
+
+    fn serve_admitted_request(&mut self, host: &mut Host, routed: Routed) {
         let services = &mut self.services;
         if let Some(witness) = self.witness.as_mut().filter(|_| routed.timeline == TimelineId::DIRECTORY) {
             services.router.learn_sender(host, &routed);

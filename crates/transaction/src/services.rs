@@ -13,6 +13,7 @@ use crate::{
     admission::{Backpressure, ChannelMemory, ThreadLoad, UploadMemory},
     call_times::CallTimes,
     clock::Clock,
+    fetch_backlog::FetchBacklog,
     leader::{Gated, HistoryAccount},
     live::{LiveExecution, ReadRegistry},
     read_order::KnownClocks,
@@ -45,6 +46,7 @@ pub(crate) struct Services {
     pub stepping_leaders: VecDeque<TimelineId>,
     /// The code of the current dry run.
     pub candidate: Option<Candidate>,
+    pub fetch_backlog: FetchBacklog,
     pub read_waiters: ReadWaiters,
     pub read_registry: ReadRegistry,
     /// The executions of live queries that have ended, with their answers.
@@ -74,6 +76,7 @@ impl Services {
             thread_load: ThreadLoad::default(),
             stepping_leaders: VecDeque::new(),
             candidate: None,
+            fetch_backlog: FetchBacklog::default(),
             read_waiters: ReadWaiters::default(),
             read_registry: ReadRegistry::default(),
             live_results: Vec::new(),

@@ -31,6 +31,8 @@ pub(crate) struct RowLoads {
     /// Each read that has missed, with its part that is not in memory.
     missing: BTreeMap<(TimelineId, StoreRead), StoreRead>,
     loaded: BTreeSet<(TimelineId, StoreRead)>,
+    /// The step uses its rows in the order of their keys, and none after this size.
+    pub max_row_bytes: Option<usize>,
 }
 
 impl RowLoads {
@@ -100,6 +102,7 @@ impl ReadWaiters {
             timelines.start_store_read(
                 timeline,
                 reads.iter().map(|(_, part)| part.clone()).collect(),
+                loads.max_row_bytes.unwrap_or(usize::MAX),
                 self.last_ticket,
             );
             job_count += 1;

@@ -7,7 +7,9 @@ use vatline_commit::{
     AttemptId, CommitMessage, Conclusion, Descriptor, Process, Report, legacy,
     stream::{LearnerMessage, MirrorId, MirrorMessage, ParticipantMessage, SequencerMessage, Stream, WitnessMessage},
 };
-use vatline_model::{Condition, Key, LeaderStatus, Message, NodeId, Row, RowAddress, Scan, TimelineId, Timestamp};
+use vatline_model::{
+    Condition, Epoch, Key, LeaderStatus, Message, NodeId, QuorumFollower, Row, RowAddress, Scan, TimelineId, Timestamp,
+};
 
 use crate::{
     admission::{Load, Resource},
@@ -79,6 +81,14 @@ pub(crate) enum Body {
         is_serving: bool,
     },
     Live(Box<LiveMessage>),
+    /// Accompanies a [`ValidationRequest`] that names `follower`. It is answered with [`FetchResult::FollowerChecked`].
+    CheckFollower {
+        origin: NodeId,
+        task: TaskId,
+        round: u32,
+        timeline: TimelineId,
+        follower: QuorumFollower,
+    },
 }
 
 impl Body {
@@ -166,7 +176,7 @@ pub(crate) enum Request {
         needs_lost_timeline: bool,
     },
     Legacy(Box<legacy::Message>),
-    /// See [`Prepare::part_count`].
+    /// See [`PrepareKind::Large`].
     PreparePart {
         attempt: AttemptId,
         index: u32,
@@ -276,6 +286,8 @@ pub(crate) enum FetchMode {
     Snapshot(Box<SnapshotRequest>),
     /// No rows, but whether those of a snapshot are still current.
     Validate(Box<ValidationRequest>),
+    /// No rows, but [`FetchResult::Confirmed`] for all earlier reads from this leader.
+    Confirm,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -302,6 +314,14 @@ pub(crate) enum FetchResult {
         process: Process,
         clock: Timestamp,
     },
+    /// A majority has accepted `fence` from the leader of `epoch`. It follows the rows that have a [`Validity::pending_fence`].
+    Confirmed {
+        epoch: Epoch,
+        fence: Timestamp,
+    },
+    FollowerChecked {
+        is_following: bool,
+    },
 }
 
 /// A row whose transactions go through a stream.
@@ -318,13 +338,25 @@ pub(crate) struct HotRow {
 pub(crate) struct Prepare {
     pub descriptor: Descriptor,
     pub participant_index: u32,
-    /// If it is not zero, `footprint` is empty, and this many [`Request::PreparePart`]s carry its content.
-    pub part_count: u32,
+    pub kind: PrepareKind,
     /// Added to the recovery timeout, for the size of the whole attempt.
     pub timeout_extension_ms: u32,
     pub priority: Priority,
     pub footprint: Arc<Footprint>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PrepareKind {
+    /// A changed row causes a refusal.
+    Validated,
+    /// The executor can execute again, so the vote returns the changed rows in a [`Correction`].
+    Amendable,
+    /// Like `Validated`, but the footprint is empty, and this many [`Request::PreparePart`]s carry its content.
+    Large { part_count: u32 },
+}
+
+/// The locked cells of each row that differs from what the execution has read, in key order.
+pub(crate) type Correction = Vec<(Key, Row)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Refusal {

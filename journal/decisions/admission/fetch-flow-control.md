@@ -42,3 +42,16 @@ The peak resident size then came from the writers:
 | Admit every large commit, also that of an inline call that has waited for vats | 496, 498 |
 | Instead, never defer a large batch. About 50 MB of decisions were encoded together | 454, 456 |
 | **Both** | 404, 413, 419, 439 |
+
+## Reading rows only to report their size
+
+The same test failed on a busy machine with "no answer to a ping". A fetch of one row costs 5 of a step's 4,096, so all 600 left in one step,
+and the node's own leaders read 600 MB in that step only to report the sizes. The log of the failure shows a step of 1.0 s of CPU time.
+
+A run now reads about 8 MiB of such rows. Further fetches with a credit wait for later runs, without their retransmissions (`fetch_backlog.rs`).
+Reporting an estimated size without a read would save the work, but a low estimate would overfill the window. That is not built.
+
+| Test build, 4 cores, load average 42 to 58 on 32; three sets of 4 queries | Longest step, ms of CPU time | Duration, s |
+|---|---|---|
+| Before | 638, 823, 677 | 34, 23, 24 |
+| After | 31, 31, 95 | 14, 23, 21 |

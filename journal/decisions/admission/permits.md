@@ -70,7 +70,7 @@ The real processes shared a machine with a load average of 60 to 70, so their fi
   Its clients have no retry budget, and queries rise from 68 to 275/s on their own share. The 9 real nodes commit 83 hot purchases/s, where an unchanged mix would have about 390.
   In a burst of 10 s there, the median purchase waited 476 ms for its votes, 374 ms for its decision and 615 ms for locks, with 1,428 recoveries and 369 closed streams.
   So the limits admit too much. Our guess is that step times miss the wait for a core, also that of the log's thread. A leader could report the age of its oldest
-  uncommitted entry above the measured sync time; that is untried.
+  uncommitted entry above the measured sync time; that is untried. [mixed-overload.md](mixed-overload.md) later found the causes.
 - Callers that repeat refusals without a budget cost an execution each. With seed 4 of the wide payments, that held an earlier build at 270 to 290 commits/s of 400.
 - A few calls that are in flight when a burst begins still take over 250 ms, in 8 of 10 seeds of an earlier build.
 - Backfills still take a constant share of the thread.

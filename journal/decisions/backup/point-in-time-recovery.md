@@ -57,10 +57,37 @@ tree would have fewer roots, but repeats each busy vat on every level.
 
 ## Measurements
 
-One run of a debug build on 4 cores of a busy machine: 3 nodes, SeaweedFS 4.18 on loopback, default settings, and Furlong at scale 0.02 and 1,000/s for 15 s. The exported age was
-0.8 to 2.3 s. All nodes were killed just after the load, and `--until latest` reached 0.9 s before that, in 1.5 s. The cost in throughput and the speed of a large recovery are not measured.
+`scripts/measure-recovery.sh` ran optimized builds without LTO. Three nodes, the generator and MinIO (2025-01-20) shared 4 cores and kept their files in memory. The machine has 32 cores, and
+had a load of 30 to 140. [backup.md](../../../docs/backup.md#cost-and-speed) has the results.
+
+**The cost was too high at first.** A profile at 10,000/s had 13% of the nodes' CPU time in the archive, and a third of that in LZ4. Each follower compressed, hashed and synced its runs, only to delete them a second later.
+
+| Option | Verdict |
+|---|---|
+| Spool the runs of followers without compression | Not built: more disk writes, and a spool that fills sooner in an outage |
+| Keep them in memory while the log has them, and spool only what no peer has uploaded by a checkpoint, a timeout or an election | Chosen |
+
+The other load changed a transaction's total CPU time by more than the archive does, from 76 to 127 µs without one. So the last column divides the time outside the protocol threads by the time in them, and gives
+the rise of that ratio as a share of all time. It omits the capture itself, about 0.4% in the profiles. The rounds alternated, at scale 0.1 and 15,000/s for 20 s each.
+
+| Build | µs per transaction, without and with the archive | Added CPU time |
+|---|---|---|
+| Followers spool every run | 127 and 135; 85 and 92; 82 and 102 | 6.9%, 11.8%, 10.4% |
+| Followers keep them in memory | 113 and 91; 87 and 85; 76 and 81 | 7.4%, 5.5%, 5.9% |
+
+Three earlier rounds of the second build gave 3.1%, 7.5% and 4.1%. So the target of 5% is narrowly missed in CPU time. The protocol threads limit the throughput, which was not measured at its maximum.
+
+`reproductions/idle_load.py --archive 1 --minio BINARY` checks restores and recoveries from MinIO against the clients' history, under kills, partitions, lost disks, moves and deploys.
+MinIO also took backups and the archive in a bucket with object lock and a default retention. It accepted them without checksums too, so only a mock tests Amazon's rule.
+
+## Next steps
+
+- About a third of the remaining cost is LZ4. The library's encoder without bounds checks was not tried.
+- Measure the highest throughput on idle machines, 30 million transactions on real disks, and Amazon S3.
+- After a rollback, the comparison with the archive reads one timeline at a time, and it has not been timed on many vats.
 
 ## Wrong guesses
 
 - Reports in spool files of an earlier process looked usable. Files are deleted out of order, so a stale report could get a later fence. Only their runs count.
+- A node that was starting, or whose disk was not trusted, uploaded a fence without reports. By reading, a majority of such founders proved a new vat unstarted although it had commits. Its fence is now 0.
 - A backup stores position 0 for a vat without content, although its log has entries. Such a vat's first run is marked, and covers everything before it.

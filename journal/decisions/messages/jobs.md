@@ -26,6 +26,13 @@ A message straight to the object would give a plainer dead letter. But the job c
 
 An `import "vatline/jobs"` would spare other applications two classes. It would also make the operator's command fail until someone edits the application, so the compiler always adds them.
 
+## Measurement
+
+One run of a development build, with three nodes on 4 cores of a machine with a load average near 8: `vatline job run --wait` incremented a field of 20,000 objects in 40 vats in 2.07 s, which is the default rate limit.
+An optimized build of 47dcc6f5, on the same cores at a load average near 80, called a getter on 2 million objects in 200 vats in 89 s, with `--max-per-second=1000000`. The job's leader was killed after 30 s
+and restarted 10 s later. The job counted exactly 2,000,000 calls. That is one run.
+The effect on the latency of other calls is not measured.
+
 ## Not built
 
 - A list of the jobs, and the deletion of finished ones. Each stays as one small object, as does a cursor whose dead letter is discarded.

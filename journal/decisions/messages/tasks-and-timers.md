@@ -42,3 +42,13 @@ One application, `crates/faults/application/effects.ts`, logs and checks its own
 | Several batches in each round (chosen) | 4,885; 4,727; 5,863 | 1,821; 2,207; 1,965 |
 
 Every claim of the first version was full, which suggested that round trips limited it. That was right only for the backlog. The checkouts alone reached 2,600 to 3,100 per second, so the cores limit the second column.
+
+An optimized build of 47dcc6f5 with 30,000 orders, on the same 4 cores at load averages of 76, 88 and 107:
+
+| Load | Per second |
+|---|---|
+| Checkouts alone | 3,414; 3,248; 3,362 |
+| Tasks of a backlog | 7,063; 6,825; 6,568 |
+| Both at once | 1,998; 2,356; 1,888 |
+
+A queue drains faster than the target of 5,000 tasks per second. With its producers on the same 4 cores it misses that target, and more cores are not measured.

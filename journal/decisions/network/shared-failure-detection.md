@@ -40,13 +40,18 @@ Each p99 is that of the median 250 ms interval. The simulated client does not ha
 | From 3 s after it, with the change | 37 to 46 ms | 43 to 48 ms | 1.23 to 1.39 s |
 
 On 90 real processes, a prototype that read the list from a file took the p99 from 344 to 113 ms, and the client's change took it on to 17 ms.
-The final code has not been timed on real processes.
+
+The final code ran once per commit on 45 real processes that shared 3 cores, at a load average of about 130 on 32 cores. One of three domains was paused under `bench furlong --scale 0.2 --rate 1000`.
+It has not run on 90 processes.
+
+| Purchase p99 | Before the fault | Its worst second | From 3 s after it |
+|---|---|---|---|
+| d97d768, without the change | 18 ms | Not recorded | 256 ms |
+| 47dcc6f5 | 37 ms | 1.32 s | 45 ms |
+| 3d1454cd, with [pings](leader-pings.md) | 22 ms | 1.13 s | 24 ms |
 
 ## Still open
 
-- **The failover itself is no shorter.** With `--fault pause-hot-leader` the slowest purchase takes 1.03 to 1.08 s, against a target of 1 s, and with `pause-mirror-leader`
-  0.73 to 0.97 s. Heartbeats take up to 1 s of that. A design that has not been run: a follower that a waiting root or client probes (`activate_timeline`) pings the leader's
-  node every 50 ms, if that has been silent for 100 ms. Any message ends the check. After six pings, and five times the decaying maximum of that peer's round trips and stalls,
-  the node is suspected. That costs nothing while no request waits, and backs off on busy machines. It needs a test for false elections.
+- The failover itself is no shorter. [leader-pings.md](leader-pings.md) shortens it.
 - A client that has never connected to a silent node still waits 100 ms per timeline, until its first handshake times out after 5 s.
 - `known_issue_failed_relay_is_replaced_for_a_client_that_avoids_no_silent_node` still fails.

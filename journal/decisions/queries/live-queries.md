@@ -57,6 +57,20 @@ all watchers shared 4 cores of a machine with a load average near 90, so these a
 
 The purchases miss the goal of 1.2 times. This setup cannot separate the nodes' work from that of 110,000 watcher tasks on the same cores.
 
+A second setup does: an optimized build of 47dcc6f5, 9 nodes on 3 cores, and the generator with its watchers on a fourth. It used `--scale 0.05 --rate 1000 --duration 10`, at load averages that rose from 51 to 68.
+
+| | Without | With |
+|---|---|---|
+| Purchase p99 in ms, of about 780 | 40; 56; 69 | 40; 71; 106 |
+| Hot catalog's update, p99 in ms | | 38; 47; 52 |
+| A right's update, p99 in ms | | 15; 21; 23 |
+| Cores used by the nodes | 1.04; 0.99; 0.89 | 1.11; 1.03; 0.90 |
+| Cores used by the generator | 0.10; 0.11; 0.10 | 0.51; 0.46; 0.44 |
+| The generator's own delay, p99 in ms | 8; 6; 9 | 13; 18; 16 |
+
+Updates meet the goal of 100 ms. The purchases' ratios are 0.98, 1.28 and 1.54, so two of three pairs miss 1.2. The watchers cost the nodes at most 7% more CPU, and they delay the generator, whose wait counts as latency.
+The runs without watchers also differ by 1.7 times. A verdict needs an idle machine, and the watchers in a process of their own.
+
 ## A mistake
 
 Removing stacks widened a branch of `send_response` that had been only for clients of protocol 1. That branch also turned the refusal of a replaced token into a timeout, and

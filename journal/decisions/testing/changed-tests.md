@@ -382,3 +382,48 @@ A removal now requires every object to delete the field, so afterwards no stored
 Eight mutations each removed one fix: the nonce of a revision, the random epoch, the salvage permit, the closed cluster, the archive's id, the distrust of a copy, the check of an initializer's inputs,
 and the link between ordered branches. The tests of the first seven failed. No test of a program noticed the last, so `abortCycleThroughCallOrderOfCallbacks` was added. Its first form aborted
 for another reason, and survived the mutation too. The seeded mutations of the simulator were only checked to apply.
+
+## From e21fdc94 to 47dcc6f5
+
+A model that wrote none of the changes read every hunk that removes a line from a test, a checker, a fault injector or the simulator. Up to 54883293 that repeats
+[an earlier review](changed-tests-since-03984144.md), whose verdicts stand. No change accepts a wrong commit.
+
+| Change | Verdict |
+|---|---|
+| The check `backups` | For a backup it is unchanged. The exemption for aborted calls in a recovery is gone. A recovery has a tolerance of 1 s on both sides and no order between unrelated calls, as the manual states. No unit test showed that this branch can fail: `detects_defective_recovery` now does, for an early cut, a late cut and an aborted call |
+| b2f061f6 removed `a_recovery_discards_the_batch_that_the_cluster_has_discarded_after_the_cut`, and the recovery in `no_leader_vouches_for_a_cut_whose_restore_commits_an_aborted_call` | Their successors in `scenarios/archive.rs` check every cut and the stored values. **They had lost the control,** that the same cut commits the call without the recovery's writes, and the test of an attempt was in fact vacuous: none of its 19 aborted cases commits without them. cf1749b8 rewrote it, and one of its two roots does. Both tests now assert the control |
+| `a_salvaged_sequencer_recovers_its_lost_batches_from_the_mirror` | Stricter: all of 16 delays must give whole payments, and one must halve a payment without the recovered batches |
+| The other tests of `scenarios/backup.rs` | They open the restored cluster. One also requires that no message is delivered before that |
+| `.config/nextest.toml` | Six process tests run at a time instead of four. No timeout changed, and nothing is retried |
+| `caches_shrink_only_under_pressure` | The idle case is inverted with the product, and still exact. The cases under pressure are unchanged |
+| The harnesses of replication and the directory run read jobs; half of the seeds have a cold store | Stricter: more interleavings, with the same checks. The new setting has its own generator, so the others of a seed are unchanged |
+| `format-1.txt` | Only peer messages changed, and no stored record |
+| The effects workload | Stricter: it adds jobs and an index, and each member's entries must equal its visits |
+| `unknown_options_and_surplus_arguments_are_refused` | As strict: `suffix` replaces `prefix`, which is now an option |
+| The backfill of an index in `indexes.test.ts` | New. It waits for the first change of the key, and then requires the exact value |
+| `abandoned_map_reaches_no_node_whose_disk_was_replaced_after_the_rollback` | No longer an expected failure. It excuses only the timelines that have lost two of three replicas |
+
+## From 47dcc6f5 to 70e1a935
+
+The same reviewer and method. No change accepts a wrong commit.
+
+| Change | Verdict |
+|---|---|
+| The commit model's attempts have a correction | `VALIDITY` is stricter: it also fixes the amendments. **The attempt without one, which the product still has, had lost every walk and all searches but one.** Every walk and search now runs both kinds, and those of CI pass. The injected bugs run only with a correction |
+| `ordinary_purchase_has_bounded_cost` measures a node that can guess | Its limits fell. The former measurement keeps the former limits as `first_purchase_of_a_node_has_bounded_cost` |
+| The costs of queries | Stricter: 6 trips instead of 10 |
+| Three of four random programs guess rows | More paths, with the same checkers. The choice draws no random number |
+| `a_divergent_run_stays_in_the_spool_without_an_accepted_rollback` | It passes, with the same seven cases. Its setup now has the evidence of a returned disk, a lower fence. A rollback without that evidence has no test, and the manual states the condition |
+| `a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_reported` chooses its survivor | As strict: it still asserts that call 1 follows a gap |
+| `a_salvage_through_a_stale_node_uses_the_latest_map`, the faults on disks, six modules with two shards | As strict, or they reach every shard |
+| The recoveries of the fault tests | Stricter: tasks, timers, jobs and indexes are checked on each restored cluster |
+| `each_kind_keeps_80_percent_for_20_s_at_five_times_the_capacity` | No longer an expected failure, with the same limits. It is still ignored in CI, and this review did not run it |
+| The mutations | The same bugs. All 35 apply; this review did not run them |
+
+Three further tests changed up to 2d9f716e.
+
+| Change | Verdict |
+|---|---|
+| `query_waits_for_the_entry_that_chooses_a_batch_with_its_participants` stalls the disks after the last batch instead of the first | Its assertions are unchanged. Nobody has run the new form on a build with the bug |
+| `audit_that_would_reserve_a_hot_object_is_refused_only_in_an_overload` replaces `audits_of_a_hot_object_leave_it_80_percent_of_its_commits_in_an_overload` | Its limit is stricter: all of the earlier rate in each second. **Its purchases no longer write an audited account,** so that workload has no test. The earlier test passes at 2d9f716e, and is not restored |
+| The limits of `costs/calls.rs` | Stricter |

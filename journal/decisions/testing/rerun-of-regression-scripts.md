@@ -37,3 +37,16 @@ The shared cores can explain each of these, but no run has shown that.
 | `queued_handlers_exhaust_memory` | 210 of 600 handlers ran within 60 s. Memory stayed at 280 of 512 MiB, and other vats answered |
 | `inbox_backlog_exhausts_memory` | The setup was too slow: timers were due before all were scheduled |
 | `paused_relay_blocks_former_hub` | The hub leased no relay during the setup |
+
+## The second rerun
+
+One at a time on 4 cores, with an optimized build of 47dcc6f5 and a load average of about 60 on 32 cores, all four passed.
+The two on memory peaked at 407 and 286 of 512 MiB.
+
+`restore_new_key_forgets_assigned_ids` did not wait for `cluster open`, as was guessed above. It copies the restored directories, which needs `node accept-rollback`. Without that copy it passes.
+
+| The nine scripts that need 0.1.0 | Result |
+|---|---|
+| Six on pending migrations, old commands and the old binary | They pass, at 47dcc6f5 and 70e1a935 |
+| `own_timer_of_old_release_lost_at_replace_ref` | It fails as the changelog states: the timer becomes a dead letter |
+| `k19_old_client_reports_committed_call_as_refused`, `old_backup_command_never_ends` | No trigger, because nodes refuse clients of 0.1.0 |

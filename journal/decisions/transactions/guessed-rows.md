@@ -37,4 +37,5 @@ It does not help a call that uses a collection of a remote object, because each 
 
 In the Furlong mix a purchase ran 2.25 times. A purchase with a cold catalog reads its sales count outside a stream, so its guess
 failed, and the backoff of the method then kept the hot purchases from guessing too. Such an execution is complete, so it names the
-objects of which it has read a varying number. Now only those are fetched, and the accounts stay guessed.
+objects of which it has read a varying number. From then on only those were fetched, and the accounts stayed guessed.
+Since [votes return rows](votes-return-rows.md), nothing is fetched for them, and a buyer without funds costs no second attempt.

@@ -1,4 +1,4 @@
-// The browser client, bundled and run in headless Chromium against three node processes. `CHROMIUM` overrides the browser's path.
+// The browser client, bundled and run in headless Chromium against three node processes.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -11,10 +11,11 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { buildSync } from "esbuild";
-import { chromium, type Browser, type Page } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import type { BrowserClient, Ref } from "vatline/browser";
 
 import type Bank from "./application.js";
+import { launchChromium } from "./chromium.js";
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
 // The globals of the page.
@@ -22,8 +23,6 @@ declare const vatline: typeof import("vatline/browser");
 declare const client: BrowserClient;
 declare const bank: Ref<Bank>;
 declare function signalGateway(signal: string): Promise<void>;
-
-const BROWSER_ARGUMENTS = ["--disable-background-networking", "--disable-component-update", "--disable-quic"];
 
 const directory = mkdtempSync(join(tmpdir(), "vatline-browser-"));
 const pageServer = createServer((_, response) => response.setHeader("content-type", "text/html").end("<!doctype html>"));
@@ -60,8 +59,7 @@ before(async () => {
   runVatline("cluster", "start");
   ({ nodes } = JSON.parse(readFileSync(join(directory, "cluster.json"), "utf8")));
   ({ root } = runVatline("deploy", "test/application.ts"));
-  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: BROWSER_ARGUMENTS });
+  browser = await launchChromium();
   page = await openPage("127.0.0.1");
   page.on("response", (response) => response.url().includes("/v1/watches") && watchUrls.push(response.url()));
 });

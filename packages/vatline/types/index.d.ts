@@ -180,7 +180,7 @@ export class Counter {
 }
 
 /** A key, or the first elements of a tuple key. */
-export type KeyPrefix<Key> = Key extends readonly unknown[] ? Readonly<Partial<Key>> : Key;
+export type KeyPrefix<Key> = Readonly<Partial<Key>>;
 
 export interface ScanOptions<Key> {
   /** The first characters of every string key, or the first elements of every tuple key. */

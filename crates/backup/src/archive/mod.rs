@@ -1,16 +1,17 @@
 //! Every committed entry of every timeline, kept after the nodes have dropped it.
 //!
 //! 1. Each second, and before each checkpoint, a node captures the new entries and the reports of its replicas, and syncs them
-//!    to a local file (`spool`).
+//!    to a local file (`spool`). The runs of followers usually stay in memory instead (`followers`).
 //! 2. A thread uploads the reports and the runs of its leaders as one object (`upload`). It drops the other runs when its peers
 //!    have uploaded them (`peers`). So commits do not wait for the archive until the spool is full.
 //! 3. [`Recovery`] finds the clock up to which the archive is complete (`progress`), and replays it on a backup (`replay`).
 //! 4. [`TurnReader`] and [`ArchiveLookup`] read one timeline (`search`).
 //!
 //! # Invariants
-//! - Every replica spools, so until its upload an entry has as many copies as it had in the logs.
+//! - Until its upload an entry is in the log or the spool of each replica.
 //! - A spool file is deleted only when the archive has all of its runs. Objects are never changed, and may overlap.
 
+mod followers;
 mod format;
 mod identity;
 mod legacy;
@@ -21,6 +22,7 @@ mod prune;
 mod reader;
 mod recovery;
 mod replay;
+mod rollback;
 mod search;
 mod series;
 mod spool;
@@ -35,10 +37,11 @@ use std::{
     path::Path,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::{self, JoinHandle},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Result;
+use followers::FollowerRuns;
 pub use format::{BLOCK_HEADER_BYTES, append_block, decompress_payload, get_block_bytes, split_block};
 use identity::ArchiveIdentity;
 pub use identity::generate_archive_id;
@@ -46,6 +49,7 @@ pub use lookup::{ArchiveLookup, ArchivedRuns};
 pub use prune::prune_archive;
 pub use reader::TurnReader;
 pub use recovery::{Recovery, RecoveryTarget};
+use rollback::RollbackDetector;
 use serde::{Deserialize, Serialize};
 use spool::Spool;
 pub use spool::claim_unlabeled_files;
@@ -63,6 +67,8 @@ use crate::Location;
 
 const UPLOAD_NICENESS: i32 = 5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A leader's upload and its discovery each take up to one interval, and together this much longer.
+const FOLLOWER_MARGIN: Duration = Duration::from_secs(1);
 const SPOOL_DIRECTORY: &str = "archive-spool";
 const NOT_POISONED: &str = "no holder of the lock panics";
 
@@ -88,13 +94,23 @@ pub struct Options {
     pub overflow_policy: OverflowPolicy,
 }
 
+impl Options {
+    /// Returns how long a follower's run waits for another node's upload.
+    fn get_follower_timeout(&self) -> Duration {
+        self.upload_interval * 2 + FOLLOWER_MARGIN
+    }
+}
+
 struct Shared {
     options: Options,
     spool: Spool,
     /// Held while a capture moves from the queue to the spool.
     write_lock: Mutex<()>,
+    /// Apart from `state`, so that the protocol thread never waits for it.
+    follower_runs: Mutex<FollowerRuns>,
     spool_request: Notify,
     identity: ArchiveIdentity,
+    rollback_detector: RollbackDetector,
     state: Mutex<State>,
     /// Notified when the spool has shrunk, or the archiver stops.
     spool_change: Condvar,
@@ -118,12 +134,29 @@ impl Shared {
         self.state.lock().expect(NOT_POISONED)
     }
 
-    fn spool_captures(&self) -> Result<()> {
+    fn lock_follower_runs(&self) -> MutexGuard<'_, FollowerRuns> {
+        self.follower_runs.lock().expect(NOT_POISONED)
+    }
+
+    /// Returns the next capture to spool, and whether it has runs whose upload is overdue.
+    fn take_capture(&self, precedes_checkpoint: bool) -> Option<(ArchiveCapture, bool)> {
+        let mut follower_runs = self.lock_follower_runs();
+        let next_history = self.lock_state().queue.front().map(|capture| capture.header.history);
+        if next_history.map_or(precedes_checkpoint, |history| history != follower_runs.get_history())
+            && let Some(capture) = follower_runs.take_all_runs()
+        {
+            return Some((capture, false));
+        }
+        let mut capture = next_history.and_then(|_| self.lock_state().queue.pop_front())?;
+        let is_overdue = follower_runs.exchange_runs(&mut capture, Instant::now(), self.options.get_follower_timeout());
+        Some((capture, is_overdue))
+    }
+
+    fn spool_captures(&self, precedes_checkpoint: bool) -> Result<()> {
         let _guard = self.write_lock.lock().expect(NOT_POISONED);
         let Options { max_spool_bytes, overflow_policy, .. } = self.options;
-        loop {
+        while let Some((mut capture, is_overdue)) = self.take_capture(precedes_checkpoint) {
             let mut state = self.lock_state();
-            let Some(mut capture) = state.queue.pop_front() else { return Ok(()) };
             if state.report.spooled_bytes >= max_spool_bytes
                 && overflow_policy == OverflowPolicy::DiscardTurns
                 && !capture.runs.is_empty()
@@ -137,8 +170,10 @@ impl Shared {
                 self.lock_state().queue.push_front(capture);
                 return Err(error.context("cannot spool turns for the archive"));
             }
+            self.lock_state().is_flush_requested |= is_overdue;
             self.upload_request.notify_one();
         }
+        Ok(())
     }
 
     fn write_capture(&self, capture: &ArchiveCapture) -> Result<()> {
@@ -166,7 +201,7 @@ impl Shared {
             self.spool_request.notified().await;
             let shared = self.clone();
             // The next checkpoint repeats a failed write, and stops the node if that fails too.
-            let _ = tokio::task::spawn_blocking(move || shared.spool_captures()).await;
+            let _ = tokio::task::spawn_blocking(move || shared.spool_captures(false)).await;
         }
     }
 
@@ -220,9 +255,11 @@ impl Archiver {
         };
         let shared = Arc::new(Shared {
             identity: ArchiveIdentity::new(data_directory, &options.location),
+            rollback_detector: RollbackDetector::open(data_directory, &options.location)?,
             options,
             spool,
             write_lock: Mutex::new(()),
+            follower_runs: Mutex::default(),
             spool_request: Notify::new(),
             state: Mutex::new(state),
             spool_change: Condvar::new(),
@@ -260,13 +297,14 @@ impl Archiver {
     pub fn queue_capture(&self, capture: impl FnOnce(bool) -> ArchiveCapture) {
         let is_full = mem::take(&mut self.shared.lock_state().needs_full_capture);
         let capture = capture(is_full);
+        self.shared.rollback_detector.observe_capture(&capture);
         self.shared.lock_state().queue.push_back(capture);
         self.shared.spool_request.notify_one();
     }
 
-    /// Makes the queued captures durable, so that the log can drop their entries.
+    /// Makes the captured runs durable unless the archive has them, so that the log can drop their entries.
     pub fn spool_captures(&self) -> Result<()> {
-        self.shared.spool_captures()
+        self.shared.spool_captures(true)
     }
 
     /// Blocks while the spool is full and must refuse writes. Returns false if the archiver was stopped meanwhile.

@@ -57,6 +57,9 @@ pub(super) async fn follow_peers(shared: &Shared, store: &dyn ObjectStore, progr
             }
         };
         stream::iter(&mut positions).for_each_concurrent(MAX_CONCURRENT_REQUESTS, &read).await;
+        if !shared.rollback_detector.is_disk_rolled_back() {
+            shared.lock_follower_runs().drop_archived_runs(&progress.borrow());
+        }
         restorable_clock = update_report(shared, &mut progress.borrow_mut(), restorable_clock);
         sleep((shared.options.upload_interval * 9 / 8).min(MAX_POLL_INTERVAL)).await;
     }
@@ -72,7 +75,7 @@ fn update_report(shared: &Shared, progress: &mut Progress, previous_clock: Times
     });
     let oldest = clocks.min();
     let mut state = shared.lock_state();
-    let (clock, timeline) = oldest.unwrap_or((state.uploaded_header.fence, Default::default()));
+    let (clock, timeline) = oldest.unwrap_or((state.uploaded_header.clock, Default::default()));
     if clock > Timestamp(0) {
         state.restorable_time = convert_to_time(&state.uploaded_header, clock);
     }

@@ -6,12 +6,15 @@
 //! - One is the leader, and none knows a later term. The leader's later writes, and every later leader, exceed their fences.
 //! - All are idle in the same term. Nothing commits until one of them votes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use vatline_model::{NodeId, TimelineId, Timestamp, admin::rollback::HistoryId};
 use vatline_replication::{CaptureHeader, ReplicaReport, ReplicaRole};
 
-use super::format::{Index, Span};
+use super::format::Index;
 
 #[derive(Default)]
 pub struct TimelineProgress {
@@ -138,9 +141,9 @@ impl Progress {
         true
     }
 
-    pub fn has_entries(&self, timeline: TimelineId, span: &Span) -> bool {
-        let timeline = self.timelines.get(&timeline).filter(|_| span.history == Some(self.history));
-        timeline.is_some_and(|timeline| timeline.has_entries(span.first_entry_index, span.last_entry_index))
+    pub fn has_entries(&self, timeline: TimelineId, history: Option<HistoryId>, indexes: RangeInclusive<u64>) -> bool {
+        let timeline = self.timelines.get(&timeline).filter(|_| history == Some(self.history));
+        timeline.is_some_and(|timeline| timeline.has_entries(*indexes.start(), *indexes.end()))
     }
 
     /// Raises each `complete_clock`. A proof counts if the archive has its entries after `get_base_index`.

@@ -96,8 +96,8 @@ impl Spool {
         Ok(())
     }
 
-    /// Only one thread at a time may write.
-    pub fn write_file(&self, ArchiveCapture { header, reports, runs }: &ArchiveCapture) -> Result<WrittenFile<'_>> {
+    /// Omits `follower_runs`. Only one thread at a time may write.
+    pub fn write_file(&self, ArchiveCapture { header, reports, runs, .. }: &ArchiveCapture) -> Result<WrittenFile<'_>> {
         let mut blocks = Vec::new();
         let records =
             runs.iter().map(|(timeline, run)| BlockRecord::encode_run(&mut blocks, *timeline, run, header.history));

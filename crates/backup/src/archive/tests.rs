@@ -1,6 +1,7 @@
 //! The spool, the upload and the readers, on runs that the tests encode.
 
 mod completeness;
+mod followers;
 
 use object_store::ObjectStoreExt;
 use tempfile::TempDir;
@@ -181,6 +182,15 @@ fn upload_once(data_directory: &Path, cluster_id: &str) -> Archiver {
 
 /// Runs an archiver for `data_directory/archive` until its spool is empty or an upload fails.
 fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
+    upload_captures(data_directory, cluster_id, [])
+}
+
+/// Like [`run_archiver`], with `captures` and a checkpoint after its start.
+fn upload_captures<const COUNT: usize>(
+    data_directory: &Path,
+    cluster_id: &str,
+    captures: [ArchiveCapture; COUNT],
+) -> Archiver {
     let options = Options {
         cluster_id: cluster_id.into(),
         node: NodeId(1),
@@ -190,6 +200,11 @@ fn run_archiver(data_directory: &Path, cluster_id: &str) -> Archiver {
         overflow_policy: OverflowPolicy::RefuseWrites,
     };
     let (archiver, thread) = Archiver::start(data_directory, options).unwrap();
+    while COUNT > 0 && archiver.get_capture_interval() != Some(Duration::ZERO) {
+        thread::sleep(Duration::from_millis(1));
+    }
+    captures.into_iter().for_each(|capture| archiver.queue_capture(|_| capture));
+    archiver.spool_captures().unwrap();
     while matches!(archiver.get_report(), ArchiveReport { spooled_bytes: 1.., is_failing: false, .. }) {
         archiver.request_upload();
         thread::sleep(Duration::from_millis(1));
@@ -301,17 +316,48 @@ fn spool_run(data_directory: &Path, history: u64, earlier_methods: &[&str], meth
 
 #[test]
 fn a_run_stays_in_the_spool_if_the_archive_has_another_history() {
-    check_divergent_runs(1);
+    check_divergent_runs(|path, earlier_methods, methods| {
+        spool_run(path, 1, earlier_methods, methods);
+        upload_once(path, CLUSTER_ID)
+    });
 }
 
 #[test]
-#[should_panic(expected = r#"["a"] ["x"]"#)]
-fn known_issue_a_divergent_run_stays_in_the_spool_without_an_accepted_rollback() {
-    check_divergent_runs(0);
+fn a_divergent_run_stays_in_the_spool_without_an_accepted_rollback() {
+    for has_second_restart in [false, true] {
+        check_divergent_runs(|path, earlier_methods, methods| {
+            upload_captures(path, CLUSTER_ID, [build_first_capture(None, 20)]);
+            let returned = build_first_capture(Some(19), 30);
+            let run = HistoryRun::decode(&encode_run(compute_position(earlier_methods), methods)).unwrap();
+            if !has_second_restart {
+                return upload_captures(path, CLUSTER_ID, [returned, build_capture(TIMELINE, run)]);
+            }
+            upload_captures(path, CLUSTER_ID, [returned]);
+            upload_captures(path, CLUSTER_ID, [build_first_capture(Some(30), 40), build_capture(TIMELINE, run)])
+        });
+    }
 }
 
-/// The archive has runs of history 0, and the spool has one of `history`.
-fn check_divergent_runs(history: u64) {
+#[test]
+fn only_the_incarnation_that_has_lost_a_fence_compares_its_runs() {
+    let directory = TempDir::new().unwrap();
+    upload_once(directory.path(), CLUSTER_ID);
+    let is_rolled_back = |capture| {
+        upload_captures(directory.path(), CLUSTER_ID, [capture]).shared.rollback_detector.is_disk_rolled_back()
+    };
+    assert!(!is_rolled_back(build_first_capture(None, 20)));
+    assert!(!is_rolled_back(build_first_capture(Some(20), 30)));
+    assert!(is_rolled_back(build_first_capture(Some(29), 40)));
+    assert!(!is_rolled_back(ArchiveCapture { incarnation: 1, ..build_first_capture(None, 50) }));
+}
+
+fn build_first_capture(inherited_ceiling: Option<u64>, fence: u64) -> ArchiveCapture {
+    let header = CaptureHeader { fence: Timestamp(fence), is_full: true, ..CaptureHeader::default() };
+    ArchiveCapture { header, inherited_ceiling: inherited_ceiling.map(Timestamp), ..ArchiveCapture::default() }
+}
+
+/// The archive has runs of history 0. `upload_run` takes the data directory, the methods before a further run, and its own.
+fn check_divergent_runs(upload_run: impl Fn(&Path, &[&str], &[&str]) -> Archiver) {
     for (earlier_methods, methods, is_divergent) in [
         (&["a"][..], &["b"][..], false),
         (&["a", "b"], &["c", "d"], false),
@@ -325,8 +371,7 @@ fn check_divergent_runs(history: u64) {
         spool_run(directory.path(), 0, &[], &["a"]);
         spool_run(directory.path(), 0, &["a"], &["b", "c"]);
         upload_once(directory.path(), CLUSTER_ID);
-        spool_run(directory.path(), history, earlier_methods, methods);
-        let report = upload_once(directory.path(), CLUSTER_ID).get_report();
+        let report = upload_run(directory.path(), earlier_methods, methods).get_report();
         assert_eq!([report.is_failing, report.spooled_bytes > 0], [is_divergent; 2], "{earlier_methods:?} {methods:?}");
     }
 }

@@ -1,16 +1,16 @@
 //! Moves the spool to the archive, as one series of objects.
 //!
-//! An object has the reports of the new spool files, and the runs of the timelines that the node leads. Another run stays in
-//! the spool until a peer's object has it, or until it is overdue.
+//! An object has the reports of the new spool files, and the runs of the timelines that the node leads or reports as idle.
+//! Another run stays in the spool until a peer's object has it, or until it is overdue.
 
-use std::{cell::RefCell, collections::BTreeMap, fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, fs, ops::Range, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use object_store::ObjectStore;
 use tokio::time::{Instant, timeout_at};
 use vatline_model::{TimelineId, admin::rollback::HistoryId};
-use vatline_replication::{CaptureHeader, ReplicaReport, ReplicaRole};
+use vatline_replication::{CaptureHeader, ReplicaReport};
 
 use super::{
     Shared,
@@ -23,8 +23,6 @@ use super::{
 
 /// An object takes no further spool file at this size.
 const OBJECT_BYTES: usize = 16 << 20;
-/// A leader's upload and its discovery each take up to one interval, and together this much longer.
-const FOLLOWER_MARGIN: Duration = Duration::from_secs(1);
 
 /// A spool file whose reports have been taken.
 struct RetainedFile {
@@ -63,6 +61,7 @@ impl<'a> Uploader<'a> {
         shared.identity.verify_id(&**store).await?;
         let node = shared.options.node;
         let series = list_node_series(&**store, node).await?.pop().map_or(0, |last| last + 1);
+        shared.rollback_detector.read_last_upload(&**store, node, series).await?;
         let last_inherited_path = shared.spool.list_files()?.pop().map(|(path, _)| path);
         shared.lock_state().needs_full_capture = true;
         Ok(Self {
@@ -98,6 +97,7 @@ impl<'a> Uploader<'a> {
     async fn upload_object(&mut self, is_flush: bool) -> Result<bool> {
         let (mut index, file_count) = (Index::default(), self.files.len());
         self.take_new_files(&mut index)?;
+        self.shared.rollback_detector.detect_rollback()?;
         let blocks = self.take_due_blocks(&mut index, is_flush)?;
         let has_object = self.files.len() > file_count || !blocks.is_empty();
         if has_object {
@@ -138,7 +138,7 @@ impl<'a> Uploader<'a> {
     /// Sets the header and the reports of `index`.
     fn take_new_files(&mut self, index: &mut Index) -> Result<()> {
         let (mut new_bytes, mut is_full) = (0, false);
-        let due_time = Instant::now() + self.shared.options.upload_interval * 2 + FOLLOWER_MARGIN;
+        let due_time = Instant::now() + self.shared.options.get_follower_timeout();
         for (path, byte_count) in self.shared.spool.list_files()? {
             if self.files.contains_key(&path) {
                 continue;
@@ -189,16 +189,21 @@ impl<'a> Uploader<'a> {
     /// Adds the records of the returned blocks to `index`.
     fn take_due_blocks(&mut self, index: &mut Index, is_flush: bool) -> Result<Vec<u8>> {
         let (mut blocks, progress, now) = (Vec::new(), self.progress.borrow(), Instant::now());
-        let is_led = |timeline| {
-            let report = self.reports.as_ref().and_then(|reports| reports.get(&timeline));
-            report.is_some_and(|report| matches!(report.role, ReplicaRole::Leader { .. }))
+        let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
+        let is_uploader = |timeline| {
+            self.reports.as_ref().and_then(|reports| reports.get(&timeline)).is_some_and(ReplicaReport::has_entry_index)
         };
         for (path, file) in &mut self.files {
-            file.blocks.retain(|(block, _)| !progress.has_entries(block.timeline, &block.span));
+            file.blocks.retain(|&(BlockRecord { timeline, span, .. }, _)| {
+                is_rolled_back
+                    || !progress.has_entries(timeline, span.history, span.first_entry_index..=span.last_entry_index)
+            });
             let is_overdue = (is_flush || now >= file.due_time) && blocks.len() < OBJECT_BYTES;
             let has_space = blocks.len() < 4 * OBJECT_BYTES;
-            let mut due_blocks =
-                file.blocks.extract_if(.., |(block, _)| is_overdue || (has_space && is_led(block.timeline))).peekable();
+            let mut due_blocks = file
+                .blocks
+                .extract_if(.., |(block, _)| is_overdue || (has_space && is_uploader(block.timeline)))
+                .peekable();
             let Some(source) = due_blocks.peek().map(|_| SpoolFile::open(path)).transpose()? else { continue };
             for (block, range) in due_blocks {
                 let bytes = source.read_range(range)?;
@@ -216,10 +221,12 @@ impl<'a> Uploader<'a> {
         Ok(blocks)
     }
 
-    /// Fails if a run differs from what was archived before an accepted rollback, which uses entry indexes again.
+    /// Fails if a run differs from what was archived before a rollback, which uses entry indexes again.
     async fn compare_histories(&mut self, index: &Index, blocks: &[u8]) -> Result<()> {
+        let is_rolled_back = self.shared.rollback_detector.is_disk_rolled_back();
+        let first_history = Some(HistoryId::default()).filter(|_| !is_rolled_back);
         for (&BlockRecord { timeline, span, .. }, range) in index.locate_blocks() {
-            if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(Some(HistoryId::default())) {
+            if span.history == self.verified_timelines.get(&timeline).copied().unwrap_or(first_history) {
                 continue;
             }
             if self.search.is_none() {
@@ -228,7 +235,7 @@ impl<'a> Uploader<'a> {
             let (search, run) = (self.search.as_mut().expect("it was just set"), split_run(&mut &blocks[range])?);
             let (mut cursor, mut has_later_entries) = (search.open_cursor(timeline).await?, false);
             let mut is_skipped = |archived: &Span| {
-                let is_earlier_history = archived.history != span.history;
+                let is_earlier_history = is_rolled_back || archived.history != span.history;
                 has_later_entries |= is_earlier_history && archived.last_entry_index > span.last_entry_index;
                 !is_earlier_history
                     || archived.last_entry_index + 1 < span.first_entry_index

@@ -43,7 +43,7 @@ pub struct InitArguments {
     /// A file with one host per line: `HOST[:PORT] [nodes=COUNT] [domain=FAILURE_DOMAIN]`.
     #[arg(long, value_name = "FILE", group = "host_list")]
     hosts_file: Option<PathBuf>,
-    /// A node uses about one core, so run several on a larger host.
+    /// The nodes of one host divide its cores and memory. One node can use all of them.
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     nodes_per_host: u16,
     /// The first port on each host. Each node takes two.
@@ -107,7 +107,8 @@ async fn open_cluster(cluster: ClusterOptions) -> anyhow::Result<()> {
 }
 
 async fn start_cluster(StartArguments { node_count, base_port, node, cluster }: StartArguments) -> anyhow::Result<()> {
-    let directory = if ClusterDirectory::exists(&cluster.directory) || (node.is_some() && node_count.is_none()) {
+    let is_existing = ClusterDirectory::exists(&cluster.directory) || (node.is_some() && node_count.is_none());
+    let directory = if is_existing {
         ClusterDirectory::open(&cluster.directory)?
     } else {
         local_cluster::create_directory(&cluster.directory, node_count.unwrap_or(3), base_port, None)?
@@ -118,7 +119,11 @@ async fn start_cluster(StartArguments { node_count, base_port, node, cluster }: 
             "warning: ignoring --nodes {node_count}, since this cluster has {listed_count}; see `vatline node add`"
         );
     }
-    LocalCluster::new(directory.clone()).start_nodes(node.map(NodeId)).await?;
+    let mut local_cluster = LocalCluster::new(directory.clone());
+    local_cluster.start_nodes(node.map(NodeId)).await?;
+    if !is_existing && node.is_none() {
+        local_cluster.wait_for_shards().await?;
+    }
 
     let manifest = directory.read_manifest()?;
     if cluster.is_json {

@@ -77,9 +77,9 @@ pub fn run(
     if is_check {
         return Ok(());
     }
+    install_log_subscriber(config.logging);
     let shard_count = config.detect_shard_count();
     config.shard_count = Some(shard_count);
-    install_log_subscriber(config.logging);
     vatline_server::exit_on_read_errors();
     let memory = crate::heap::start_heap_manager(config.get_memory_limit_bytes())?;
     start_worker_thread()?;
@@ -132,7 +132,7 @@ pub fn install_log_subscriber(LoggingConfig { level, format }: LoggingConfig) {
     // The S3 client logs each of its retries.
     let targets = Targets::new().with_default(level).with_target("object_store", Level::WARN);
     match format {
-        LogFormat::Text => builder.with_target(false).finish().with(targets).init(),
+        LogFormat::Text => builder.with_ansi(false).with_target(false).finish().with(targets).init(),
         LogFormat::Json => builder.json().flatten_event(true).finish().with(targets).init(),
     }
 }

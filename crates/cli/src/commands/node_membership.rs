@@ -435,7 +435,7 @@ async fn transfer_turns(
         // A full spool stops checkpoints, and the last checkpoint fills it again.
         let is_reachable = empty_archive_spool(client, node, other_nodes[0]).await?;
         let copy_record = async {
-            record_transfer::wait_for_checkpoint(client, node).await?;
+            record_transfer::wait_for_checkpoint(client, node.host()).await?;
             liveness = Liveness::Running;
             record_transfer::copy_missing_segments(client, node, other_nodes).await
         };

@@ -14,6 +14,7 @@ use vatline_backup::archive::get_block_bytes;
 
 use crate::{
     backup::LEDGER_PATH,
+    disk_state::{exchange_data_and_copy, get_path, save_copy, start_and_accept_rollback},
     harness::{TestCluster, reserve_ports, wait_until},
 };
 
@@ -64,8 +65,12 @@ pub fn list_objects(archive_path: &Path) -> BTreeSet<PathBuf> {
     objects.map(walkdir::DirEntry::into_path).collect()
 }
 
+/// The command fails until the first turn of `timeline` is uploaded.
 fn has_archived_credit(cluster: &TestCluster, archive_path: &Path, timeline: &str) -> bool {
-    cluster.run(&["timeline", "turns", timeline, "--archive", archive_path.to_str().unwrap()]).contains("credit")
+    let output = cluster.try_run(&["timeline", "turns", timeline, "--archive", archive_path.to_str().unwrap()]);
+    let error_text = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() || error_text.contains("has no such turns"), "{error_text}");
+    String::from_utf8_lossy(&output.stdout).contains("credit")
 }
 
 pub fn read_metric(cluster: &TestCluster, name: &str) -> f64 {
@@ -117,6 +122,33 @@ fn dropped_turns_are_read_from_the_archive_and_verified() {
 }
 
 /// A rename stands for the mount of a volume.
+/// An accepted copy continues the archive. The original then returns with its log's witness, as a snapshot of its machine would.
+#[test]
+fn an_undetected_rollback_uploads_no_divergent_turn() {
+    let (cluster, archive_path) = start_archiving_cluster(1, "upload_interval = '100ms'\n");
+    let (account, timeline) = open_account(&cluster);
+    cluster.run(&["cluster", "stop"]);
+    let read_file =
+        |entry: std::io::Result<fs::DirEntry>| entry.map(|entry| (entry.path(), fs::read(entry.path()).unwrap()));
+    let witness: Vec<_> = fs::read_dir(get_path(&cluster, 1, "log-witness")).unwrap().flat_map(read_file).collect();
+    save_copy(&cluster, 1);
+    exchange_data_and_copy(&cluster, 1);
+    start_and_accept_rollback(&cluster);
+    cluster.run(&["call", &account, "credit", "1"]);
+    wait_until(|| has_archived_credit(&cluster, &archive_path, &timeline));
+    // The original's ceiling can be half a second ahead of its stop.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.run(&["cluster", "stop"]);
+    assert!(!cluster.read_node_log(1).contains("the archive has"));
+
+    exchange_data_and_copy(&cluster, 1);
+    witness.into_iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["call", &account, "credit", "2"]);
+    wait_until(|| cluster.read_node_log(1).contains("the archive has another history"));
+    assert_eq!(read_metric(&cluster, "vatline_archive_is_failing"), 1.0);
+}
+
 #[test]
 fn a_single_node_keeps_its_turns_until_the_mounted_archive_is_initialized() {
     let (cluster, archive_path) = configure_archive(TestCluster::start(1), 1, "upload_interval = '100ms'");

@@ -43,7 +43,7 @@ fn create_client(cluster: &TestCluster) -> Client {
     Client::new(ClientConfig::load(&cluster.path).unwrap()).unwrap().with_timeout(std::time::Duration::from_secs(60))
 }
 
-fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
+pub fn get_backup_path(cluster: &TestCluster, name: &str) -> String {
     cluster.temporary_directory.path().join(name).to_str().unwrap().to_owned()
 }
 

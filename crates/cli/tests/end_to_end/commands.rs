@@ -154,6 +154,7 @@ fn slow_call_is_logged() {
     let expected = ["slow call", "spin", r#""order\n7 vt1_"#];
     wait_until(|| cluster.read_node_log(1).lines().any(|line| expected.iter().all(|text| line.contains(text))));
     assert!(!cluster.read_node_log(1).contains(&token));
+    assert!(!cluster.read_node_log(1).contains('\x1b'), "the log has an ANSI escape sequence");
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn start_bank(node_count: u16) -> (TestCluster, String) {
     (cluster, account)
 }
 
-fn get_path(cluster: &TestCluster, node: u32, name: &str) -> PathBuf {
+pub fn get_path(cluster: &TestCluster, node: u32, name: &str) -> PathBuf {
     cluster.path.join(format!("nodes/{node}/{name}"))
 }
 
@@ -37,12 +37,12 @@ fn start_node(cluster: &TestCluster, node: u32) {
     cluster.try_run(&["cluster", "start", "--node", &node.to_string()]);
 }
 
-fn save_copy(cluster: &TestCluster, node: u32) {
+pub fn save_copy(cluster: &TestCluster, node: u32) {
     let paths = ["data", "copy"].map(|name| get_path(cluster, node, name));
     assert!(Command::new("cp").arg("-R").args(paths).status().unwrap().success());
 }
 
-fn exchange_data_and_copy(cluster: &TestCluster, node: u32) {
+pub fn exchange_data_and_copy(cluster: &TestCluster, node: u32) {
     for (source, destination) in [("data", "exchanged"), ("copy", "data"), ("exchanged", "copy")] {
         fs::rename(get_path(cluster, node, source), get_path(cluster, node, destination)).unwrap();
     }
@@ -101,6 +101,32 @@ fn two_old_copies_lose_a_commit_only_if_the_operator_accepts_it() {
         wait_until_trusted(&cluster);
         assert_balance(&cluster, &account, if is_accepted { 70 } else { 77 });
     }
+}
+
+#[test]
+fn a_disk_is_trusted_again_although_only_the_abandoned_history_has_some_of_its_vats() {
+    let (cluster, account) = start_bank(3);
+    cluster.run(&["cluster", "stop"]);
+    [1, 2].into_iter().for_each(|node| save_copy(&cluster, node));
+    cluster.run(&["cluster", "start"]);
+    let count_timelines = || cluster.run_json(&["status"])["timeline_count"].as_u64().unwrap();
+    let mut open_accounts = std::iter::repeat_with(|| cluster.open_account(5));
+    let timeline_count = count_timelines();
+    open_accounts.find(|_| count_timelines() >= 2 * timeline_count);
+    cluster.run(&["cluster", "stop"]);
+    [1, 2].into_iter().for_each(|node| exchange_data_and_copy(&cluster, node));
+    [1, 2].into_iter().for_each(|node| start_node(&cluster, node));
+    cluster.run(&["node", "accept-rollback", "--without", "3"]);
+    start_node(&cluster, 3);
+    wait_until(|| cluster.read_node_log(3).contains("the disk is trusted again"));
+    wait_until(|| cluster.send_http(3, "GET", "/ready", b"").unwrap().0 == 200);
+    assert_balance(&cluster, &account, 70);
+
+    // The new vats get the ids of the abandoned ones, and need the replicas of node 3.
+    let accounts: Vec<_> = (0..2 * timeline_count).map(|_| cluster.open_account(9)).collect();
+    wait_until_trusted(&cluster);
+    stop_node(&cluster, 1);
+    accounts.iter().for_each(|account| assert_balance(&cluster, account, 9));
 }
 
 #[test]

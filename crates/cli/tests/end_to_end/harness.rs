@@ -17,6 +17,8 @@ pub use vatline_faults::reserve_ports;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_vatline");
 pub const BANK_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/bank.ts");
+/// The tests of these modules run with two shards per node. All others use `VATLINE_SHARDS` of `.cargo/config.toml`.
+const SHARDED_MODULES: [&str; 6] = ["backup", "killed_cluster", "live_queries", "membership", "migrations", "upgrades"];
 
 #[track_caller]
 pub fn wait_until(mut is_done: impl FnMut() -> bool) {
@@ -50,13 +52,17 @@ pub fn exchange_http(
 pub struct TestCluster {
     pub path: PathBuf,
     pub temporary_directory: TempDir,
+    is_sharded: bool,
 }
 
 impl TestCluster {
     /// Returns a path that holds no cluster yet.
     pub fn new() -> Self {
         let temporary_directory = TempDir::new().unwrap();
-        Self { path: temporary_directory.path().join("my clüster"), temporary_directory }
+        // The thread of a test has its name.
+        let is_sharded = (thread::current().name().and_then(|name| name.split_once("::")))
+            .is_some_and(|(module, _)| SHARDED_MODULES.contains(&module));
+        Self { path: temporary_directory.path().join("my clüster"), temporary_directory, is_sharded }
     }
 
     pub fn start(node_count: u16) -> Self {
@@ -118,6 +124,7 @@ impl TestCluster {
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(BINARY);
         command.args(arguments).env("VATLINE_CLUSTER", &self.path);
+        command.envs(self.is_sharded.then_some(("VATLINE_SHARDS", "2")));
         command
     }
 

@@ -82,7 +82,7 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
     // A client prefers a node to which it is connected.
     let (client, request) = (create_operator_client(&cluster), AdminRequest::Directory(DirectoryRequest::ListMembers));
     let members: Vec<Membership> = client.send_admin_request(Destination::Node(NodeId(1)), &request).await.unwrap();
-    assert_eq!(members.len(), 3);
+    assert_eq!(members.iter().filter(|membership| membership.member.id.shard_index() == 0).count(), 3);
 
     cluster.allow_salvage();
     let location = Location::Directory(cluster.temporary_directory.path().join("salvage"));

@@ -5,10 +5,11 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::json;
 use vatline_client::parse_token;
+use vatline_server::config::Config;
 
 use crate::{
     backup::LEDGER_PATH,
-    harness::{TestCluster, wait_until},
+    harness::{TestCluster, reserve_ports, wait_until},
 };
 
 /// Restarts all nodes, and waits until their replicas are on the shards of `shard_count`.
@@ -63,8 +64,38 @@ fn shard_count_rises_and_falls_at_restarts() {
 }
 
 #[test]
+fn new_cluster_divides_the_cores_by_default_and_starts_with_all_shards_ready() {
+    let cluster = TestCluster::new();
+    let mut command =
+        cluster.build_command(&["cluster", "start", "--nodes", "2", "--base-port", &reserve_ports(4).to_string()]);
+    assert!(command.env_remove("VATLINE_SHARDS").output().unwrap().status.success());
+    let status = cluster.run_json(&["status"]);
+    assert_eq!(status["moving_timeline_count"], 0);
+    for node in [1, 2] {
+        let mut config = Config::load(&cluster.path.join(format!("nodes/{node}/node.toml"))).unwrap();
+        config.shard_count = Some(0);
+        assert_eq!(status["nodes"][node - 1]["active_shard_count"], config.detect_shard_count());
+        assert_eq!(cluster.send_http(node as u64, "GET", "/ready", b"").unwrap().0, 200);
+    }
+}
+
+#[test]
+fn node_with_an_empty_disk_keeps_its_shard_count() {
+    let cluster = TestCluster::start(3);
+    restart_with_shards(&cluster, 2);
+    cluster.run(&["cluster", "stop", "--node", "3"]);
+    std::fs::remove_dir_all(cluster.path.join("nodes/3/data")).unwrap();
+    let mut command = cluster.build_command(&["cluster", "start", "--node", "3"]);
+    assert!(command.env("VATLINE_SHARDS", "2").output().unwrap().status.success());
+    wait_until(|| cluster.send_http(3, "GET", "/ready", b"").unwrap().0 == 200);
+    let logs = [1, 2, 3].map(|node| cluster.read_node_log(node)).concat();
+    assert!(logs.contains("active: 2") && !logs.contains("active: 1"), "{logs}");
+}
+
+#[test]
 fn drain_takes_the_replicas_and_the_record_of_every_shard() {
     let cluster = TestCluster::start(2);
+    cluster.restart_with_setting(2, "storage.checkpoint_interval = '1h'");
     restart_with_shards(&cluster, 2);
     cluster.deploy_bank();
     let accounts: Vec<_> = (0..8).map(|_| cluster.open_account(0)).collect();

@@ -69,6 +69,6 @@ impl Poll {
     /// `vote` is `None` for a participant that is not prepared.
     pub fn add_answer(&mut self, vote: Option<Vote>) {
         let permitted = vote.map_or(Some(Decision::Abort), |vote| self.tally.add_vote(vote).map(Decision::Commit));
-        self.permitted = self.permitted.or(permitted);
+        self.permitted = self.permitted.take().or(permitted);
     }
 }

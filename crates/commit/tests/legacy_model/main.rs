@@ -102,7 +102,7 @@ fn search_states(origin: &Origin, bug: Option<Bug>, max_round: u32) -> Result<us
             let mut next = state.clone();
             apply_durably(&mut model, &mut next, action)?;
             next.network.retain(|&index| !matches!(model.messages[index].1, Message::Inquire { .. }));
-            let is_over_bound = |&index: &usize| matches!(model.messages[index].1, Message::Propose { proposal, .. } if proposal.ballot.round > max_round);
+            let is_over_bound = |&index: &usize| matches!(model.messages[index].1, Message::Propose { ref proposal, .. } if proposal.ballot.round > max_round);
             let is_reply =
                 |index: &mut usize| matches!(model.messages[*index].1, Message::Answer { .. } | Message::Polled { .. });
             if next.network.iter().any(is_over_bound) {

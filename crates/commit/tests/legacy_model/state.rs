@@ -121,7 +121,7 @@ impl<'a> Model<'a> {
         State {
             timelines: (0..timeline_count).map(create_timeline).collect(),
             network: Vec::new(),
-            decision: *expected,
+            decision: expected.clone(),
         }
     }
 
@@ -221,7 +221,7 @@ impl<'a> Model<'a> {
             Effect::DeleteRecord(_) => (timeline.rows.record, timeline.rows.old_record) = (None, None),
             Effect::ApplyDecision { decision, .. } => {
                 let was_prepared = std::mem::take(&mut timeline.rows.is_prepared);
-                let expected = *state.decision.get_or_insert(decision);
+                let expected = state.decision.get_or_insert(decision.clone()).clone();
                 let is_valid = [Decision::Abort, get_commit(self.origin.is_prepared.len())].contains(&decision);
                 if !(was_prepared && is_valid && decision == expected) {
                     return Err(format!(

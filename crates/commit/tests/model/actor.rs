@@ -8,8 +8,8 @@ use vatline_commit::{
 use vatline_model::{Epoch, TimelineId, Timestamp};
 
 use crate::{
-    bugs::Bug,
-    topology::{ATTEMPT, Topology, WITNESS, get_vote_timestamp},
+    bugs::{Bug, omit_amendments},
+    topology::{ATTEMPT, CORRECTION, CORRECTOR, EXECUTION_TIMESTAMP, Topology, WITNESS, get_vote_timestamp},
 };
 
 /// What a timeline has committed for the attempt. Only the properties read it.
@@ -87,6 +87,14 @@ impl Actor {
         let record_bug = if leader.timeline == WITNESS { Bug::WitnessDropsRecord } else { Bug::SuccessorDropsRecord };
         log.record.take_if(|_| topology.bug == Some(record_bug));
         log.acceptor.take_if(|_| topology.bug == Some(Bug::SuccessorDropsAcceptor));
+        if topology.bug == Some(Bug::StoredAcceptorOmitsAmendments) {
+            log.acceptor
+                .iter_mut()
+                .flat_map(|acceptor| &mut acceptor.accepted)
+                .for_each(|(_, value)| omit_amendments(value));
+        } else if topology.bug == Some(Bug::StoredRecordOmitsAmendments) {
+            log.record.iter_mut().for_each(|record| omit_amendments(&mut record.decision));
+        }
         let deposed = Self::Leader(Box::new(Leader { log: None, ..Leader::clone(leader) }));
         Some((Self::start_leader(leader.timeline, Epoch(leader.epoch.0 + 1), log), deposed))
     }
@@ -116,9 +124,14 @@ impl Actor {
 fn run_initiator(initiator: &mut Option<Initiator>, input: Input) -> Option<CommitMessage> {
     let conclusion = match input {
         Input::Deliver(packet) => {
-            let Outgoing::Executor(_, report) = *packet else { panic!("misdirected packet={packet:?}") };
-            match initiator.as_mut()?.handle_report(report)? {
+            let Outgoing::Executor(_, report) = &*packet else { panic!("misdirected packet={packet:?}") };
+            match initiator.as_mut()?.handle_report(report.clone())? {
                 InitiatorStep::Propose(message) => return Some(message),
+                // An uncovered execution ends the attempt as `ExpireAttempt` does before the last vote.
+                InitiatorStep::Amend(corrections) => {
+                    assert_eq!(corrections, [(CORRECTOR.0 - 1, CORRECTION.into())]);
+                    return Some(initiator.as_mut()?.propose_amended_commit(EXECUTION_TIMESTAMP, CORRECTION.into()));
+                }
                 InitiatorStep::Conclude(conclusion) => conclusion,
             }
         }
@@ -126,13 +139,16 @@ fn run_initiator(initiator: &mut Option<Initiator>, input: Input) -> Option<Comm
         _ => return None,
     };
     let announcement = initiator.take()?.into_announcement();
-    let decision = match conclusion {
-        Conclusion::Committed(timestamp) => Decision::Commit(timestamp),
-        Conclusion::Aborted => Decision::Abort,
+    let timestamp = match conclusion {
+        Conclusion::Committed(timestamp) => Some(timestamp),
+        Conclusion::Aborted => None,
         Conclusion::Unknown => return Some(announcement),
     };
     // So the invariants need to check only the announcement, and not what the client is told.
-    assert_eq!(announcement, CommitMessage::Decide { attempt: ATTEMPT, decision, is_recovered: false });
+    let CommitMessage::Decide { decision, is_recovered: false, .. } = &announcement else {
+        panic!("conclusion={conclusion:?} has announcement={announcement:?}")
+    };
+    assert_eq!(decision.get_timestamp(), timestamp);
     Some(announcement)
 }
 
@@ -177,7 +193,8 @@ impl Leader {
             log.vote = Some(vote.clone());
             log.outcome.prepare_count += 1;
         }
-        manager.vote_prepared(vote, effects);
+        let correction = (topology.is_corrected && self.timeline == CORRECTOR).then(|| CORRECTION.into());
+        manager.vote_prepared(vote, correction, effects);
     }
 
     fn execute_effect(&mut self, bug: Option<Bug>, effect: Effect) -> Option<Outgoing> {

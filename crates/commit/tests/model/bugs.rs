@@ -2,7 +2,11 @@
 
 use vatline_commit::{Answer, CommitMessage, Decision, Outgoing, Report, Voter};
 
-use crate::{properties::*, topology::Topology, walk::Walk};
+use crate::{
+    properties::*,
+    topology::{CORRECTOR, Topology},
+    walk::Walk,
+};
 
 const MAX_SEED_COUNT: u64 = 1_000_000;
 
@@ -29,13 +33,17 @@ pub enum Bug {
     OneFinishedSuffices,
     PromiseOmitsValue,
     WitnessPromiseOmitsValue,
+    RepeatedVoteOmitsCorrection,
+    StoredAcceptorOmitsAmendments,
+    StoredRecordOmitsAmendments,
+    OnlyCorrectorAcceptsAmendments,
 }
 
 impl Bug {
     /// Returns true if `packet` leaves although its entry never commits.
     pub fn opens_gate(self, packet: &Outgoing) -> bool {
         self == match packet {
-            Outgoing::Executor(_, Report::Prepared(_)) => Self::UngatedVote,
+            Outgoing::Executor(_, Report::Prepared(_) | Report::Corrected(..)) => Self::UngatedVote,
             Outgoing::Executor(_, Report::Accepted(_)) => Self::UngatedAcceptance,
             Outgoing::Executor(_, Report::Refused) => return false,
             Outgoing::Timeline(_, CommitMessage::Finished { .. }) => Self::UngatedFinished,
@@ -50,19 +58,32 @@ impl Bug {
     }
 }
 
+pub fn omit_amendments(decision: &mut Decision) {
+    *decision = decision.get_timestamp().map_or(Decision::Abort, Decision::Commit);
+}
+
 /// Returns the packets whose delivery has the effect that a recipient with the topology's bug would give `packet`.
 pub fn corrupt_packet(topology: &Topology, mut packet: Outgoing) -> Vec<Outgoing> {
     let Some(bug) = topology.bug else { return vec![packet] };
     if let (Bug::OneAcceptanceSuffices, Outgoing::Executor(_, Report::Accepted(vote))) = (bug, &mut packet) {
         vote.voter = Voter { index: 0, count: 1 };
     }
+    if let (Bug::RepeatedVoteOmitsCorrection, &Outgoing::Executor(attempt, Report::Corrected(vote, _))) = (bug, &packet)
+    {
+        return vec![packet, Outgoing::Executor(attempt, Report::Prepared(vote))];
+    }
     let Outgoing::Timeline(timeline, message) = &mut packet else { return vec![packet] };
     match (bug, &mut *message) {
         (Bug::PromiseOmitsValue, CommitMessage::Answer { answer: Answer::Promised(accepted), .. }) => *accepted = None,
         (Bug::WitnessPromiseOmitsValue, CommitMessage::PromiseWitness { acceptor, .. }) => acceptor.accepted = None,
+        (Bug::OnlyCorrectorAcceptsAmendments, &mut CommitMessage::AcceptAmended { attempt, timestamp, .. })
+            if *timeline != CORRECTOR =>
+        {
+            *message = CommitMessage::Accept { attempt, timestamp };
+        }
         (Bug::RecoveryLeavesNoRecord, CommitMessage::Decide { is_recovered, .. }) => *is_recovered = false,
-        (Bug::WitnessDecidesAlone, &mut CommitMessage::Witnessed { attempt, decision, .. }) => {
-            *message = CommitMessage::Decide { attempt, decision, is_recovered: true };
+        (Bug::WitnessDecidesAlone, &mut CommitMessage::Witnessed { attempt, ref decision, .. }) => {
+            *message = CommitMessage::Decide { attempt, decision: decision.clone(), is_recovered: true };
         }
         (Bug::ExecutorAbortsAfterProposing, &mut CommitMessage::Recover { attempt })
         | (Bug::ClosedMeansAbort, &mut CommitMessage::Closed { attempt }) => {
@@ -103,6 +124,10 @@ fn each_bug_violates_an_invariant() {
         (Bug::OneFinishedSuffices, TRUE_CONCLUSION, 493),
         (Bug::PromiseOmitsValue, TRUE_CONCLUSION, 2_459),
         (Bug::WitnessPromiseOmitsValue, TRUE_CONCLUSION, 145),
+        (Bug::RepeatedVoteOmitsCorrection, VALIDITY, 0),
+        (Bug::StoredAcceptorOmitsAmendments, VALIDITY, 0),
+        (Bug::StoredRecordOmitsAmendments, VALIDITY, 0),
+        (Bug::OnlyCorrectorAcceptsAmendments, VALIDITY, 0),
     ] {
         let topology = Topology::new(2, Some(bug));
         let seed =

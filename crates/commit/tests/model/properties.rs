@@ -1,11 +1,10 @@
 //! The invariants, and the goals that show that a model reaches every path.
 
 use vatline_commit::{CommitMessage, Decision, Outgoing, Report};
-use vatline_model::Timestamp;
 
 use crate::{
     actor::Log,
-    topology::{Network, Topology, get_vote_timestamp},
+    topology::{Network, Topology},
 };
 
 pub struct History<'a> {
@@ -16,11 +15,7 @@ pub struct History<'a> {
 
 impl History<'_> {
     fn iter_decisions(&self) -> impl Iterator<Item = Decision> {
-        self.logs.iter().flat_map(|log| log.outcome.decisions.iter().copied())
-    }
-
-    fn get_commit_timestamp(&self) -> Timestamp {
-        self.topology.iter_participants().map(get_vote_timestamp).max().expect("there are participants")
+        self.logs.iter().flat_map(|log| log.outcome.decisions.iter().cloned())
     }
 
     fn has_commit(&self) -> bool {
@@ -31,22 +26,22 @@ impl History<'_> {
         self.iter_decisions().any(|decision| decision == Decision::Abort)
     }
 
-    fn has_report(&self, is_match: impl Fn(Report) -> bool) -> bool {
-        self.network.iter().any(|packet| matches!(*packet, Outgoing::Executor(_, report) if is_match(report)))
+    fn has_report(&self, is_match: impl Fn(&Report) -> bool) -> bool {
+        self.network.iter().any(|packet| matches!(*packet, Outgoing::Executor(_, ref report) if is_match(report)))
     }
 
     /// Iterates over the decisions that have been sent, each with `is_recovered`. They include what the client is told.
     fn iter_announcements(&self) -> impl Iterator<Item = (Decision, bool)> {
         self.network.iter().filter_map(|packet| match *packet {
-            Outgoing::Timeline(_, CommitMessage::Decide { decision, is_recovered, .. }) => {
-                Some((decision, is_recovered))
+            Outgoing::Timeline(_, CommitMessage::Decide { ref decision, is_recovered, .. }) => {
+                Some((decision.clone(), is_recovered))
             }
             _ => None,
         })
     }
 
     fn has_announcement(&self, decision: Decision, is_recovered: bool) -> bool {
-        self.iter_announcements().any(|announcement| announcement == (decision, is_recovered))
+        self.iter_announcements().any(|announcement| announcement.0 == decision && announcement.1 == is_recovered)
     }
 }
 
@@ -75,12 +70,12 @@ pub const AT_MOST_ONCE: Condition = Condition {
 };
 
 pub const VALIDITY: Condition = Condition {
-    name: "a commit has every durable vote, and their highest timestamp",
+    name: "a commit has every durable vote, their highest timestamp, and the amendments for their corrections",
     holds: |history| {
         let vote_count = history.logs.iter().filter(|log| log.outcome.prepare_count > 0).count();
         let decisions = history.iter_announcements().map(|(decision, _)| decision).chain(history.iter_decisions());
-        decisions.filter_map(Decision::get_timestamp).all(|timestamp| {
-            vote_count == history.topology.iter_participants().count() && timestamp == history.get_commit_timestamp()
+        decisions.filter(|decision| *decision != Decision::Abort).all(|commit| {
+            vote_count == history.topology.iter_participants().count() && commit == history.topology.get_commit()
         })
     },
 };
@@ -97,20 +92,18 @@ pub const BALLOT_0_COMMITS: Condition = Condition {
     holds: |history| {
         history.has_commit()
             && (FORGOTTEN.holds)(history)
-            && history.has_announcement(Decision::Commit(history.get_commit_timestamp()), false)
+            && history.has_announcement(history.topology.get_commit(), false)
     },
 };
 
 pub const REFUSAL_ABORTS: Condition = Condition {
     name: "a refusal aborts a prepared participant",
-    holds: |history| history.has_abort() && history.has_report(|report| report == Report::Refused),
+    holds: |history| history.has_abort() && history.has_report(|report| *report == Report::Refused),
 };
 
 pub const RECOVERY_COMMITS: Condition = Condition {
     name: "a recovery commits, and the attempt is forgotten",
-    holds: |history| {
-        (FORGOTTEN.holds)(history) && history.has_announcement(Decision::Commit(history.get_commit_timestamp()), true)
-    },
+    holds: |history| (FORGOTTEN.holds)(history) && history.has_announcement(history.topology.get_commit(), true),
 };
 
 pub const RECOVERY_ABORTS: Condition = Condition {

@@ -205,11 +205,15 @@ impl Search {
         RESULTS.with_borrow_mut(|results| *results.entry(logs).or_insert_with_key(check_logs))
     }
 
+    /// Checks the attempt with a correction and without one.
     fn check_properties(self) {
-        let checker = self.clone().checker().threads(THREAD_COUNT).finish_when(HasDiscoveries::AnyFailures);
-        let checker = checker.spawn_dfs().join();
-        println!("unique_state_count={} {self:?}", checker.unique_state_count());
-        checker.assert_properties();
+        for topology in [self.topology, self.topology.without_correction()] {
+            let search = Self { topology, ..self };
+            let checker = search.clone().checker().threads(THREAD_COUNT).finish_when(HasDiscoveries::AnyFailures);
+            let checker = checker.spawn_dfs().join();
+            println!("unique_state_count={} {search:?}", checker.unique_state_count());
+            checker.assert_properties();
+        }
     }
 }
 

@@ -121,7 +121,7 @@ impl Walk {
 fn list_classes(packet: &Outgoing) -> [usize; 2] {
     let kind = match packet {
         Outgoing::Executor(..) => 0,
-        Outgoing::Timeline(_, CommitMessage::Accept { .. }) => 1,
+        Outgoing::Timeline(_, CommitMessage::Accept { .. } | CommitMessage::AcceptAmended { .. }) => 1,
         Outgoing::Timeline(_, CommitMessage::Decide { .. }) => 2,
         Outgoing::Timeline(_, CommitMessage::Witnessed { .. }) => 3,
         Outgoing::Timeline(_, CommitMessage::RequestDecision { .. } | CommitMessage::Recover { .. }) => 4,
@@ -133,8 +133,8 @@ fn list_classes(packet: &Outgoing) -> [usize; 2] {
 }
 
 fn check_walks(seeds: Range<u64>) {
-    for participant_count in 2..=4 {
-        let topology = Topology::new(participant_count, None);
+    let topologies = (2..=4).map(|participant_count| Topology::new(participant_count, None));
+    for topology in topologies.flat_map(|topology| [topology, topology.without_correction()]) {
         let mut goals = vec![BALLOT_0_COMMITS, REFUSAL_ABORTS, RECOVERY_COMMITS, RECOVERY_ABORTS];
         for seed in seeds.clone() {
             let walk = Walk::run(topology, seed);

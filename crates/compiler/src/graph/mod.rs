@@ -7,18 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use oxc::{allocator::Allocator, ast::ast::*, semantic::SemanticBuilder};
 use vatline_bundle::{JOB_FUNCTIONS_MODULE, JOBS_MODULE_NAME, RUNTIME_EXPORTS, RUNTIME_MODULE};
 
-use self::module::{Binding, EMBEDDED_MODULES};
+use self::module::{API_MODULE_NAME, Binding, EMBEDDED_MODULES};
 pub(crate) use self::module::{Definition, Meaning, SourceFile, SourceModule};
 use crate::{CompileError, TEST_MODULE, diagnostics::Report, sources::Sources, syntax::list_fields};
 
 /// The length of a chain of aliases, parent classes or re-exports beyond which it is taken to be a cycle.
 pub(crate) const MAX_CHAIN_LENGTH: usize = 100;
 
+/// The types of "vatline" that describe references, proxies or functions. Its other types are plain data, and resolve to their declarations.
+const INTRINSIC_TYPES: &[&str] = &["Job", "Ref", "RemoteMethod", "Sender", "TimerSender", "TriedRef", "WatchedRef"];
+
 /// The modules and export names that one resolution has visited, so that circular re-exports terminate.
 type VisitedExports<'a> = BTreeSet<(usize, &'a str)>;
 
 pub(crate) struct Graph<'a> {
-    /// The first is the entry module.
+    /// The first is the entry module, and the last is [`API_MODULE_NAME`].
     pub modules: Vec<SourceModule<'a>>,
 }
 
@@ -118,6 +121,9 @@ impl<'a> Graph<'a> {
             if names.len() == modules.len() && std::mem::take(&mut adds_jobs) {
                 names.push(JOBS_MODULE_NAME.into());
             }
+            if names.len() == modules.len() && names.last().is_some_and(|name| name != API_MODULE_NAME) {
+                names.push(API_MODULE_NAME.into());
+            }
         }
         let mut graph = Self { modules };
         graph.mark_code();
@@ -142,7 +148,9 @@ impl<'a> Graph<'a> {
             self.modules.iter().filter(has_class).map(|module| module.index).chain([0]).collect();
         let linked_indexes = self.find_linked_scripts();
         for module in &mut self.modules {
-            module.is_library = (module.file.is_in_package() || linked_indexes.contains(&module.index))
+            module.is_library = (module.file.is_in_package()
+                || module.file.name == API_MODULE_NAME
+                || linked_indexes.contains(&module.index))
                 && !pending_indexes.contains(&module.index);
         }
         while let Some(index) = pending_indexes.pop() {
@@ -325,8 +333,16 @@ impl<'a> Graph<'a> {
     fn resolve_member(&self, namespace: Definition<'a>, name: &'a str, meaning: Meaning) -> Option<Definition<'a>> {
         match namespace {
             Definition::Namespace(Some(index)) => self.resolve_export(index, name, meaning),
-            Definition::Namespace(None) => Some(Definition::Runtime(name)),
+            Definition::Namespace(None) => Some(self.resolve_runtime_export(name)),
             _ => None,
+        }
+    }
+
+    fn resolve_runtime_export(&self, name: &'a str) -> Definition<'a> {
+        let bindings = self.modules[self.modules.len() - 1].bindings.get(name);
+        match bindings.filter(|_| !INTRINSIC_TYPES.contains(&name)).map(Vec::as_slice) {
+            Some(&[Binding::Declared(definition @ (Definition::Alias(..) | Definition::Interface(..)))]) => definition,
+            _ => Definition::Runtime(name),
         }
     }
 
@@ -341,6 +357,7 @@ impl<'a> Graph<'a> {
         match binding {
             Binding::Declared(definition) => definition.has_meaning(meaning).then_some(definition),
             Binding::Local(name) => match module.bindings.get(name) {
+                Some(_) if module.file.name == API_MODULE_NAME => Some(self.resolve_runtime_export(name)),
                 Some(bindings) => {
                     bindings.iter().find_map(|binding| self.resolve_binding(index, *binding, meaning, visited))
                 }
@@ -352,7 +369,7 @@ impl<'a> Graph<'a> {
                 (Some(dependency), Some(name)) => self.search_exports(dependency, name, meaning, visited),
                 (None, Some(name)) => {
                     let is_type = specifier == RUNTIME_MODULE && !RUNTIME_EXPORTS.contains(&name);
-                    (meaning == Meaning::Type || !is_type).then_some(Definition::Runtime(name))
+                    (meaning == Meaning::Type || !is_type).then(|| self.resolve_runtime_export(name))
                 }
             },
         }

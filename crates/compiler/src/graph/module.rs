@@ -12,11 +12,15 @@ use oxc::{
 
 use crate::{CompileError, sources::Sources, syntax::get_annotation};
 
+/// The name of the declaration file of the module "vatline".
+pub(super) const API_MODULE_NAME: &str = "vatline:api.d.ts";
+
 /// The specifier, the name and the source of each module that the compiler supplies, so that an application needs no installed package.
-pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 3] = [
+pub(super) const EMBEDDED_MODULES: [(Option<&str>, &str, &str); 4] = [
     (Some("vatline/indexes"), vatline_bundle::INDEXES_MODULE_NAME, include_str!("../indexes.ts")),
     (Some("vatline/tasks"), "vatline:tasks.ts", include_str!("../tasks.ts")),
     (None, vatline_bundle::JOBS_MODULE_NAME, include_str!("../jobs.ts")),
+    (None, API_MODULE_NAME, include_str!("../api.d.ts")),
 ];
 
 pub(crate) struct SourceFile<'a> {

@@ -229,9 +229,7 @@ impl<'a> GuardBuilder<'a, '_> {
             }
             ("Readonly" | "NoInfer" | "Awaited", &[operand]) => Guard::Union(vec![operand]),
             ("Record", &[keys, value]) => self.make_record_guard(keys, |_, _| Ok(value))?,
-            ("Partial", &[object]) => {
-                self.map_properties(object, |builder, _, value| Ok(Some(builder.make_optional(value))))?
-            }
+            ("Partial", &[operand]) => self.evaluate_partial(operand)?,
             ("Required", &[object]) => self.map_properties(object, |builder, _, value| {
                 let guard = builder.filter_members(value, |member| *member != Guard::Undefined)?;
                 Ok(Some(builder.add_guard(guard)))

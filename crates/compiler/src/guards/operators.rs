@@ -96,6 +96,21 @@ impl GuardBuilder<'_, '_> {
         Ok(self.make_object_guard(properties, rest))
     }
 
+    /// Makes the properties of the object types in `id` optional, and the elements of its tuples.
+    pub(super) fn evaluate_partial(&mut self, id: GuardId) -> Result<Guard, Unsupported> {
+        let mut members = Vec::new();
+        for (id, member) in self.list_members(id)? {
+            let guard = match member {
+                Guard::Tuple { elements, rest } => {
+                    Guard::Tuple { elements: elements.into_iter().map(|id| self.make_optional(id)).collect(), rest }
+                }
+                _ => self.map_properties(id, |builder, _, value| Ok(Some(builder.make_optional(value))))?,
+            };
+            members.push(self.add_guard(guard));
+        }
+        Ok(Guard::Union(members))
+    }
+
     /// Replaces or removes each property of the object types in `id`.
     pub(super) fn map_properties(
         &mut self,

@@ -134,6 +134,14 @@ impl Hosting {
             // An accepted disk can be a founder of timelines that have not started.
             context.map.assignments().for_each(|(timeline, _)| self.handle_assignment(context, replicator, timeline));
         }
+        if !is_disk_trusted && self.is_map_verified {
+            replicator.release_abandoned_replicas(|timeline| {
+                context
+                    .map
+                    .get_assignment(timeline)
+                    .is_some_and(|assignment| assignment.hosts().contains(&context.node_id))
+            });
+        }
         self.registration.tick(context, exchanges, replicator, self.is_map_verified);
         // A node is activated only after its registration, so that its disk covers the vats that it is then given.
         if registration::find_own_disks(context, replicator).is_some() {

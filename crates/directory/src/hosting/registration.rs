@@ -5,13 +5,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Key, NodeId, TimelineId};
+use vatline_model::{Key, NodeId, TimelineId, TimelineSet, Timelines};
 use vatline_replication::{Incarnation, Replicator};
 
 use crate::{
     context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
-    map::{Assignment, ClusterMap, NodeDisks, Version},
+    map::{Assignment, ClusterMap, NodeDisks, Version, get_majority},
     message::{Command, ExchangeId},
     planning::ROOT_TIMELINE,
 };
@@ -101,6 +101,25 @@ impl Registration {
         self.call = Some(exchanges.start_call(context, command, CALL_TIMEOUT));
     }
 
+    /// Returns true if this disk may have replaced another, and lacks a replica that the other nodes can give it.
+    pub fn is_awaiting_repair(context: &Context, replicator: &Replicator, is_map_verified: bool) -> bool {
+        let (map, node) = (&context.map, context.node_id);
+        let is_source = |&&other: &&NodeId| {
+            let is_suspected = replicator.get_failure_detector().is_suspected(other);
+            other != node && map.is_working(other) && (!is_suspected || replicator.is_peer_heard(other))
+        };
+        let has_sources = |assignment: &Assignment| {
+            assignment.replicas().iter().filter(is_source).count() >= get_majority(assignment.replicas().len())
+        };
+        let is_repairable = |assignment: &Assignment| {
+            assignment.replicas().contains(&node) && assignment.goal().contains(&node) && has_sources(assignment)
+        };
+        // An outdated map lacks the later vats.
+        let awaits_map = !is_map_verified && map.get_assignment(TimelineId::DIRECTORY).is_some_and(has_sources);
+        find_own_disks(context, replicator).is_none_or(|disks| disks.is_recovering)
+            && (awaits_map || !has_replicas(context, replicator, is_repairable))
+    }
+
     fn get_stored_first_covered_vat(&self, replicator: &Replicator) -> Option<TimelineId> {
         let (incarnation, first_covered_vat) = self.stored_coverage;
         first_covered_vat.filter(|_| incarnation == replicator.get_incarnation())
@@ -129,9 +148,12 @@ fn infer_first_covered_vat(map: &ClusterMap, node: NodeId, serials: &BTreeMap<Ti
 
 /// Returns true if this node votes in each timeline that `is_selected` and has started.
 fn has_replicas(context: &Context, replicator: &Replicator, is_selected: impl Fn(&Assignment) -> bool) -> bool {
-    let is_voter = |timeline| replicator.get_replica_status(timeline).is_some_and(|status| status.is_voter);
-    let mut selected = context.map.live_assignments().filter(|(_, assignment)| is_selected(assignment));
-    selected.all(|(timeline, _)| is_voter(timeline) || replicator.is_uncreated(timeline))
+    let mut other_timelines = TimelineSet::from_range(0..context.map.timeline_count());
+    other_timelines -= &replicator.list_voting_timelines();
+    other_timelines.iter().all(|timeline| {
+        let assignment = context.map.get_assignment(timeline).filter(|assignment| !assignment.is_abandoned);
+        !assignment.is_some_and(&is_selected) || replicator.is_uncreated(timeline)
+    })
 }
 
 /// Returns the map's entry of this node, if the disk on which it runs is registered.

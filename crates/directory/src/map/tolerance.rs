@@ -26,7 +26,7 @@ impl ClusterMap {
         FailureTolerance { node_count: spare_count as u32, domain_count: domain_count.count() as u32 }
     }
 
-    fn is_working(&self, node: NodeId) -> bool {
+    pub fn is_working(&self, node: NodeId) -> bool {
         self.is_reachable(node) && !self.is_recovering(node)
     }
 

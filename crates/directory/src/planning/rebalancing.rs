@@ -60,7 +60,10 @@ pub fn plan_domain_moves(map: &mut ClusterMap) {
     let active = Domains::new(map, map.get_nodes_in(&[MemberState::Active]));
     let has_violation =
         |goal: &[NodeId]| active.contains_all(goal) && active.find_violation(goal, goal.len()).is_some();
-    if map.live_assignments().any(|(_, assignment)| has_violation(assignment.without_shards().goal())) {
+    if map
+        .distinct_assignments()
+        .any(|assignment| !assignment.is_abandoned && has_violation(assignment.without_shards().goal()))
+    {
         plan_moves(map, Balancing::Level);
     }
 }

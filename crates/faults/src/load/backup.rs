@@ -6,7 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use tokio::time::Instant;
@@ -105,6 +105,9 @@ impl Load {
         let outcomes =
             stream::iter(sample).map(&ask_outcome).buffered(CONCURRENT_OUTCOME_REQUESTS).try_collect().await?;
         let (accounts, dead_letters) = self.read_settled_state(&operator, operations, deadline).await?;
+        self.verify_effects(&client)
+            .await
+            .context("the restored cluster has wrong tasks, timers, jobs or index entries")?;
         Ok(Backup { start: files.start, is_recovery: files.is_recovery, accounts, dead_letters, outcomes })
     }
 }

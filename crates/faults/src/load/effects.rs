@@ -1,4 +1,4 @@
-//! Tasks and cancellable timers. `application/effects.ts` logs and checks their events.
+//! Tasks, cancellable timers, jobs and an index. `application/effects.ts` logs and checks their events.
 
 use std::time::Duration;
 
@@ -6,25 +6,32 @@ use anyhow::{bail, ensure};
 use futures_util::future::try_join_all;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{sync::watch, time::sleep};
-use vatline_client::{ErrorCode, Value};
+use vatline_client::{Client, ErrorCode, Token, Value};
 
-use super::Load;
+use super::{Load, LoadOptions};
 use crate::operator::{LIVENESS_TIMEOUT, retry_until_timeout};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(40);
+
+/// Creates a dispatcher beside each of the first three `neighbors`, unless `effect_worker_count` is 0.
+pub(super) async fn create_dispatchers(
+    client: &Client,
+    root: Token,
+    neighbors: &[Token],
+    options: &LoadOptions,
+) -> anyhow::Result<Vec<Token>> {
+    if options.effect_worker_count == 0 {
+        return Ok(Vec::new());
+    }
+    let created = client.call(root, "createDispatchers", &[neighbors.iter().copied().take(3).collect()]).await?;
+    Ok(created.as_array().into_iter().flatten().filter_map(Value::as_token).collect())
+}
 
 impl Load {
     /// Fails unless every task and timer has exactly the promised events, some time after `is_stopped`.
     pub async fn run_effects(&self, is_stopped: watch::Receiver<bool>) -> anyhow::Result<()> {
         let worker_count = usize::from(self.options.effect_worker_count);
-        if worker_count == 0 {
-            return Ok(());
-        }
-        let client = &self.clients[0].with_timeout(LIVENESS_TIMEOUT);
-        let neighbors = [self.accounts.iter().copied().step_by(self.options.accounts_per_vat.into()).take(3).collect()];
-        let created =
-            retry_until_timeout(async || Ok(client.call(self.root, "createDispatchers", &neighbors).await?)).await?;
-        let dispatchers = Vec::from_iter(created.as_array().into_iter().flatten().filter_map(Value::as_token));
+        let (client, dispatchers) = (&self.clients[0].with_timeout(LIVENESS_TIMEOUT), &self.dispatchers);
         let run_worker = async |index: usize| {
             let mut rng = SmallRng::seed_from_u64(self.options.seed ^ index as u64);
             for number in (index << 32..).take_while(|_| !*is_stopped.borrow()) {
@@ -41,7 +48,12 @@ impl Load {
             Ok(())
         };
         try_join_all((0..worker_count).map(run_worker)).await?;
-        for &dispatcher in &dispatchers {
+        self.verify_effects(client).await
+    }
+
+    /// Runs the remaining tasks on the cluster of `client`, which can be a restored one, and waits until no violation is left.
+    pub(super) async fn verify_effects(&self, client: &Client) -> anyhow::Result<()> {
+        for &dispatcher in &self.dispatchers {
             retry_until_timeout(async || {
                 while client.call(dispatcher, "workOnTasks", &[1.into()]).await?.as_i64() > Some(0) {}
                 let violations = client.query(dispatcher, "listViolations", &[]).await?;

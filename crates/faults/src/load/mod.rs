@@ -73,7 +73,7 @@ pub struct LoadOptions {
     /// Live queries of a few accounts each. The fault `rotate` would retire their tokens.
     #[arg(long = "watchers", default_value_t = 0)]
     pub watcher_count: u16,
-    /// Workers that enqueue and run tasks, and set and cancel timers.
+    /// Workers that enqueue and run tasks, set and cancel timers, start jobs and change an index.
     #[arg(long = "effect-workers", default_value_t = 0)]
     pub effect_worker_count: u16,
     /// Determines the operations and the choices of the faults, but not their interleaving.
@@ -86,6 +86,7 @@ pub struct Load {
     pub accounts: Vec<Token>,
     pub root: Token,
     scenarios: ScenarioLoad,
+    dispatchers: Vec<Token>,
     /// Each old token with its replacement.
     replaced_tokens: Mutex<Vec<(Token, Token)>>,
     options: LoadOptions,
@@ -111,9 +112,10 @@ impl Load {
             accounts.extend((0..count).filter_map(|index| created[index].as_token()));
         }
         ensure!(accounts.len() == count * usize::from(options.vat_count), "createVat returned too few references");
-        let first_accounts = accounts.iter().copied().step_by(count).collect();
+        let first_accounts: Vec<_> = accounts.iter().copied().step_by(count).collect();
         Ok(Self {
             root,
+            dispatchers: effects::create_dispatchers(&client, root, &first_accounts, &options).await?,
             scenarios: ScenarioLoad::set_up(operator.clone(), root, first_accounts, &options).await?,
             replaced_tokens: Mutex::default(),
             clients: (0..CLIENT_COUNT).map(|_| create_client(&operator)).collect::<Result<_, _>>()?,

@@ -1,6 +1,9 @@
 //! Changes to the data directory of a stopped node.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
@@ -21,17 +24,24 @@ pub fn replace_directory(source: &Path, destination: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Restores the log and the store but leaves the boot files, so that no local check can tell. A rollback of the block
-/// device has the same effect.
-pub fn roll_back_directory(backup: &Path, data_directory: &Path) -> io::Result<()> {
-    let restore = |name| replace_directory(&backup.join(name), &data_directory.join(name));
-    ["active/log", "active/state"].into_iter().try_for_each(restore)
+/// Returns the log or store directories named `name` of all shards, relative to `data_directory`.
+fn list_shard_paths(data_directory: &Path, name: &str) -> Vec<PathBuf> {
+    let further_paths = (1..).map(|shard_index| PathBuf::from(format!("shards/{shard_index}/{name}")));
+    [name.into()].into_iter().chain(further_paths.take_while(|path| data_directory.join(path).exists())).collect()
 }
 
-/// Deletes, truncates or corrupts one file of the log or the store, and describes what it did.
+/// Restores the logs and the stores but leaves the boot files, so that no local check can tell. A rollback of the block
+/// device has the same effect.
+pub fn roll_back_directory(backup: &Path, data_directory: &Path) -> io::Result<()> {
+    let restore = |path: PathBuf| replace_directory(&backup.join(&path), &data_directory.join(&path));
+    ["active/log", "active/state"].into_iter().flat_map(|name| list_shard_paths(backup, name)).try_for_each(restore)
+}
+
+/// Deletes, truncates or corrupts one file of a log or a store, and describes what it did.
 pub fn damage_file(data_directory: &Path, rng: &mut SmallRng) -> anyhow::Result<String> {
     let name = if rng.random() { "active/log" } else { "active/state" };
-    let entries = WalkDir::new(data_directory.join(name)).sort_by_file_name().into_iter().flatten();
+    let list_entries = |path| WalkDir::new(data_directory.join(path)).sort_by_file_name();
+    let entries = list_shard_paths(data_directory, name).into_iter().flat_map(list_entries).flatten();
     let files: Vec<_> = entries.filter(|entry| entry.metadata().is_ok_and(|m| m.is_file() && m.len() > 0)).collect();
     let path = files.choose(rng).with_context(|| format!("{name} has no file"))?.path();
     let mut bytes = fs::read(path)?;

@@ -197,6 +197,10 @@ pub struct TransactionReport {
     /// Messages that this node has passed on between two others.
     pub aggregated_requests_total: u64,
     pub recoveries_total: u64,
+    /// Attempts whose call executed again on the rows of their votes, and stayed within their locks.
+    pub amended_attempts_total: u64,
+    /// Attempts that aborted because that execution did not.
+    pub uncovered_attempts_total: u64,
     /// The steps in which leaders have validated or applied a part of a large footprint.
     #[serde(default)]
     pub footprint_parts_total: u64,

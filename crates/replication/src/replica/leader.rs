@@ -87,6 +87,7 @@ impl Leader {
             && self.batch.is_none()
             && self.queued_payloads.is_empty()
             && self.change.is_idle()
+            && !self.change.is_queued()
             && !self.confirmation.is_pending()
     }
 

@@ -90,6 +90,8 @@ pub(crate) struct Replica {
     fence: Timestamp,
     stream: steady_state::Stream,
     election: ElectionTimer,
+    /// The latest pre-vote that a live leader or the survey has left unanswered. Its sender repeats it only after a backoff.
+    deferred_pre_vote: Option<Box<(ReplicaId, ReplicaMessage<'static>)>>,
     survey: Option<Box<survey::Survey>>,
     /// Present exactly while the replica is idle.
     idle_state: Option<IdleState>,
@@ -134,6 +136,7 @@ impl Replica {
             fence: context.fence_ceiling.highest_fence,
             stream: Default::default(),
             election: ElectionTimer::default(),
+            deferred_pre_vote: None,
             survey: None,
             idle_state: None,
             used_until: Duration::ZERO,
@@ -274,12 +277,12 @@ impl Replica {
                 false
             }
             &ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit } => {
-                if is_pre_vote && !self.admit_pre_vote(context, sender, term, last) {
-                    return;
-                }
-                let is_answerable = term < self.raft.term || self.can_support_log(context, last);
-                if is_pre_vote && !is_answerable {
-                    self.defer_pre_vote(sender, ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit });
+                let is_admitted = !is_pre_vote || self.admit_pre_vote(context, sender, term, last);
+                let is_answerable = is_admitted && (term < self.raft.term || self.can_support_log(context, last));
+                let has_leader = self.leader.is_none() && self.get_live_leader(context).is_some();
+                if is_pre_vote && !is_answerable && (is_admitted || has_leader) {
+                    let request = ReplicaMessage::VoteRequest { is_pre_vote, term, last, commit };
+                    self.deferred_pre_vote = Some(Box::new((sender, request)));
                 }
                 is_answerable
             }
@@ -407,6 +410,7 @@ impl Replica {
         let has_new_vote = self.logged_term_and_vote != (self.raft.term, self.raft.vote);
         if has_new_vote {
             self.logged_term_and_vote = (self.raft.term, self.raft.vote);
+            self.deferred_pre_vote = None;
             self.log_hard_state(context);
             self.vote_sequence = self.last_sequence;
         }
@@ -554,6 +558,7 @@ impl Replica {
             self.forget_leader(context, leader);
         } else {
             self.schedule_ranked_campaign(context, Default::default());
+            self.retry_deferred_pre_vote(context);
         }
     }
 }

@@ -54,6 +54,11 @@ impl Change {
         !self.is_unfinished
     }
 
+    /// Returns true if the next flush looks for a step, as after a change in the health of a member.
+    pub fn is_queued(&self) -> bool {
+        self.is_queued
+    }
+
     pub fn prefetch_status(&self) {
         vatline_model::prefetch::prefetch_value(&self.is_unfinished);
     }

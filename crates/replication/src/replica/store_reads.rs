@@ -52,7 +52,7 @@ impl Leader {
                 scan: Scan::forward(KeyRange { start: Key::new(start), end: Key::new(end) }, limit),
                 max_bytes: MAX_FIRST_SCAN_BYTES,
             });
-            context.start_load(self.rows.store_id, reads.into(), LoadWaiter::NewLeader { timeline, term });
+            context.start_load(self.rows.store_id, reads.into(), usize::MAX, LoadWaiter::NewLeader { timeline, term });
         }
     }
 }

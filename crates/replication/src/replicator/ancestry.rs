@@ -57,6 +57,22 @@ impl Replicator {
         self.refuted_replicas.get(&timeline).is_some_and(|kept| Some(kept.member()) == member)
     }
 
+    /// Stops withholding each abandoned replica that is not `is_assigned` to this node in the current history, since no leader
+    /// would ever replace it. Only a salvage can read it from then on.
+    pub fn release_abandoned_replicas(&mut self, is_assigned: impl Fn(TimelineId) -> bool) {
+        let abandoned = self.disk.ancestry.abandoned_replicas.iter();
+        let released: Vec<_> = abandoned
+            .filter(|&(&timeline, _)| {
+                !is_assigned(timeline) && self.is_abandoned(timeline) && self.is_withheld(timeline)
+            })
+            .map(|(&timeline, (member, _))| (timeline, member.id.serial))
+            .collect();
+        if !released.is_empty() {
+            self.disk.removed_serials.extend(released);
+            self.set_disk_state(self.get_disk_state());
+        }
+    }
+
     fn get_log_end(&self, timeline: TimelineId) -> Option<LogPosition> {
         let kept_end = self.refuted_replicas.get(&timeline).map(|kept| kept.get_last_position());
         kept_end.or_else(|| self.find_last_position(timeline))

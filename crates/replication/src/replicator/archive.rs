@@ -40,13 +40,21 @@ pub struct ReplicaReport {
     pub voters: SmallVec<[NodeId; 4]>,
 }
 
+impl ReplicaReport {
+    /// Returns true if it names an entry up to which the archive must have the timeline.
+    pub fn has_entry_index(&self) -> bool {
+        self.role != ReplicaRole::Follower
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CaptureHeader {
     /// A reading of the node's hybrid clock, above that of every captured entry.
     pub clock: Timestamp,
     /// The wall time of that reading.
     pub time: Timestamp,
-    /// A durable lower bound of the clocks of this node's later writes, and of the leaders for which it votes.
+    /// A durable lower bound of the clocks of this node's later writes, and of the leaders for which it votes. It is 0 if the
+    /// reports omit replicas.
     pub fence: Timestamp,
     pub history: HistoryId,
     /// Whether the reports replace all earlier ones.
@@ -59,6 +67,11 @@ pub struct ArchiveCapture {
     /// The changes since the previous capture. `None` withdraws a report.
     pub reports: Vec<(TimelineId, Option<ReplicaReport>)>,
     pub runs: Vec<(TimelineId, HistoryRun)>,
+    /// The further runs, which another node is expected to upload.
+    pub follower_runs: Vec<(TimelineId, HistoryRun)>,
+    pub incarnation: u64,
+    /// A bound of all fences that this disk had reported before the start. Only the first capture of a trusted disk has it.
+    pub inherited_ceiling: Option<Timestamp>,
 }
 
 /// What the previous captures have had.
@@ -121,7 +134,7 @@ impl Replicator {
         is_full: bool,
         advance_clock: impl FnOnce(Timestamp) -> Timestamp,
     ) -> ArchiveCapture {
-        let (mut runs, mut reports) = (self.list_archivable_detached_runs(), Vec::new());
+        let (mut runs, mut follower_runs, mut reports) = (self.list_archivable_detached_runs(), Vec::new(), Vec::new());
         let get_end = |(timeline, run): &(TimelineId, HistoryRun)| (*timeline, run.get_last_entry_index());
         let captured_ends = std::mem::replace(&mut cursor.detached_runs, runs.iter().map(get_end).collect());
         runs.retain(|run| !captured_ends.contains(&get_end(run)));
@@ -144,6 +157,8 @@ impl Replicator {
                 cursor.replicas.entry(timeline).or_insert_with(|| (log.get_checkpointed_state().clone(), None));
             if start.get_position() != log.applied.get_position() {
                 let run = log.copy_applied_entries(&std::mem::replace(start, log.applied.clone()));
+                let is_uploader = report.as_ref().is_some_and(ReplicaReport::has_entry_index);
+                let runs = if is_uploader { &mut runs } else { &mut follower_runs };
                 runs.extend((run.last_index() > run.base.index).then(|| (timeline, HistoryRun(run.into()))));
             }
             if is_full || *last_report != report {
@@ -170,10 +185,19 @@ impl Replicator {
         let header = CaptureHeader {
             clock,
             time: Timestamp(self.get_wall_time(now).as_nanos() as u64),
-            fence,
+            // Beside a fence, a missing report would prove that the timeline has not started here.
+            fence: if is_trusted { fence } else { Timestamp(0) },
             history: self.get_history_id(),
             is_full,
         };
-        ArchiveCapture { header, reports, runs }
+        let inherited_ceiling = self.context.fence_ceiling.inherited.take_if(|_| is_trusted);
+        ArchiveCapture {
+            header,
+            reports,
+            runs,
+            follower_runs,
+            incarnation: self.get_incarnation().0,
+            inherited_ceiling,
+        }
     }
 }

@@ -170,6 +170,7 @@ impl Replicator {
             self.context.queues.dirty_replicas.push(timeline);
         }
         self.disk.reinstated_timelines.clear();
+        self.context.fence_ceiling.inherited = None;
         self.tombstones.clear();
         self.successors.clear();
         self.creations.restart_probes();

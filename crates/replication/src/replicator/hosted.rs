@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, sync::Arc};
 
-use vatline_model::{LeaderStatus, TimelineId, TimelineSet};
+use vatline_model::{LeaderStatus, NodeId, TimelineId, TimelineSet};
 
 use super::Replicator;
 use crate::{
@@ -22,6 +22,14 @@ impl Replicator {
     pub fn replicas(&self) -> impl Iterator<Item = ReplicaStatus<'_>> {
         let unloaded = self.unloaded_replicas.iter().map(|(&timeline, replica)| replica.get_status(timeline));
         self.replicas.values().map(|replica| replica.get_status()).chain(unloaded)
+    }
+
+    /// Returns the timelines in which this node votes. It visits only the loaded replicas.
+    pub fn list_voting_timelines(&self) -> TimelineSet {
+        let mut timelines = self.context.idle.select_timelines(|_| true);
+        let voters = self.replicas.values().filter(|replica| replica.get_status().is_voter);
+        timelines.extend(voters.map(|replica| replica.timeline));
+        timelines
     }
 
     /// Returns the timelines in which this node votes and reaches a majority.
@@ -46,10 +54,10 @@ impl Replicator {
     /// Returns true if no replica of a timeline with a majority still lacks what it missed before this node's start.
     pub fn has_caught_up(&self) -> bool {
         let (context, peers) = (&self.context, &self.context.peers);
-        // A running peer is still suspected during the handshake.
         let is_running = |member: &&GroupMember| {
-            let is_heard = peers.get(member.id.node).is_some_and(|peer| peer.boot.is_some() && peers.is_heard(peer));
-            (is_heard || member.id.node == context.config.node) && member.is_voter && !peers.is_lost(member)
+            (self.is_peer_heard(member.id.node) || member.id.node == context.config.node)
+                && member.is_voter
+                && !peers.is_lost(member)
         };
         let has_majority = |membership: &Membership| {
             2 * membership.members.iter().filter(is_running).count() > membership.voters().count()
@@ -60,6 +68,12 @@ impl Replicator {
         !lagging.any(|replica| has_majority(replica.membership()))
             && self.comparisons.is_empty()
             && (&context.idle.outdated & &available_idle).is_empty()
+    }
+
+    /// Returns true if `node` sends heartbeats. It is still suspected during the handshake.
+    pub fn is_peer_heard(&self, node: NodeId) -> bool {
+        let peers = &self.context.peers;
+        peers.get(node).is_some_and(|peer| peer.boot.is_some() && peers.is_heard(peer))
     }
 
     pub fn count_replicas(&self) -> usize {

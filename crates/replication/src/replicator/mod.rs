@@ -14,6 +14,7 @@ mod disk_state;
 mod history;
 mod hosted;
 mod liveness;
+mod pings;
 mod readiness;
 mod recovery;
 mod refuted;
@@ -79,6 +80,7 @@ pub struct Replicator {
     /// The record of the latest [`Self::put_node_value`].
     node_value_sequence: LogSequence,
     liveness: liveness::Liveness,
+    pings: pings::Pings,
     measurements: self_assessment::Measurements,
     creations: creation::Creations,
     campaigns: campaigns::Campaigns,
@@ -116,6 +118,7 @@ impl Replicator {
         if !matches!(message.0, NodeMessage::Replicas(_) | NodeMessage::Durability { .. }) {
             self.drain_inbox();
         }
+        self.pings.record_message(sender);
         if let NodeMessage::Heartbeat(heartbeat) = &message.0 {
             return self.handle_heartbeat(sender, heartbeat);
         }
@@ -128,6 +131,7 @@ impl Replicator {
         match message.0 {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
             NodeMessage::Heartbeat(_) => {}
+            NodeMessage::Ping => self.send_heartbeat(sender, None),
             _ if !self.context.is_ready => {}
             NodeMessage::Replicas(bundle) => self.inbox.push((sender, bundle)),
             NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),
@@ -314,6 +318,7 @@ impl Replicator {
     pub fn flush(&mut self, now: Now) {
         self.handle_queued_messages(now);
         self.flush_liveness();
+        self.flush_pings();
         self.flush_creations();
         self.flush_activations();
         let now = now.monotonic;
@@ -370,11 +375,12 @@ impl Replicator {
 
     /// Returns the monotonic time at which [`Self::flush`] is next due. It can be in the past.
     pub fn get_next_timeout(&self) -> Duration {
-        let Context { queues, peers, outbox, .. } = &self.context;
+        let Context { queues, peers, outbox, config, .. } = &self.context;
         let has_work = !self.inbox.is_empty()
             || !queues.immediate_batches.is_empty()
             || !queues.confirming_leaders.is_empty()
             || !queues.changing_leaders.is_empty()
+            || (!queues.snapshot_requests.is_empty() && self.snapshots.outgoing.can_start_session(config))
             || !peers.newly_watched.is_empty()
             || outbox.has_open_batch()
             || self.creations.is_probe_due;
@@ -385,10 +391,12 @@ impl Replicator {
             self.activations.next_step_time,
             self.deactivations.has_work().then(|| self.context.now + vatline_model::MIN_STEP_TIME),
             self.liveness.deferral_deadline,
+            self.pings.get_next_timeout(),
             self.context.followers.get_hedge_deadline(),
             queues.deferred_batches.front().map(|batch| batch.0),
             queues.timers.peek().map(|timer| timer.0.0),
             self.snapshots.outgoing.get_next_timeout(),
+            self.snapshots.incoming.get_job_due_time().filter(|_| !self.checkpoints.is_busy()),
         ];
         deadlines.into_iter().flatten().fold(self.liveness.next_tick_time, Duration::min)
     }

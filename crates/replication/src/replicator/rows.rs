@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::ControlFlow, time::Duration};
 
 use smallvec::SmallVec;
 use vatline_model::{
-    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, ReadTicket, Row, RowAddress, Scan,
-    ScanPage, StoreRead, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
+    FailureDetector, IdleVats, Key, KeyRange, LeaderStatus, LogEntryNumber, Now, QuorumFollower, ReadTicket, Row,
+    RowAddress, Scan, ScanPage, StoreRead, TimelineId, Timelines, Timestamp, TurnRecord, Urgency,
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
@@ -154,9 +154,15 @@ impl Timelines for Replicator {
         page.map_err(|scan| Box::new(StoreRead::Page { scan: *scan, max_bytes }))
     }
 
-    fn start_store_read(&mut self, timeline: TimelineId, reads: Vec<StoreRead>, ticket: ReadTicket) {
+    fn start_store_read(
+        &mut self,
+        timeline: TimelineId,
+        reads: Vec<StoreRead>,
+        max_row_bytes: usize,
+        ticket: ReadTicket,
+    ) {
         self.with_leader(timeline, |leader, context| {
-            context.start_load(leader.rows.store_id, reads, LoadWaiter::Ticket(ticket))
+            context.start_load(leader.rows.store_id, reads, max_row_bytes, LoadWaiter::Ticket(ticket))
         });
     }
 
@@ -195,6 +201,18 @@ impl Timelines for Replicator {
 
     fn request_confirmation(&mut self, timeline: TimelineId, fence: Timestamp) {
         self.with_replica(timeline, |replica, context| replica.request_confirmation(context, fence));
+    }
+
+    fn choose_quorum_follower(&self, timeline: TimelineId) -> Option<QuorumFollower> {
+        self.replicas.get(&timeline)?.choose_quorum_follower(&self.context)
+    }
+
+    fn has_majority_with(&self, timeline: TimelineId, follower: QuorumFollower) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.has_majority_with(&self.context, follower))
+    }
+
+    fn is_following(&self, timeline: TimelineId, follower: QuorumFollower) -> bool {
+        self.replicas.get(&timeline).is_some_and(|replica| replica.is_following(&self.context, follower))
     }
 
     fn set_entry_held(&mut self, timeline: TimelineId, is_held: bool) {
@@ -252,6 +270,10 @@ impl Timelines for Replicator {
         }
     }
 
+    fn ping_leader(&mut self, timeline: TimelineId) {
+        self.start_leader_pings(timeline);
+    }
+
     fn is_backlogged(&self, timeline: TimelineId) -> bool {
         self.context.config.memory.is_exhausted() || self.is_log_backlogged(timeline)
     }
@@ -276,7 +298,7 @@ impl Timelines for Replicator {
     }
 
     fn get_sync_time(&self) -> std::time::Duration {
-        self.context.peers.own_health.typical_sync_time
+        self.context.peers.own_health.typical_sync_time.max(self.measurements.last_sync_time)
     }
 
     fn set_serving_cluster(&mut self, is_serving_cluster: bool) {

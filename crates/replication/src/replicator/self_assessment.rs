@@ -21,6 +21,8 @@ pub(super) struct Measurements {
     /// The last record and the submission time of the log batch that is being timed.
     timed_batch: Option<(LogSequence, Duration)>,
     sync_time: Duration,
+    /// Like `sync_time`, but it outlasts a bulk write. With a slow disk, ordinary traffic leaves as many bytes unsynced.
+    pub last_sync_time: Duration,
     pub checkpoint_wait_time: Duration,
     operation_count: u64,
     /// The store's estimate of a seek, for each transfer in this tick.
@@ -40,6 +42,7 @@ impl Measurements {
     pub fn record_log_sync(&mut self, now: Duration, durable: LogSequence) {
         if let Some((_, submitted_at)) = self.timed_batch.take_if(|(sequence, _)| *sequence <= durable) {
             self.sync_time = now - submitted_at;
+            self.last_sync_time = self.sync_time;
         }
     }
 }

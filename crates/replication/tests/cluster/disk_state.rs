@@ -103,6 +103,31 @@ fn start_cluster_on_three_copies() -> (Cluster, u64) {
 }
 
 #[test]
+fn an_untrusted_disk_gives_the_archive_no_fence() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    let capture_archive = |cluster: &mut Cluster| {
+        let now = cluster.get_now();
+        let advance_clock = |clock: vatline_model::Timestamp| vatline_model::Timestamp(clock.0 + 2);
+        let capture = cluster.get_replicator(NODE_1).capture_archive(now, &mut Default::default(), true, advance_clock);
+        cluster.run_for(ms(500));
+        (
+            capture.reports.iter().any(|(_, report)| report.is_some()),
+            capture.header.fence.0 > 0,
+            capture.inherited_ceiling.is_some(),
+        )
+    };
+    capture_archive(&mut cluster);
+    cluster.kill_node(NODE_1);
+    cluster.start_node(NODE_1);
+    cluster.run_for(ms(2_000));
+    assert_eq!([(); 2].map(|()| capture_archive(&mut cluster)), [(true, true, true), (true, true, false)]);
+    [NODE_1, NODE_2].into_iter().for_each(|node| install_copy(&mut cluster, node, None));
+    cluster.heal_faults();
+    cluster.run_for(ms(2_000));
+    assert_eq!(capture_archive(&mut cluster), (false, false, false));
+}
+
+#[test]
 fn most_recent_copy_wins_although_nodes_restart_during_the_acceptance() {
     for stopped_nodes in [&[NODE_1, NODE_2][..], &[NODE_3], &[NODE_1, NODE_2, NODE_3]] {
         let (mut cluster, step_count) = start_cluster_on_three_copies();

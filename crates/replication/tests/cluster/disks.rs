@@ -35,6 +35,33 @@ fn empty_disk_does_not_vote_and_rejoins() {
 }
 
 #[test]
+fn deactivation_before_the_next_flush_does_not_skip_the_repair_of_an_empty_disk() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    cluster.crash_node(NODE_3);
+    cluster.run_for(ms(2_000));
+    cluster.get_machine(NODE_3).disk = Disk::new(9);
+    // The test delivers the messages of this link, so that no flush follows the heartbeat that ends the suspicion.
+    cluster.cut_links.insert((NODE_3, NODE_1));
+    cluster.recorded_messages = Some(Vec::new());
+    cluster.start_node(NODE_3);
+    cluster.run_until(ms(2_000), |cluster| {
+        let (now, messages) = (cluster.get_now(), cluster.recorded_messages.replace(Vec::new()).unwrap());
+        let leader = cluster.get_replicator(NODE_1);
+        for (_, _, encoded) in messages.iter().filter(|message| (message.0, message.1) == (NODE_3, NODE_1)) {
+            leader.handle_message(now, NODE_3, postcard::from_bytes(encoded).unwrap());
+        }
+        leader.suspected_peers().all(|node| node != NODE_3)
+    });
+    cluster.get_replicator(NODE_1).deactivate_timeline(TIMELINE, None);
+    cluster.heal_faults();
+    cluster.run_for(ms(5_000));
+    assert!(cluster.get_replicator(NODE_3).get_replica_status(TIMELINE).is_some_and(|status| status.is_voter));
+
+    cluster.get_replicator(NODE_1).deactivate_timeline(TIMELINE, None);
+    assert!(cluster.get_replicator(NODE_1).is_idle(TIMELINE));
+}
+
+#[test]
 fn empty_disk_is_no_first_boot_to_a_node_without_the_replica() {
     let mut cluster = Cluster::new(1, 3, use_small_limits);
     cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));

@@ -426,6 +426,11 @@ impl Cluster {
             leadership.stale_fence.get_or_insert(self.last_fence);
         }
         replicator.request_confirmation(timeline, self.last_fence);
+        let follower = replicator.choose_quorum_follower(timeline).filter(|_| leadership.stale_fence.is_some());
+        if let Some(follower) = follower.filter(|follower| self.is_running(follower.node)) {
+            let is_following = self.get_replicator(follower.node).is_following(timeline, follower);
+            assert!(!is_following, "follower={follower:?} confirms a deposed leader: timeline={timeline}");
+        }
         self.last_fence
     }
 

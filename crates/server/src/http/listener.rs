@@ -127,6 +127,7 @@ async fn serve_stream(stream: impl AsyncRead + AsyncWrite + Unpin, router: Route
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())
+        .half_close(true)
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(TokioIo::new(stream), service);
@@ -167,5 +168,19 @@ mod tests {
         let (memory, is_stopping) = (MemoryBudget::new(1000, || 500), watch::Sender::new(false));
         tokio::spawn(serve_http(listener, || None, Router::new(), memory, is_stopping.subscribe()));
         assert_eq!(sockets.map(|mut socket| socket.read_to_end(&mut Vec::new()).unwrap() > 0), [false, true]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn half_closed_connection_gets_its_response() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        let router = Router::new().route("/", axum::routing::get(|| sleep(Duration::from_millis(50))));
+        let (memory, is_stopping) = (MemoryBudget::new(1 << 30, || 0), watch::Sender::new(false));
+        tokio::spawn(serve_http(listener, || None, router, memory, is_stopping.subscribe()));
+        let response = std::io::read_to_string(socket).unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response:?}");
     }
 }

@@ -62,7 +62,7 @@ impl Shard {
         let node = &self.node;
         let is_trusted = node.is_ready() && node.replicator().get_disk_state() == DiskState::Trusted;
         // Only the first catch-up counts, or a later move would take a serving node out of its load balancer.
-        self.report.is_ready = is_trusted && (self.report.is_ready || node.replicator().has_caught_up());
+        self.report.is_ready = is_trusted && (self.report.is_ready || node.has_caught_up());
         ShardReport {
             node: node.get_report(self.clock.read_now()),
             archive: self.disk.archive.get_archiver().map(|archiver| archiver.get_report()),

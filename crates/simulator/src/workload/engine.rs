@@ -54,6 +54,7 @@ impl Engine for ProgramEngine {
             engine: self,
             turn,
             id: program.id,
+            is_guessing: program.steps.contains(&Step::GuessRows),
             wall_time_ms: invocation.wall_time_ms,
             observations: Vec::new(),
         };
@@ -97,6 +98,7 @@ struct Interpreter<'a> {
     engine: &'a ProgramEngine,
     turn: &'a mut dyn Turn,
     id: ProgramId,
+    is_guessing: bool,
     wall_time_ms: u64,
     observations: Vec<Observation>,
 }
@@ -131,7 +133,18 @@ impl Interpreter<'_> {
             Step::Audit(fields) => fields,
             _ => &[],
         };
-        fields.iter().for_each(|field| self.turn.prefetch_row(&get_object_row(field.object)));
+        for field in fields {
+            let row = self.declare_object(field.object);
+            self.turn.prefetch_row(&row);
+        }
+    }
+
+    fn declare_object(&mut self, object: ObjectAddress) -> RowAddress {
+        let row = get_object_row(object);
+        if self.is_guessing {
+            self.turn.declare_object(&row, get_target(object.timeline).class);
+        }
+        row
     }
 
     fn run_step(&mut self, step: &Step) -> Result<(), Stop> {
@@ -274,7 +287,7 @@ impl Interpreter<'_> {
             Step::CallMethodOf(deploy) if deploy > self.engine.deploy => {
                 return Err(Stop::Failed(ErrorCode::MethodNotAllowed));
             }
-            Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) => {}
+            Step::CallMethodOf(_) | Step::CopyRecord(_) | Step::Prefetch(_) | Step::GuessRows => {}
             Step::RequireUpgrades(ref upgrades) => {
                 return Err(Stop::UpgradesRequired(upgrades.iter().map(encode_payload).collect()));
             }
@@ -295,7 +308,8 @@ impl Interpreter<'_> {
     }
 
     fn read_field(&mut self, field: Field, column_kind: u8) -> Result<Option<CellValue>, Stop> {
-        self.fetch(|turn| turn.read_cell(&get_object_row(field.object), &[column_kind, field.index]))
+        let row = self.declare_object(field.object);
+        self.fetch(|turn| turn.read_cell(&row, &[column_kind, field.index]))
     }
 
     fn observe_register(&mut self, field: Field) -> Result<Register, Stop> {
@@ -314,7 +328,7 @@ impl Interpreter<'_> {
     }
 
     fn add_bounded(&mut self, field: Field, delta: i64) -> Result<(), Stop> {
-        let (row, bounds) = (get_object_row(field.object), Bounds { min: -BALANCE_LIMIT, max: BALANCE_LIMIT });
+        let (row, bounds) = (self.declare_object(field.object), Bounds { min: -BALANCE_LIMIT, max: BALANCE_LIMIT });
         let is_in_bounds =
             self.fetch(|turn| match turn.add_to_cell(&row, &[COUNTER_COLUMN, field.index], delta, Some(bounds)) {
                 Ok(()) => Ok(true),

@@ -163,6 +163,8 @@ pub enum Step {
     Prefetch(Field),
     /// Ends the execution of a query, which must first commit these programs as upgrades.
     RequireUpgrades(Vec<Program>),
+    /// Makes the whole program declare its objects, so that the executor may guess their rows.
+    GuessRows,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

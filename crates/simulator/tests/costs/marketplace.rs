@@ -173,6 +173,16 @@ pub fn measure_isolated_cost(create_request: fn(Sale) -> Request) -> Cost {
     Marketplace::new(30, false).measure_cost(30, ISOLATED_INTERVAL, create_request)
 }
 
+/// Like [`measure_isolated_cost`], after every node has fetched the rows from which it guesses.
+pub fn measure_guessed_purchase_cost() -> Cost {
+    let mut marketplace = Marketplace::new(30, false);
+    marketplace.run_requests(300, 10 * TRIP_TIME, create_purchase);
+    marketplace.runner.run_for(CLEANUP_TIME);
+    // The measured purchases are again the first of their rights.
+    marketplace.sales.rotate_left(300);
+    marketplace.measure_cost(30, ISOLATED_INTERVAL, create_purchase)
+}
+
 pub fn measure_hot_purchase_cost(node_count: u32) -> Cost {
     Marketplace::new(node_count, true).measure_cost(3600, HOT_INTERVAL, create_purchase)
 }

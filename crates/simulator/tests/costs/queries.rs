@@ -6,8 +6,8 @@ use vatline_bench::schedule::{Request, ScheduleRunner, ScheduledRequest};
 
 use crate::marketplace::*;
 
-/// To the leaders that a query has read, to their followers, and back.
-const VALIDATION_TRIP_COUNT: f64 = 4.0;
+/// To the leaders that a query has read and to one follower of each, and back.
+const VALIDATION_TRIP_COUNT: f64 = 2.0;
 
 fn create_query(sale: Sale) -> Request {
     Request::query(sale.right, "auditSale", [sale.buyer.into()])
@@ -16,7 +16,55 @@ fn create_query(sale: Sale) -> Request {
 #[test]
 fn query_has_bounded_cost() {
     let cost = measure_isolated_cost(create_query);
-    assert_within_bounds(cost, Cost { trip_count: 10.0, frame_count: 37.0, entry_count: 0.0 });
+    assert_within_bounds(cost, Cost { trip_count: 6.0, frame_count: 37.0, entry_count: 0.0 });
+}
+
+/// Sends each query 0 to 15 trips after a purchase of its right. Returns the mean trips and restarts of a query.
+fn measure_queries_of_running_purchases(node_count: u32, has_hot_catalog: bool) -> [f64; 2] {
+    const DELAY_COUNT: u32 = 16;
+    let Marketplace { mut runner, sales } = Marketplace::new(node_count, has_hot_catalog);
+    let (interval, query_period, warmup_count) =
+        if has_hot_catalog { (HOT_INTERVAL, 11, 1100) } else { (50 * TRIP_TIME, 1, 0) };
+    let (query_count, mut schedule) = (10 * DELAY_COUNT, Vec::new());
+    for (index, &sale) in (0..warmup_count + query_count * query_period).zip(sales.iter().cycle()) {
+        schedule.push((interval * index, None, sale));
+        if index >= warmup_count && index.is_multiple_of(query_period) {
+            let delay = index / query_period % DELAY_COUNT;
+            schedule.push((interval * index + TRIP_TIME * delay + TRIP_TIME / 2, Some(delay), sale));
+        }
+    }
+    schedule.sort_by_key(|(send_time, ..)| *send_time);
+    let mut requests = schedule.iter().map(|&(send_time, delay, sale)| ScheduledRequest {
+        send_time,
+        retry_timeout: Duration::ZERO,
+        request: if delay.is_some() { create_query(sale) } else { create_purchase(sale) },
+    });
+    let mut trips_by_delay = [0.0; DELAY_COUNT as usize];
+    for ((send_time, delay, _), reply) in schedule.iter().zip(runner.run_schedule(&mut requests).unwrap()) {
+        reply.result.unwrap();
+        if let Some(delay) = delay {
+            trips_by_delay[*delay as usize] += (reply.time - *send_time).div_duration_f64(TRIP_TIME) / 10.0;
+        }
+    }
+    let reports = runner.cluster.list_nodes().filter_map(|node| runner.cluster.get_report(node));
+    let restart_count: u64 = reports.map(|report| report.transactions.query_restarts_total).sum();
+    let means =
+        [trips_by_delay.iter().sum::<f64>() / f64::from(DELAY_COUNT), restart_count as f64 / f64::from(query_count)];
+    println!("trips_by_delay={trips_by_delay:.1?} means={means:.2?}");
+    means
+}
+
+#[test]
+fn query_of_a_running_purchase_has_bounded_trips_and_restarts() {
+    let [trip_count, restart_count] = measure_queries_of_running_purchases(30, false);
+    assert!(trip_count <= 9.5 && restart_count <= 0.1, "trip_count={trip_count} restart_count={restart_count}");
+}
+
+#[test]
+#[should_panic(expected = "too many restarts")]
+fn known_issue_query_of_a_running_hot_purchase_rarely_restarts() {
+    let [_, restart_count] = measure_queries_of_running_purchases(30, true);
+    assert!(restart_count <= 0.1, "too many restarts: restart_count={restart_count}");
 }
 
 /// Returns the median and the p99 of the queries' trips, and the p99 of the purchases' trips.

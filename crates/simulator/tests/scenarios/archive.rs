@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use vatline_model::{Key, KeySpace, RowUpdate, TimelineId, Timestamp, client::ResponseBody};
+use vatline_model::{Key, KeySpace, RowUpdate, TimelineId, Timestamp};
 use vatline_replication::fold_entries;
 use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
 use vatline_transaction::CutRows;
@@ -53,7 +53,7 @@ impl Archive {
         self.entries.values().map(|entry| entry.clock).max().unwrap_or(self.backup.cut)
     }
 
-    fn build_recovery(&self, cut: Timestamp) -> Backup {
+    fn build_recovery(&self, cut: Timestamp, has_abort_writes: bool) -> Backup {
         let (mut backup, mut cut_rows, mut rows) = (self.backup.clone(), CutRows::default(), BTreeMap::new());
         for (&timeline, page) in &backup.pages {
             cut_rows.add_backup_rows(timeline, &decode_rows(page));
@@ -66,7 +66,8 @@ impl Archive {
                 *row = update.into_row(|| Ok::<_, ()>(row.clone())).unwrap();
             }
         }
-        rows.extend(cut_rows.list_abort_writes().into_iter().map(|(timeline, key, row)| ((timeline, key), row)));
+        let abort_writes = cut_rows.list_abort_writes().into_iter().filter(|_| has_abort_writes);
+        rows.extend(abort_writes.map(|(timeline, key, row)| ((timeline, key), row)));
         rows.retain(|(timeline, key), row| {
             let is_map_row = *timeline == TimelineId::DIRECTORY && *key >= Key::new(KeySpace::Object);
             !(row.is_empty() || key.is_in(KeySpace::Mirror) || is_map_row)
@@ -84,44 +85,58 @@ impl Archive {
         let cuts = Vec::from_iter(self.entries.values().map(|entry| entry.clock).filter(|&clock| clock >= first_cut));
         assert!(cuts.len() > 1, "cuts={cuts:?}");
         for cut in cuts {
-            let mut restored = restore_backup(2, self.build_recovery(cut))?;
-            restored.run_for(Duration::from_secs(3))?;
-            let lengths = timelines.map(|timeline| get_length(&mut restored, timeline, index).unwrap());
-            assert_eq!(lengths, [expected; 2], "cut={cut:?}");
-            assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
+            assert_eq!(
+                restore_lengths(self.build_recovery(cut, true), timelines, index)?,
+                [expected; 2],
+                "cut={cut:?}"
+            );
         }
         Ok(())
     }
+
+    /// Returns true if some cut commits the append to register `index` unless the recovery aborts it.
+    fn needs_abort_writes(&self, timelines: [TimelineId; 2], index: u8) -> bool {
+        let mut recoveries = self.entries.values().map(|entry| self.build_recovery(entry.clock, false));
+        recoveries.any(|recovery| restore_lengths(recovery, timelines, index).unwrap() == [1; 2])
+    }
 }
 
-/// The root's acceptance is lost, while that of `A` is logged. The root's successor aborts with the witness.
+fn restore_lengths(recovery: Backup, timelines: [TimelineId; 2], index: u8) -> Result<[u32; 2], Violation> {
+    let mut restored = restore_backup(2, recovery)?;
+    restored.run_for(Duration::from_secs(3))?;
+    let lengths = timelines.map(|timeline| get_length(&mut restored, timeline, index).unwrap());
+    assert_eq!(sum_reports(&restored, None, |report| report.prepared_count), 0);
+    Ok(lengths)
+}
+
+/// One participant logs its acceptance and fails. The other loses its own, and aborts with the witness.
 #[test]
 fn no_cut_commits_an_attempt_that_the_cluster_aborts_later() -> TestResult {
-    let mut aborted_count = 0;
-    for delay_us in (0..4000).step_by(100) {
-        let mut simulation = start_cluster()?;
-        let (root_leader, other_leader) = (simulation.find_leader(B)?, simulation.find_leader(A)?);
+    let (timelines, mut needs_abort_writes) = (get_parties(PURCHASE), false);
+    for root in timelines {
+        let mut simulation = start_separated_cluster()?;
         let mut archive = Archive::start(&mut simulation)?;
-        let (program, _) = simulation.submit_call(B, vec![append(A, 0), append(B, 0)]);
-        simulation.run_for(Duration::from_micros(delay_us))?;
-        let followers = get_replicas(&simulation, B);
-        followers.iter().for_each(|&node| simulation.cluster.network.block_link(root_leader, node));
-        simulation.run_for(Duration::from_millis(5))?;
-        simulation.cluster.crash_node(root_leader, Crash::Process);
-        for node in followers.into_iter().chain([get_replicas(&simulation, TimelineId::DIRECTORY)[0]]) {
-            simulation.cluster.network.block_link(other_leader, node);
-        }
-        let task = simulation.clients.submit_outcome_request(simulation.time(), program);
-        let is_aborted = simulation.wait_for_task(task, TIMEOUT)? == ResponseBody::Outcome { is_committed: false };
+        let [accepting_nodes, aborting_nodes] = timelines.map(|timeline| get_replicas(&simulation, timeline));
+        let failing_leader = simulation.find_leader(timelines[1])?;
+        accepting_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
+        simulation.submit_call(root, timelines.map(|timeline| append(timeline, PURCHASE)).into());
+        simulation.run_for(Duration::from_millis(15))?;
+        aborting_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(failing_leader, node));
+        accepting_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, false));
+        simulation.run_for(Duration::from_millis(15))?;
         archive.capture_entries(&simulation);
-        let mut updates = archive.entries.range((A, 0)..=(A, u64::MAX)).flat_map(|(_, entry)| &entry.updates);
-        let has_accepted = |(key, update): &(Key, RowUpdate)| key.is_in(KeySpace::Acceptor) && !update.is_deletion();
-        if is_aborted && updates.any(has_accepted) {
-            aborted_count += 1;
-            archive.expect_length(Timestamp(0), [A, B], 0, 0)?;
-        }
+        assert!(
+            archive.entries.values().flat_map(|entry| &entry.updates).any(|(key, _)| key.is_in(KeySpace::Acceptor))
+        );
+        accepting_nodes.iter().for_each(|&node| simulation.cluster.crash_node(node, Crash::Process));
+        simulation.cluster.crash_node(failing_leader, Crash::Process);
+        simulation.run_for(Duration::from_secs(3))?;
+        assert_eq!(get_length(&mut simulation, timelines[1], PURCHASE)?, 0);
+        archive.capture_entries(&simulation);
+        needs_abort_writes |= archive.needs_abort_writes(timelines, PURCHASE);
+        archive.expect_length(Timestamp(0), timelines, PURCHASE, 0)?;
     }
-    assert!(aborted_count > 0);
+    assert!(needs_abort_writes);
     Ok(())
 }
 
@@ -137,6 +152,7 @@ fn no_cut_commits_a_batch_that_the_cluster_discards_later() -> TestResult {
     simulation.run_for(Duration::from_secs(3))?;
     assert_eq!(sum_reports(&simulation, None, |report| report.refused_batches_total), 1);
     archive.capture_entries(&simulation);
+    assert!(archive.needs_abort_writes(get_parties(PURCHASE), PURCHASE));
     archive.expect_length(Timestamp(0), get_parties(PURCHASE), PURCHASE, 0)
 }
 

@@ -37,6 +37,7 @@ use vatline_transaction::{
 };
 
 use crate::{
+    corrections::{start_guessing_cluster, submit_guessing_call},
     stream_faults::{get_replicas, start_separated_cluster, submit_calls, submit_purchases, wait_for_batch},
     streams::{HOT, get_buyer, get_first_leader, get_parties, submit_purchase},
     support::*,
@@ -543,18 +544,24 @@ impl CommittedTurns for SalvagedStates {
 }
 
 /// Returns a cut in which `A`, `B` and `C` have accepted the commit of a call whose root is `A`.
-fn take_backup_with_accepted_commit() -> Result<Backup, Violation> {
+fn take_backup_with_accepted_commit(is_amended: bool) -> Result<Backup, Violation> {
     for (call_step, delay_us) in (0..16).flat_map(|step| (0..2000).step_by(250).map(move |delay_us| (step, delay_us))) {
-        let mut simulation = start_cluster()?;
+        let mut simulation = if is_amended { start_guessing_cluster() } else { start_cluster() }?;
         let (nodes, catalog): (Vec<_>, _) = (simulation.cluster.list_nodes().collect(), read_catalog(&mut simulation)?);
         let mut steps = 0..;
         let backup = take_disturbed_backup(&mut simulation, &nodes, catalog, |simulation| {
             if steps.next() == Some(call_step) {
-                simulation.submit_call(A, vec![append(A, 0), append(B, 0), append(C, 0)]);
+                let submit_call = if is_amended {
+                    submit_guessing_call
+                } else {
+                    |simulation: &mut Simulation, steps| simulation.submit_call(A, steps)
+                };
+                submit_call(simulation, vec![append(A, 0), append(B, 0), append(C, 0)]);
                 simulation.run_for(Duration::from_micros(delay_us)).unwrap();
             }
         })?;
         if list_prepared_turns(&backup).values().flatten().filter(|turn| turn.accepted_commit.is_some()).count() == 3 {
+            assert_eq!(sum_reports(&simulation, None, |report| report.amended_attempts_total), u64::from(is_amended));
             return Ok(backup);
         }
     }
@@ -563,8 +570,16 @@ fn take_backup_with_accepted_commit() -> Result<Backup, Violation> {
 
 #[test]
 fn all_participants_of_a_salvaged_attempt_apply_one_decision() -> TestResult {
+    check_salvaged_decisions(&take_backup_with_accepted_commit(false)?)
+}
+
+#[test]
+fn all_participants_of_a_salvaged_attempt_apply_its_amendments() -> TestResult {
+    check_salvaged_decisions(&take_backup_with_accepted_commit(true)?)
+}
+
+fn check_salvaged_decisions(complete_backup: &Backup) -> TestResult {
     use ParticipantState::*;
-    let complete_backup = take_backup_with_accepted_commit()?;
     for (states, expected_lengths) in [
         ([Prepared, Aborted, Accepted], [0, 0, 0]),
         ([Unprepared, Aborted, Accepted], [0, 0, 0]),
@@ -711,7 +726,6 @@ fn convert_branches_to_0_3_0(rows: &[Rows]) -> Vec<Rows> {
 fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_reported() -> TestResult {
     let (vat, stalled_vat, mut simulation) = (get_buyer(1), get_buyer(0), start_separated_cluster()?);
     let (catalog, replicas) = (read_catalog(&mut simulation)?, get_replicas(&simulation, vat));
-    let (lost_nodes, survivor) = (&replicas[..2], replicas[2]);
     let run_call = |simulation: &mut Simulation, index: u8| {
         let mut steps = vec![append(HOT, 0), append(vat, 100), append(vat, 100 + index)];
         steps.extend((index != 2).then(|| append(stalled_vat, 100 + index)));
@@ -721,6 +735,10 @@ fn a_salvaged_vat_applies_no_branch_whose_lost_predecessor_a_later_vote_has_repo
     let stalled_nodes = get_replicas(&simulation, stalled_vat);
     stalled_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
     run_call(&mut simulation, 1)?;
+    // The leader may have sent the vote of call 1 to only one follower.
+    let followers = simulation.describe_replicas(vat, &replicas[1..])?;
+    let survivor = if followers[0].last_index > followers[1].last_index { replicas[1] } else { replicas[2] };
+    let lost_nodes: Vec<_> = replicas.iter().copied().filter(|&node| node != survivor).collect();
     lost_nodes.iter().for_each(|&node| simulation.cluster.network.block_link(node, survivor));
     let task = run_call(&mut simulation, 2)?;
     expect_commit(&mut simulation, task)?;

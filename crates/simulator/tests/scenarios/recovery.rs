@@ -78,6 +78,28 @@ fn three_participants_unlock_within_2_s_after_the_loss_of_any_timeline_and_any_p
     sweep_timeline_and_process(&[A, B, C])
 }
 
+/// The votes and the acceptances each take 85 ms. Their sum exceeds the timeout of 100 ms with its greatest jitter.
+#[test]
+fn attempt_is_not_recovered_while_each_phase_ends_within_the_recovery_timeout() -> TestResult {
+    let mut simulation =
+        start_cluster_with(|settings| settings.transaction.recovery_timeout = Duration::from_millis(100))?;
+    let slow_nodes = simulation.move_to_exclusive_majority(B)?;
+    let count_recoveries = |simulation: &Simulation| sum_reports(simulation, None, |report| report.recoveries_total);
+    // The first call corrects the routes that the move has outdated.
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+    expect_commit(&mut simulation, task)?;
+    simulation.run_for(SECOND)?;
+    let (initial_count, started_at) = (count_recoveries(&simulation), simulation.time());
+    slow_nodes.into_iter().for_each(|node| simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(85));
+    let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0)]);
+    expect_commit(&mut simulation, task)?;
+    let latency = simulation.clients.get_task(task).result.as_ref().unwrap().0 - started_at;
+    assert!(latency > Duration::from_millis(170), "latency={latency:?}");
+    simulation.run_for(SECOND)?;
+    assert_eq!(count_recoveries(&simulation), initial_count);
+    simulation.verify()
+}
+
 fn count_prepared(simulation: &Simulation) -> u64 {
     sum_reports(simulation, None, |report| report.prepared_count)
 }

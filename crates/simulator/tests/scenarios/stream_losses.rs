@@ -178,9 +178,10 @@ fn query_waits_for_the_entry_that_chooses_a_batch_with_its_participants() -> Tes
     cut_power(&mut simulation, &absent_nodes);
     simulation.run_for(100 * MILLISECOND)?;
     let query = simulation.submit_query(HOT, vec![read(HOT, 0)]);
-    let count_applied = |simulation: &Simulation| sum_reports(simulation, None, |report| report.accepted_batches_total);
-    let initial_count = count_applied(&simulation);
-    assert!(simulation.run_until(TIMEOUT, |simulation| count_applied(simulation) > initial_count)?);
+    // The participants can accept the pending batches in several steps.
+    let is_applied =
+        |simulation: &Simulation| simulation.cluster.get_report(leader).unwrap().transactions.prepared_count == 0;
+    assert!(simulation.run_until(TIMEOUT, is_applied)?);
     hot_nodes.iter().for_each(|&node| simulation.cluster.set_disk_stalled(node, true));
     simulation.run_for(50 * MILLISECOND)?;
     let report = simulation.cluster.get_report(leader).unwrap();

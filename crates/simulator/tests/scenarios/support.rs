@@ -79,6 +79,16 @@ pub fn sweep_frames(
     submit: impl Fn(&mut Simulation) -> (ProgramId, TaskId),
     interrupt: impl Fn(&mut Simulation, &Interruption) -> TestResult,
 ) {
+    sweep_frames_from(start_cluster, submit, interrupt);
+}
+
+/// Like [`sweep_frames`], on the clusters that `start_cluster` returns.
+#[track_caller]
+pub fn sweep_frames_from(
+    start_cluster: fn() -> Result<Simulation, Violation>,
+    submit: impl Fn(&mut Simulation) -> (ProgramId, TaskId),
+    interrupt: impl Fn(&mut Simulation, &Interruption) -> TestResult,
+) {
     let frames = capture_frames(&mut start_cluster().unwrap(), &submit).unwrap();
     assert!(frames.len() >= 4, "frame_count={}", frames.len());
     for (frame_index, &Frame { sender, receiver, .. }) in frames.iter().enumerate() {

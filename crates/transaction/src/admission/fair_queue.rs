@@ -17,7 +17,7 @@ use std::{
 use rustc_hash::FxHashMap;
 use vatline_model::{OverloadScope, TimelineId};
 
-use super::{AdmissionRule, Overload};
+use super::{AdmissionRule, BURST_ALLOWANCE, Overload};
 
 /// The interval at which waiting entries are checked again, with what has been measured since their arrival.
 pub(crate) const REVIEW_INTERVAL: Duration = Duration::from_millis(5);
@@ -153,6 +153,8 @@ pub(crate) struct FairQueue<T> {
     reviewed_at: Duration,
     /// The backlog's age at its first refusal, which shows that it is no mere burst. Later entries have no allowance.
     first_refusal_at: Duration,
+    /// The monotonic time at which a backlog that began after the latest refusal would have used its allowance.
+    refusing_until: Duration,
     /// The monotonic time of the last review.
     passed_at: Duration,
 }
@@ -180,6 +182,7 @@ impl<T> FairQueue<T> {
             backlog_age: Duration::ZERO,
             reviewed_at: Duration::ZERO,
             first_refusal_at: Duration::MAX,
+            refusing_until: Duration::ZERO,
             passed_at: Duration::ZERO,
         }
     }
@@ -191,6 +194,11 @@ impl<T> FairQueue<T> {
 
     pub fn len(&self) -> usize {
         self.length
+    }
+
+    /// Returns true if it has recently refused an entry. Clients then hold back, so the queue is often empty in between.
+    pub fn is_refusing(&self) -> bool {
+        self.passed_at < self.refusing_until
     }
 
     /// Returns false if [`Self::pop`] can return nothing before the next review.
@@ -232,7 +240,7 @@ impl<T> FairQueue<T> {
         if let Some(flow) = self.flows.get(&id).filter(|flow| flow.len() > 0)
             && let Err(overload) = self.check_delay(self.estimate_delay(flow, flow.len()), self.length, queued_at)
         {
-            self.first_refusal_at = self.first_refusal_at.min(queued_at);
+            self.record_refusal();
             return Err((item, overload));
         }
         self.arrival_count += 1;
@@ -404,6 +412,11 @@ impl<T> FairQueue<T> {
         flow
     }
 
+    fn record_refusal(&mut self) {
+        self.first_refusal_at = self.first_refusal_at.min(self.backlog_age);
+        self.refusing_until = self.passed_at + BURST_ALLOWANCE;
+    }
+
     fn check_delay(&self, delay: Duration, length: usize, queued_at: Duration) -> Result<(), Overload> {
         self.rule.check_delay(delay, length, if queued_at > self.first_refusal_at { Duration::MAX } else { queued_at })
     }
@@ -427,7 +440,7 @@ impl<T> FairQueue<T> {
         let mut refused = Vec::new();
         for id in self.iter_ready_flows().collect::<Vec<_>>() {
             while let Some((index, overload)) = self.find_late_entry(id) {
-                self.first_refusal_at = self.first_refusal_at.min(self.backlog_age);
+                self.record_refusal();
                 let flow = self.flows.get_mut(&id).expect("a scheduled flow exists");
                 refused.extend(flow.remove_refusable(index).map(|item| (item, overload)));
                 self.length -= 1;

@@ -80,8 +80,35 @@ fn thread_load_ignores_one_stall_and_falls_on_the_source_with_most_work() {
     let mut thread = ThreadLoad::default();
     thread.record_own_work((400, 50));
     thread.record_step(SECOND);
-    assert_eq!(thread.list_own_loads().map(|(_, load)| load), [Load::default(); 2]);
+    assert_eq!([Resource::Turns, Resource::Node].map(|resource| thread.get_load(resource)), [Load::default(); 2]);
     thread.record_step(Duration::from_millis(60));
-    let [(_, turn_load), (_, node_load)] = thread.list_own_loads();
+    let [turn_load, node_load] = [Resource::Turns, Resource::Node].map(|resource| thread.get_load(resource));
     assert!(turn_load > Load::SEVERE && node_load < Load::TARGET, "turn_load={turn_load:?} node_load={node_load:?}");
+}
+
+#[test]
+fn busiest_vat_gets_no_load_for_the_commits_of_other_vats() {
+    let mut thread = ThreadLoad::default();
+    thread.record_own_work((200, 0));
+    (2..100).for_each(|index| thread.record_requests(Resource::Commits(TimelineId(index)), 10));
+    thread.record_requests(LEADER, 100);
+    (0..2).for_each(|_| thread.record_step(Duration::from_millis(60)));
+    assert!(thread.get_load(LEADER) < Load::TARGET && thread.get_load(Resource::Turns) > Load::SEVERE);
+    thread.record_requests(LEADER, 1500);
+    assert!(thread.get_load(LEADER) > Load::SEVERE && thread.get_load(Resource::Turns) < Load::TARGET);
+}
+
+#[test]
+fn turns_have_a_shorter_target_for_a_second_after_a_lock_queue() {
+    let mut thread = ThreadLoad::default();
+    let run_steps = |thread: &mut ThreadLoad, step_count| {
+        for _ in 0..step_count {
+            thread.record_own_work((100, 100));
+            thread.record_step(Duration::from_millis(20));
+        }
+        [Resource::Turns, Resource::Node].map(|resource| thread.get_load(resource) > Load::TARGET)
+    };
+    assert_eq!(run_steps(&mut thread, 2), [false, false]);
+    thread.record_lock_queue();
+    assert_eq!([49, 1].map(|step_count| run_steps(&mut thread, step_count)), [[true, false], [false, false]]);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, TimelineId};
 
@@ -15,10 +15,16 @@ use crate::{
 
 /// Longer steps form larger batches, but a commit takes about a dozen, and must end before its recovery timeout.
 const TARGET_STEP_TIME: Duration = Duration::from_millis(25);
+/// The target for new turns while locks have a queue. A lock is held for a dozen steps, so only shorter steps let it serve more.
+const CONTENDED_STEP_TIME: Duration = Duration::from_millis(12);
+/// That target applies for this much time of the thread. Otherwise it would end with the queues that it prevents.
+const CONTENTION_LIFETIME: Duration = Duration::from_secs(1);
+/// Its execution, and then its commit and answer. The queue of turns refuses all kinds of requests alike, so it should react first.
+const REQUESTS_PER_TURN: u32 = 2;
 /// A fetch and a prepare.
-const REQUESTS_PER_SLOT: f64 = 2.0;
-/// Work is counted over about this much time of the thread.
-const WORK_WINDOW: Duration = Duration::from_millis(300);
+const REQUESTS_PER_SLOT: u32 = 2;
+/// The counts of work are halved after this much time of the thread.
+const WORK_HALF_LIFE: Duration = Duration::from_millis(200);
 
 /// The delay of a queue, as a percentage of its target.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -41,29 +47,22 @@ impl Load {
     }
 }
 
-/// The parties that share a protocol thread. Each has limits of its own.
-#[derive(Clone, Copy, Debug)]
-enum Source {
-    /// The turns that this node starts, whatever becomes of them.
-    Turns,
-    /// The requests that this node sends as a root.
-    Node,
-    /// The requests of the calls of any root.
-    Commits,
-    /// Those of their queries.
-    Reads,
-}
-
 /// The load of this node's protocol thread. An input waits for the step that is running, and its reply for the end of the next.
 ///
-/// Only the [`Source`] with the most work gets the whole load, and the others a proportional part. Otherwise whichever reacts
-/// first would leave its time to the others, and starve.
+/// Only the [`Resource`] with the most work gets the whole load, and the others a proportional part. Otherwise a limit would
+/// shrink for work that it does not count, and leave its time to that work until it starves.
 #[derive(Debug, Default)]
 pub(crate) struct ThreadLoad {
     /// The latest comes first.
     step_times: [Duration; 2],
-    /// The recent requests of each [`Source`].
-    request_counts: [f64; 4],
+    /// The recent requests that each limit counts.
+    request_counts: FxHashMap<Resource, u32>,
+    /// The highest of `request_counts`.
+    max_request_count: u32,
+    /// The time of the steps since `request_counts` were halved.
+    window_time: Duration,
+    /// The time of the steps that may pass until [`CONTENDED_STEP_TIME`] no longer applies.
+    contended_time: Duration,
     /// The reports of the current step.
     reports: FxHashSet<(NodeId, Resource)>,
 }
@@ -72,58 +71,71 @@ impl ThreadLoad {
     pub fn record_step(&mut self, duration: Duration) {
         self.step_times = [duration, self.step_times[0]];
         self.reports.clear();
-        let weight = WORK_WINDOW.div_duration_f64(WORK_WINDOW + duration);
-        self.request_counts = self.request_counts.map(|count| count * weight);
+        self.contended_time = self.contended_time.saturating_sub(duration);
+        self.window_time += duration;
+        if self.window_time >= WORK_HALF_LIFE {
+            (self.window_time, self.max_request_count) = (Duration::ZERO, self.max_request_count / 2);
+            self.request_counts.values_mut().for_each(|count| *count /= 2);
+            self.request_counts.retain(|_, count| *count > 0);
+        }
+    }
+
+    pub fn record_requests(&mut self, resource: Resource, added_count: u32) {
+        let count = self.request_counts.entry(resource).or_default();
+        *count = count.saturating_add(added_count);
+        self.max_request_count = self.max_request_count.max(*count);
     }
 
     /// Takes the result of [`super::Limits::end_step`].
     pub fn record_own_work(&mut self, (turn_count, slot_count): (u32, u32)) {
-        self.request_counts[Source::Turns as usize] += f64::from(turn_count);
-        self.request_counts[Source::Node as usize] += f64::from(slot_count) * REQUESTS_PER_SLOT;
+        self.record_requests(Resource::Turns, turn_count * REQUESTS_PER_TURN);
+        self.record_requests(Resource::Node, slot_count * REQUESTS_PER_SLOT);
     }
 
-    pub fn list_own_loads(&self) -> [(Resource, Load); 2] {
-        [(Resource::Turns, self.get_load(Source::Turns)), (Resource::Node, self.get_load(Source::Node))]
+    /// Records that a reservation of this root has waited for longer than its target.
+    pub fn record_lock_queue(&mut self) {
+        self.contended_time = CONTENTION_LIFETIME;
     }
 
     /// One long step is a stall, and no standing queue.
-    fn get_load(&self, source: Source) -> Load {
-        let Load(percent) = Load::from_delay(self.step_times[0].min(self.step_times[1]), TARGET_STEP_TIME);
-        let max_count = self.request_counts.into_iter().fold(1.0, f64::max);
-        Load((f64::from(percent) * self.request_counts[source as usize] / max_count) as u16)
+    pub fn get_load(&self, resource: Resource) -> Load {
+        let count = self.request_counts.get(&resource).copied().unwrap_or(0);
+        let share = f64::from(count) / f64::from(self.max_request_count.max(1));
+        let is_contended = resource == Resource::Turns && !self.contended_time.is_zero();
+        let target = if is_contended { CONTENDED_STEP_TIME } else { TARGET_STEP_TIME };
+        Load::from_delay(self.step_times[0].min(self.step_times[1]).mul_f64(share), target)
     }
 }
 
 impl Services {
     /// Counts a request that adds work to a timeline that this node leads, and reports the load to its root.
     pub fn record_request(&mut self, host: &Host, Routed { timeline, origin, request, .. }: &Routed) {
-        let (source, resource) = match request {
+        let resource = match request {
             Request::Fetch(fetch) if matches!(fetch.mode, FetchMode::Snapshot(_) | FetchMode::Validate(_)) => {
-                (Source::Reads, Resource::Reads(*timeline))
+                Resource::Reads(*timeline)
             }
-            Request::Fetch(_) | Request::Prepare(_) | Request::PrepareBranch(_) => {
-                (Source::Commits, Resource::Commits(*timeline))
-            }
+            Request::Fetch(_) | Request::Prepare(_) | Request::PrepareBranch(_) => Resource::Commits(*timeline),
             _ => return,
         };
         // The report shares the frame of the reply, unless that goes through a relay.
         let is_deferrable = self.router.relays.get_packet_interval().is_none();
-        let load = self.count_request(host, source, *timeline);
+        let load = self.count_request(host, resource);
         self.report_load(*origin, resource, load, is_deferrable);
     }
 
     /// Like [`Self::record_request`], for a submission to a sequencer whose queue has `queue_delay`.
     pub fn record_submission(&mut self, host: &Host, root: NodeId, timeline: TimelineId, queue_delay: Duration) {
         let queue_load = Load::from_delay(queue_delay, self.settings.max_queue_delay);
-        let load = self.count_request(host, Source::Commits, timeline).max(queue_load);
+        let load = self.count_request(host, Resource::Commits(timeline)).max(queue_load);
         self.report_load(root, Resource::Commits(timeline), load, false);
     }
 
-    /// Returns the load of `source` on the thread, or on the log of `timeline` if that is higher.
-    fn count_request(&mut self, host: &Host, source: Source, timeline: TimelineId) -> Load {
-        self.thread_load.request_counts[source as usize] += 1.0;
-        let is_backlogged = matches!(source, Source::Commits) && host.timelines.is_log_backlogged(timeline);
-        self.thread_load.get_load(source).max(if is_backlogged { Load::SEVERE } else { Load::default() })
+    /// Returns the load of `resource` on the thread, or on the log of its timeline if that is higher.
+    fn count_request(&mut self, host: &Host, resource: Resource) -> Load {
+        self.thread_load.record_requests(resource, 1);
+        let is_backlogged =
+            matches!(resource, Resource::Commits(timeline) if host.timelines.is_log_backlogged(timeline));
+        self.thread_load.get_load(resource).max(if is_backlogged { Load::SEVERE } else { Load::default() })
     }
 
     fn report_load(&mut self, root: NodeId, resource: Resource, load: Load, is_deferrable: bool) {

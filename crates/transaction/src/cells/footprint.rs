@@ -198,6 +198,10 @@ impl RowFootprint {
         self.base == RowBase::Cleared || self.cells.iter().any(CellFootprint::is_changed)
     }
 
+    pub fn has_bounded_addition(&self) -> bool {
+        self.cells.iter().any(|cell| cell.write.is_bounded())
+    }
+
     pub fn iter_additions(&self) -> impl Iterator<Item = (&Key, &Addition)> {
         self.cells.iter().filter_map(|cell| match &cell.write {
             Write::Add(addition) => Some((&cell.column, addition)),
@@ -324,7 +328,7 @@ impl RowFootprint {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ScanRead {
     /// The part of the requested range that the result depends on, gaps included.
     pub range: KeyRange,

@@ -11,12 +11,12 @@ use super::{CellFootprint, RowFootprint, Write};
 pub(crate) const SIZE_COLUMN: &[u8] = &[0xff, 0xfe];
 /// The two lengths in the encoding of a column.
 const MAX_COLUMN_OVERHEAD_BYTES: usize = 10;
-/// The sequencer's execution may put twice as much as its branch has prepared, and this much more.
+/// An amendment may put twice as much as was prepared, and this much more.
 const AMENDMENT_MARGIN_BYTES: usize = 1024;
 
 impl RowFootprint {
     /// Returns an upper bound of the bytes that it adds to its row, or 0 if it does not rely on an estimate of the size.
-    pub fn compute_max_growth(&self, is_branch: bool) -> usize {
+    pub fn compute_max_growth(&self, is_amendable: bool) -> usize {
         if self.get_cell(SIZE_COLUMN).is_none() {
             return 0;
         }
@@ -25,7 +25,7 @@ impl RowFootprint {
             _ => 0,
         };
         let put_bytes = self.cells.iter().map(get_put_bytes).sum();
-        if is_branch { 2 * put_bytes + AMENDMENT_MARGIN_BYTES } else { put_bytes }
+        if is_amendable { 2 * put_bytes + AMENDMENT_MARGIN_BYTES } else { put_bytes }
     }
 }
 

@@ -1,6 +1,8 @@
 //! What a transaction reads and writes, apart from where it runs and how it commits.
 
+mod amendment;
 mod cost;
+mod coverage;
 mod fetched;
 mod footprint;
 mod growth;
@@ -10,6 +12,7 @@ mod scan;
 mod table;
 mod workspace;
 
+pub(crate) use amendment::{Amendment, Amendments};
 pub(crate) use cost::{PARTICIPANT_COST, SCAN_COST, StepCost, compute_timeout_extension};
 pub(crate) use fetched::MAX_FETCH_COST;
 pub use fetched::{Fetched, Needs};

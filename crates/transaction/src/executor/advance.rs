@@ -8,7 +8,7 @@ use vatline_model::{ENCODED_UNDEFINED, ErrorCode, Execution, Failure, Lane, Row,
 use super::{Executor, Guessing, Origin, Phase, Transaction, answers::Durability, reads::Reads, source::LocalSource};
 use crate::{
     Output,
-    cells::{Footprint, Footprints, Needs, RowBase, RowFootprint, Workspace},
+    cells::{Footprint, Footprints, RowBase, RowFootprint, Workspace},
     channel::ChannelId,
     claim::{Claim, Retention, execute_turn, is_same_request},
     context::Context,
@@ -75,9 +75,7 @@ impl Executor {
             return self.refresh_snapshot(context, transaction);
         }
         transaction.begin_execution(context.host);
-        // The commit timestamp bounds the recorded time, also on a node whose own clock is behind.
-        let wall = context.host.timelines.get_wall_time(context.host.now);
-        context.services.clock.follow_wall_time(vatline_model::Now { wall, ..context.host.now });
+        context.follow_wall_time();
         if transaction.lane == Lane::Background {
             return self.start_job(context, transaction);
         }
@@ -87,7 +85,7 @@ impl Executor {
             if pinned_rows.is_empty() && snapshot_read.is_none() { Freshness::Current } else { Freshness::Unknown };
         let mut sequencer = None;
         let busy_time = context.host.engine.get_busy_time();
-        let (mut execution, mut workspace) = if snapshot_read.is_none() {
+        let (execution, workspace) = if snapshot_read.is_none() {
             context.services.counters.executions_total += 1;
             let mut source = LocalSource {
                 leaders: &*context.leaders,
@@ -113,20 +111,12 @@ impl Executor {
             return self.wait_for_rows(context, transaction);
         }
         if !workspace.guessed_objects.is_empty() {
-            let can_fetch = transaction.reads.incomplete_count == 0 && transaction.reads.is_prefetching;
-            let missing = self.check_guesses(context, &execution, &workspace);
-            let Some(missing) = missing.filter(|missing| missing.is_empty() || can_fetch) else {
+            if !self.can_prepare_guesses(context, &execution, &workspace) {
                 self.guesses.record_failure(&transaction.invocation.method);
                 transaction.reads.guessing = Guessing::Ended;
                 return self.advance(context, transaction);
-            };
-            if missing.is_empty() {
-                transaction.reads.guessing = Guessing::Used;
-            } else {
-                workspace.needs = Needs::default();
-                workspace.needs.rows.extend(missing.into_iter().map(|address| (address, false)));
-                execution = Execution::Incomplete;
             }
+            transaction.reads.guessing = Guessing::Used;
         } else if !workspace.remote_objects.is_empty() && execution != Execution::Incomplete {
             self.guesses.record_fetches(&transaction.invocation.method, &workspace, &transaction.reads.cache);
         }
@@ -144,24 +134,13 @@ impl Executor {
         self.handle_execution(context, transaction, execution, workspace, freshness);
     }
 
-    /// Returns the guessed objects that must be fetched, or `None` if the execution is of no use.
-    ///
     /// No failure may follow from a guess, not even that of a timeline to which it has led.
-    fn check_guesses(
-        &self,
-        context: &mut Context,
-        execution: &Execution,
-        workspace: &Workspace,
-    ) -> Option<Vec<RowAddress>> {
+    fn can_prepare_guesses(&self, context: &mut Context, execution: &Execution, workspace: &Workspace) -> bool {
         let is_healthy =
             |&timeline: &_| context.services.router.check_health(context.host, timeline) == Health::Healthy;
-        let is_complete = matches!(execution, Execution::Returned(_));
-        (is_complete && workspace.list_timelines().iter().all(is_healthy)).then_some(())?;
-        let is_streamed = || {
-            workspace.iter_row_footprints().any(|(address, row)| self.find_row_stream(context, address, row).is_some())
-        };
-        let uncertain = self.guesses.list_uncertain_objects(workspace)?;
-        Some(if uncertain.is_empty() || is_streamed() { Vec::new() } else { uncertain })
+        matches!(execution, Execution::Returned(_))
+            && workspace.list_timelines().iter().all(is_healthy)
+            && self.guesses.is_plausible(workspace)
     }
 
     pub(super) fn handle_execution(
@@ -263,6 +242,9 @@ impl Executor {
         {
             return self.start_validation(context, transaction, workspace, verdict);
         }
+        if transaction.reads.snapshot_read.as_ref().is_some_and(|read| !read.confirmations.is_complete()) {
+            return self.await_confirmations(context, transaction, verdict);
+        }
         transaction.end_snapshot_reads();
         let Some(call) = transaction.as_call() else {
             context.services.counters.queries_total += 1;
@@ -342,7 +324,7 @@ impl Executor {
                 let timelines = footprints.keys().copied();
                 let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
                 transaction.expect_call().stream_history.last_submission = None;
-                match self.start_attempt(context, &transaction, &footprints) {
+                match self.start_attempt(context, &transaction, &footprints, inputs) {
                     Ok(()) => self.suspend(context, transaction, Phase::Committing { verdict, footprints }),
                     Err(refusals) => self.retry_commit(context, transaction, verdict, &footprints, refusals),
                 }

@@ -2,17 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatline_commit::{AttemptId, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report};
-use vatline_model::{TimelineId, admin::call_times::CallPhase};
+use bytes::Bytes;
+use vatline_commit::{
+    AttemptId, CommitMessage, Conclusion, Descriptor, Initiator, InitiatorStep, Participants, Report,
+};
+use vatline_model::{Lane, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
-use super::{Executor, Transaction};
+use super::{Executor, Guessing, Transaction, scheduling::compute_turn_cost};
 use crate::{
     cells::{Footprint, Footprints, StepCost, compute_timeout_extension},
+    codec::decode_cell,
     context::Context,
     leader::Freshness,
     router::{Health, Route},
     timers::Timer,
-    wire::{Prepare, Priority, Refusal, Request, TaskId},
+    wire::{Correction, Prepare, PrepareKind, Priority, Refusal, Request, TaskId},
 };
 
 /// Each poll probes every participant, so a large attempt polls less often.
@@ -30,6 +34,8 @@ pub(super) struct Attempt {
     /// The participants whose prepares have been sent, each with the route of its latest request.
     routes: Vec<(TimelineId, Option<Route>)>,
     refusals: Vec<(TimelineId, Refusal)>,
+    /// The rows of the execution, if votes may correct them.
+    inputs: Option<Vec<(RowAddress, Row)>>,
     started_at: Duration,
     timeout_extension: Duration,
 }
@@ -45,6 +51,7 @@ impl Attempt {
             priority: transaction.priority,
             routes: Vec::new(),
             refusals: Vec::new(),
+            inputs: None,
             started_at: context.host.now.monotonic,
             timeout_extension: Duration::ZERO,
         }
@@ -69,7 +76,11 @@ impl Attempt {
         let prepare = Prepare {
             descriptor: self.descriptor.clone().expect("an attempt with prepares has a descriptor"),
             participant_index: self.routes.len() as u32,
-            part_count,
+            kind: match part_count {
+                0 if self.inputs.is_some() => PrepareKind::Amendable,
+                0 => PrepareKind::Validated,
+                _ => PrepareKind::Large { part_count },
+            },
             timeout_extension_ms: self.timeout_extension.as_millis() as u32,
             priority: self.priority,
             footprint,
@@ -81,11 +92,13 @@ impl Attempt {
 
 impl Executor {
     /// Sends the prepares, unless a participant on this node would refuse at once. Those of a large attempt follow later.
+    /// `inputs` are the rows from which the execution has computed `footprints`.
     pub(super) fn start_attempt(
         &mut self,
         context: &mut Context,
         transaction: &Transaction,
         footprints: &Footprints,
+        inputs: Vec<(RowAddress, Row)>,
     ) -> Result<(), Vec<(TimelineId, Refusal)>> {
         let (root, priority, cost) = (transaction.get_root(), transaction.priority, footprints.get_step_cost());
         if footprints.len() == 1 {
@@ -106,6 +119,8 @@ impl Executor {
             }
         }
         let attempt = self.create_attempt(context, transaction, footprints, cost);
+        let is_amendable = transaction.reads.guessing == Guessing::Used && transaction.lane == Lane::Inline;
+        attempt.inputs = is_amendable.then_some(inputs);
         footprints
             .iter()
             .for_each(|(&timeline, footprint)| attempt.send_prepare(context, timeline, footprint.clone(), 0));
@@ -138,16 +153,43 @@ impl Executor {
     pub(crate) fn handle_report(&mut self, context: &mut Context, id: AttemptId, report: Report) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         match attempt.initiator.handle_report(report) {
-            Some(InitiatorStep::Propose(message)) => {
-                let owner = self.waiting.get_mut(&attempt.owner).expect("the owner of an attempt waits for it");
-                owner.phase_timer.enter_phase(context.host.now.monotonic, CallPhase::Decision);
-                for (timeline, route) in &mut attempt.routes {
-                    let request = Request::Commit(message.clone());
-                    *route = context.services.router.send_request(context.host, *timeline, request, false);
-                }
-            }
+            Some(InitiatorStep::Propose(message)) => self.send_proposal(context, id, &message),
+            Some(InitiatorStep::Amend(corrections)) => self.corrected_attempts.push_back((id, corrections)),
             Some(InitiatorStep::Conclude(conclusion)) => self.conclude_attempt(context, id, conclusion),
             None => {}
+        }
+    }
+
+    /// Executes the owner of the attempt again, and proposes the amended commit or aborts.
+    pub(super) fn amend_attempt(&mut self, context: &mut Context, id: AttemptId, corrections: &[(u32, Bytes)]) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        let transaction = self.waiting.get_mut(&attempt.owner).expect("the owner of an attempt waits for it");
+        let inputs = attempt.inputs.take().expect("only an amendable attempt is corrected");
+        let corrections = corrections
+            .iter()
+            .map(|(index, encoded)| (attempt.routes[*index as usize].0, decode_cell::<Correction>(encoded)));
+        let busy_time = context.host.engine.get_busy_time();
+        let amendments = transaction.execute_on_corrections(context, &self.hot_hints, inputs, corrections);
+        let execution_time = context.host.engine.get_busy_time() - busy_time;
+        transaction.phase_timer.record_execution(context.host.now.monotonic, execution_time);
+        self.turns.charge_flow(transaction.get_flow(), compute_turn_cost(context, execution_time));
+        let Some(amendments) = amendments else {
+            context.services.counters.uncovered_attempts_total += 1;
+            return self.conclude_attempt(context, id, Conclusion::Aborted);
+        };
+        context.services.counters.amended_attempts_total += 1;
+        let executed_at = context.services.clock.tick(context.host.now);
+        let message = attempt.initiator.propose_amended_commit(executed_at, amendments);
+        self.send_proposal(context, id, &message);
+    }
+
+    fn send_proposal(&mut self, context: &mut Context, id: AttemptId, message: &CommitMessage) {
+        let attempt = self.attempts.get_mut(&id).expect("the attempt is running");
+        let owner = self.waiting.get_mut(&attempt.owner).expect("the owner of an attempt waits for it");
+        owner.phase_timer.enter_phase(context.host.now.monotonic, CallPhase::Decision);
+        for (timeline, route) in &mut attempt.routes {
+            let request = Request::Commit(message.clone());
+            *route = context.services.router.send_request(context.host, *timeline, request, false);
         }
     }
 

@@ -1,9 +1,8 @@
 //! Saves the fetch round: a call executes on the row of another object of the same class.
 //!
-//! Reads are validated by content, so a guess is as safe as a stale copy. It pays if the call reads only what the objects of
-//! a class have in common, such as the header and the bounds of a counter. In a stream it also pays if the call reads other
-//! numbers, because the votes bring the true rows. Without a stream, only those objects are fetched.
-//! Any other execution is discarded, and repeated with fetches.
+//! The votes return the rows that differ from the guesses, and the call then executes again under their locks: on the sequencer
+//! of its stream, or else on the root (`corrections.rs`). That pays if the true rows lead to the same cells. So an execution that has
+//! read anything but numbers and what the objects of a class have in common is discarded, and repeated with fetches.
 
 use rustc_hash::FxHashMap;
 use vatline_model::{ClassId, Key, Row, RowAddress};
@@ -89,19 +88,19 @@ impl Guesses {
         }
     }
 
-    /// Returns `None` if the execution must be discarded, and otherwise the guessed objects of which it has read a
-    /// number that varies.
-    pub fn list_uncertain_objects(&self, workspace: &Workspace) -> Option<Vec<RowAddress>> {
-        let mut addresses = Vec::new();
-        for (address, class) in &workspace.guessed_objects {
-            let (sample, row) =
-                (&self.samples[class], workspace.get_row_footprint(address).filter(|row| !row.is_read_whole)?);
-            for cell in row.cells.iter().filter(|cell| cell.is_read && !sample.is_common(&cell.column)) {
-                sample.row.get_column(&cell.column).is_none_or(|value| value.len() <= MAX_SCALAR_BYTES).then_some(())?;
-                addresses.push(address.clone());
-            }
-        }
-        (workspace.get_written_byte_count() <= MAX_WRITTEN_BYTES).then_some(addresses)
+    /// Returns true if an execution on the true rows is likely to use the same cells as that in `workspace`.
+    pub fn is_plausible(&self, workspace: &Workspace) -> bool {
+        let is_plausible_guess = |(address, class): &(RowAddress, ClassId)| {
+            let sample = &self.samples[class];
+            let is_scalar =
+                |column: &Key| sample.row.get_column(column).is_none_or(|value| value.len() <= MAX_SCALAR_BYTES);
+            workspace.get_row_footprint(address).is_some_and(|row| {
+                let mut columns = row.cells.iter().filter(|cell| cell.is_read).map(|cell| &cell.column);
+                !row.is_read_whole && columns.all(|column| sample.is_common(column) || is_scalar(column))
+            })
+        };
+        workspace.guessed_objects.iter().all(is_plausible_guess)
+            && workspace.get_written_byte_count() <= MAX_WRITTEN_BYTES
     }
 
     pub fn record_success(&mut self, method: &str) {

@@ -9,8 +9,10 @@ mod answers;
 mod attempts;
 mod background;
 mod call;
+mod corrections;
 mod fetch_window;
 mod fetching;
+mod follower_check;
 mod guesses;
 mod job_queue;
 mod large_attempts;
@@ -20,6 +22,7 @@ mod long_queries;
 mod permits;
 mod phase_times;
 mod query_order;
+mod read_confirmations;
 mod reads;
 mod repeats;
 mod requests;
@@ -88,6 +91,8 @@ pub(crate) struct Executor {
     originals: BTreeMap<(TimelineId, OutcomeId), TaskId>,
     repeat_bytes: ByteShare,
     attempts: BTreeMap<AttemptId, Attempt>,
+    /// Those of `attempts` whose owners must execute again, each with the corrections of its votes. They hold locks, so they go first.
+    corrected_attempts: VecDeque<(AttemptId, Vec<(u32, bytes::Bytes)>)>,
     large_attempts: large_attempts::LargeAttempts,
     fetch_window: fetch_window::FetchWindow,
     streamed_attempts: FxHashMap<AttemptId, TaskId>,
@@ -118,6 +123,7 @@ impl Executor {
             resumed: VecDeque::new(),
             originals: BTreeMap::new(),
             attempts: BTreeMap::new(),
+            corrected_attempts: VecDeque::new(),
             large_attempts: Default::default(),
             fetch_window: Default::default(),
             streamed_attempts: FxHashMap::default(),
@@ -167,7 +173,9 @@ impl Executor {
     }
 
     pub fn has_resumed_turn(&self) -> bool {
-        !self.resumed.is_empty() || self.limits.find_ready_resource(|_| false).is_some()
+        !self.corrected_attempts.is_empty()
+            || !self.resumed.is_empty()
+            || self.limits.find_ready_resource(|_| false).is_some()
     }
 
     pub fn get_running_count(&self) -> usize {

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use vatline_model::{Failure, Lane, MemoryBudget, MemoryPressure, TimelineId};
+use vatline_model::{Failure, Key, Lane, MemoryBudget, MemoryPressure, TimelineId};
 
 use super::{Executor, Phase, Transaction, round::Round};
 use crate::{
@@ -125,9 +125,11 @@ impl Executor {
         let mut transaction = self.acquire_leaders(context, transaction, timelines)?;
         let (needs, get_resource) = (&mut workspace.needs, transaction.get_leader_resource());
         let mut prefetched = transaction.list_missing_resources(context, needs.iter_timelines(false).map(get_resource));
-        let has_room = |resource| transaction.admission.permit.contains(resource) || self.limits.has_room(resource);
-        if !transaction.admission.has_waited && self.limits.find_bottleneck(prefetched.iter().copied(), false).is_some()
-        {
+        let Admission { permit, has_waited, .. } = &transaction.admission;
+        let has_room = |resource| {
+            permit.contains(resource) || self.limits.find_bottleneck([resource].into_iter(), *has_waited).is_none()
+        };
+        if !prefetched.iter().copied().all(has_room) {
             needs.rows.retain(|address, is_needed| *is_needed || has_room(get_resource(address.timeline)));
             needs.scans.retain(|(timeline, _), is_needed| *is_needed || has_room(get_resource(*timeline)));
             prefetched.retain(|resource| has_room(*resource));
@@ -137,15 +139,38 @@ impl Executor {
     }
 
     /// Returns `transaction` if it may reserve `footprints`. Otherwise it does so later, or has been refused.
+    ///
+    /// A query's reservation of a hot row makes its stream refuse every call in flight. On an overloaded node that lasts about
+    /// a second, so the query is shed instead.
     pub(super) fn acquire_locks(
         &mut self,
         context: &mut Context,
         mut transaction: Box<Transaction>,
         footprints: &Footprints,
     ) -> Option<Box<Transaction>> {
+        if self.turns.is_refusing()
+            && matches!(transaction.get_class(), WorkClass::Query | WorkClass::Subscription)
+            && transaction.reservations.is_empty()
+            && self.scans_hot_row(context, footprints)
+        {
+            let failure = context.describe_overload("the query would stop the calls of a hot object to read it");
+            self.refuse(context, transaction, failure.with_retry_delay(Overload::default().get_retry_delay()));
+            return None;
+        }
         transaction.admission.has_conflicted = true;
         let resources = transaction.list_missing_resources(context, footprints.keys().copied().map(Resource::Locks));
         self.acquire_resources(context, transaction, resources, Some(footprints))
+    }
+
+    fn scans_hot_row(&self, context: &Context, footprints: &Footprints) -> bool {
+        footprints.iter().any(|(&timeline, footprint)| {
+            let (now, is_scanned) =
+                (context.host.now, |key: &Key| footprint.scans.iter().any(|scan| scan.range.contains(key)));
+            match context.leaders.get(&timeline) {
+                Some(leader) => leader.contention.iter_hot_keys(now).any(is_scanned),
+                None => self.hot_hints.iter_sequencers(now, timeline, is_scanned).next().is_some(),
+            }
+        })
     }
 
     fn acquire_resources(
@@ -207,8 +232,8 @@ impl Executor {
     }
 
     pub(super) fn review_limits(&mut self, context: &mut Context) {
-        for (resource, load) in context.services.thread_load.list_own_loads() {
-            self.record_load(context, resource, load);
+        for resource in [Resource::Turns, Resource::Node] {
+            self.record_load(context, resource, context.services.thread_load.get_load(resource));
         }
         context.services.thread_load.record_own_work(self.limits.end_step());
         let now = context.host.now.monotonic;
@@ -252,12 +277,15 @@ impl Executor {
     }
 
     /// A leader answers a reservation as soon as its locks are free, so the age of `round` is the delay of its lock queue.
-    pub(super) fn record_lock_delay(&mut self, context: &Context, round: &Round) {
+    pub(super) fn record_lock_delay(&mut self, context: &mut Context, round: &Round) {
         let target = get_max_contention_delay(context) / LOCK_DELAY_DIVISOR;
         let load = Load::from_delay(context.host.now.monotonic - round.started_at, target);
         for timeline in round.iter_pending_timelines().filter(|_| load >= Load::MIN_REPORTED) {
             if !has_failed(context, Resource::Locks(timeline)) {
                 self.record_load(context, Resource::Locks(timeline), load);
+                if load > Load::TARGET {
+                    context.services.thread_load.record_lock_queue();
+                }
             }
         }
     }

@@ -9,11 +9,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use vatline_model::Lane;
+use vatline_model::{Lane, TimelineId};
 
 use super::{
     Executor, Transaction,
-    round::{Round, fetch_lock_set},
+    round::{PendingFetch, Round, fetch_lock_set},
     snapshot_reads::{SnapshotRead, SnapshotStep},
 };
 use crate::{
@@ -50,6 +50,16 @@ impl SnapshotRead {
     }
 }
 
+impl Transaction {
+    /// Takes in the validation of `pending`, or returns `pending` to `round` if it needs another answer.
+    pub(super) fn review_validation(&mut self, round: &mut Round, timeline: TimelineId, mut pending: PendingFetch) {
+        match pending.follower_check.take_validation().zip(self.reads.snapshot_read.as_mut()) {
+            Some((validation, read)) => read.order.record_validation(timeline, *validation),
+            None => round.restore_pending(timeline, pending),
+        }
+    }
+}
+
 impl Executor {
     /// `workspace` is empty if the cells that led to `verdict` are unknown.
     pub(super) fn start_validation(
@@ -76,7 +86,11 @@ impl Executor {
         let mut round = Round::new(context.host, &self.fetch_window, footprints.len());
         for (timeline, reads) in footprints {
             let known_clock = read.order.get_known_clock(context.services.router.choose_node(context.host, timeline));
-            let request = ValidationRequest { timestamp: read.snapshot.get_timestamp(), known_clock, reads };
+            // The way through a hub's relay is no shorter than that through the leader.
+            let follower = read.order.get_follower(timeline).filter(|follower| {
+                transaction.lane == Lane::Inline && !context.services.router.relays.is_hub(follower.node)
+            });
+            let request = ValidationRequest { timestamp: read.snapshot.get_timestamp(), known_clock, reads, follower };
             let mode = FetchMode::Validate(Box::new(request));
             let fetch = fetch_lock_set(transaction.id, transaction.reads.round, &Footprint::default(), mode);
             round.send(context.services, context.host, timeline, fetch, false);
@@ -97,6 +111,13 @@ impl Executor {
                 self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
             }
             SnapshotStep::Validating(_) => self.restart_query(context, transaction),
+            SnapshotStep::Confirming(verdict) if read.confirmations.is_complete() => {
+                self.submit(context, transaction, Workspace::default(), verdict, Freshness::Current)
+            }
+            SnapshotStep::Confirming(_) => {
+                read.has_failed_confirmation = true;
+                self.restart_query(context, transaction)
+            }
             // One timeline can answer before it applies a commit for which another has waited. A second round gets later clock readings.
             step @ SnapshotStep::Restarting(_) if has_reserved_once => {
                 read.step = step;
@@ -121,7 +142,7 @@ impl Executor {
         transaction.invalidate_reads();
         transaction.forced_failure = None;
         let read = transaction.reads.snapshot_read.as_mut().expect("only a snapshot is validated");
-        read.snapshot = Default::default();
+        (read.snapshot, read.confirmations) = Default::default();
         read.uncontacted_timelines = read.order.remove_contacts();
         read.step = SnapshotStep::Restarting(needs);
         read.has_deferred_hot_rows = true;

@@ -78,6 +78,15 @@ impl Executor {
         refusals: Vec<(TimelineId, Refusal)>,
     ) {
         if transaction.reads.guessing == super::Guessing::Used {
+            // A fetch names the stream of a hot row. A reservation would too, but would stop that stream.
+            let has_hot_row = |(_, refusal): &(TimelineId, Refusal)| match refusal {
+                Refusal::Conflict(rows) => rows.iter().any(|(_, is_hot)| *is_hot),
+                _ => false,
+            };
+            if refusals.iter().any(has_hot_row) && transaction.can_join_stream() {
+                transaction.invalidate_reads();
+                return self.resume(context, transaction);
+            }
             self.guesses.record_failure(&transaction.invocation.method);
         }
         for (timeline, refusal) in refusals {

@@ -118,6 +118,10 @@ impl Executor {
 
     /// Runs the next transaction that is ready. Returns false if there is none.
     pub(crate) fn run_transaction(&mut self, context: &mut Context) -> bool {
+        if let Some((attempt, corrections)) = self.corrected_attempts.pop_front() {
+            self.amend_attempt(context, attempt, &corrections);
+            return true;
+        }
         self.grant_permits(context);
         if let Some(id) = self.resumed.pop_front() {
             let Some(transaction) = self.waiting.remove(&id) else { return true };
@@ -180,13 +184,18 @@ impl Executor {
         true
     }
 
-    /// Returns the cost. Time above the engine's budget is a stall of the process, for which no vat should pay.
+    /// Returns the cost.
     fn run_turn(&mut self, context: &mut Context, transaction: Box<Transaction>) -> Duration {
         let start = context.host.engine.get_busy_time();
         self.advance(context, transaction);
-        if context.services.settings.is_time_virtual {
-            return TURN_OVERHEAD;
-        }
-        TURN_OVERHEAD + (context.host.engine.get_busy_time() - start).min(Lane::INLINE_CPU_BUDGET)
+        compute_turn_cost(context, context.host.engine.get_busy_time() - start)
     }
+}
+
+/// Time above the engine's budget is a stall of the process, for which no vat should pay.
+pub(super) fn compute_turn_cost(context: &Context, execution_time: Duration) -> Duration {
+    if context.services.settings.is_time_virtual {
+        return TURN_OVERHEAD;
+    }
+    TURN_OVERHEAD + execution_time.min(Lane::INLINE_CPU_BUDGET)
 }

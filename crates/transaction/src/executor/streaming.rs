@@ -12,14 +12,13 @@ use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::C
 use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability};
 use crate::{
     Host,
-    cells::{Footprint, Footprints, RowFootprint, Workspace},
+    cells::{Amendment, Footprint, Footprints, RowFootprint, Workspace},
     context::Context,
     outcomes::Verdict,
     router::{Health, Route},
     services::Services,
     stream::{
-        Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, Submission,
-        is_preferred,
+        BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES, PreparedBranch, Submission, is_preferred,
     },
     wire::{Refusal, Request, SequencerRequest},
 };
@@ -248,8 +247,10 @@ impl Executor {
         }
         let branches = &mut Arc::make_mut(&mut streamed.submission).branches;
         let branch = branches.iter_mut().find(|branch| branch.timeline == timeline).expect("a voter has a branch");
+        Footprint::adopt_voted_locks(&mut branch.footprint, &reply.snapshot.rows);
         branch.add_vote(reply.snapshot);
         let footprint = branch.footprint.clone();
+        streamed.footprints.insert(timeline, footprint.clone());
         streamed.submit_if_prepared(context.services, context.host);
         if streamed.is_submitted() {
             let owner = self.waiting.get_mut(&self.streamed_attempts[&attempt]).expect("the attempt is running");

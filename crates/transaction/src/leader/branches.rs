@@ -18,11 +18,11 @@ use super::{
 };
 use crate::{
     Host,
-    cells::{Footprint, RowFootprint},
+    cells::{Amendment, Footprint, RowFootprint},
     codec::{decode_row, encode_cell, encode_optional_row, get_attempt_key, get_attempt_tag},
     router::Health,
     services::Services,
-    stream::{Amendment, BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES},
+    stream::{BranchReply, BranchRequest, BranchSnapshot, MAX_STREAMED_BYTES},
     timers::LeaderTimer,
     wire::{Priority, Refusal, Reply, Request},
 };
@@ -125,20 +125,19 @@ impl Leader {
         if self.contention.is_attracted_elsewhere(host.now, footprint, stream) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
+        let footprint = &mut footprint.clone();
+        Footprint::lock_exhausted_counters(footprint, |key| Some(host.timelines.read_row(self.timeline, key)));
         let ranges = range_row_count.map(|row_count| self.find_ranges(host, footprint, row_count)).unwrap_or_default();
         let locks = LockRequest { footprint, ranges: &ranges, priority, stream: Some(stream.id) };
         self.check_streamed_footprint(services, host, stream, locks, |leader, timelines, key| {
             timelines.read_row(leader.timeline, key)
         })?;
 
-        let (mut rows, mut hot_rows) = (Vec::new(), Vec::new());
-        for (key, row) in footprint.rows.iter().filter(|(_, row)| row.is_read()) {
-            let current = host.timelines.read_row(self.timeline, key);
-            hot_rows.extend(self.contention.describe_hot_row(host.now, key, &current));
-            if row.version != row.compute_version(&current) {
-                rows.push((key.clone(), row.project(&current)));
-            }
-        }
+        let mut rows = self.list_changed_rows(host, footprint);
+        let read_keys = footprint.rows.iter().filter(|(_, row)| row.is_read()).map(|(key, _)| key);
+        let describe_row =
+            |key| self.contention.describe_hot_row(host.now, key, &host.timelines.read_row(self.timeline, key));
+        let hot_rows = read_keys.filter_map(describe_row).collect();
         for range in footprint.scans.iter().map(|scan| &scan.range).chain(&ranges) {
             let scan = Scan::forward(range.clone(), u32::MAX);
             rows.extend(host.timelines.scan_page(self.timeline, &scan, MAX_STREAMED_BYTES).rows);

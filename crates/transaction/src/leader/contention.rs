@@ -151,6 +151,10 @@ impl Contention {
         Some(self.rows.get(key)?.foreign_stream.as_ref()?.0.sequencer)
     }
 
+    pub fn iter_hot_keys(&self, now: Now) -> impl Iterator<Item = &Key> {
+        self.rows.iter().filter(move |(_, state)| state.is_hot_at(now)).map(|(key, _)| key)
+    }
+
     pub fn lacks_stream(&self, now: Now, key: &Key) -> bool {
         self.get_hot_state(now, key).is_some_and(|state| self.get_stream(now, state).is_none())
     }

@@ -67,6 +67,10 @@ impl Leader {
                 }
                 self.serve_fetch(services, host, origin, fetch);
             }
+            FetchMode::Confirm => {
+                let fence = self.request_confirmation(services, host);
+                self.report_confirmation(services, host, origin, &fetch, fence);
+            }
             FetchMode::Validate(ref request) => self.serve_validation(services, host, origin, &fetch, request),
         }
     }
@@ -202,7 +206,7 @@ impl Leader {
                 let mut owners = conflicts.iter().map(|conflict| conflict.owner);
                 owners.find(|owner| !is_holding_thread || matches!(owner, Owner::Prepared(_)))
             }
-            FetchMode::Latest | FetchMode::Validate(_) => None,
+            FetchMode::Latest | FetchMode::Validate(_) | FetchMode::Confirm => None,
         };
         let Some(blocker) = blocker else { return self.reply_latest(services, host, origin, &fetch) };
         if let Some(acceptors) = self.find_lost_acceptors(services, host.now, blocker) {
@@ -216,13 +220,14 @@ impl Leader {
         let result = if fetch.is_empty() {
             FetchResult::Reserved { process: services.process, clock: services.clock.tick(host.now) }
         } else {
-            self.read_rows(host, fetch, &Undo::new(), None)
+            self.read_rows(services, host, fetch, &Undo::new(), None)
         };
         services.router.reply(origin, self.create_reply(fetch, result));
     }
 
     pub(super) fn read_rows(
         &self,
+        services: &mut Services,
         host: &mut Host,
         fetch: &Fetch,
         undo: &Undo,
@@ -253,6 +258,7 @@ impl Leader {
             rows.push(row);
         }
         if fetch.credit_kib.is_some_and(|credit_kib| byte_count > usize::from(credit_kib) << 10) {
+            services.fetch_backlog.record_deferred_bytes(byte_count);
             return FetchResult::Deferred { byte_count };
         }
         FetchResult::Rows { rows, scans, hot_rows, validity }

@@ -24,7 +24,7 @@ use crate::{
     record::TurnRecorder,
     services::Services,
     timers::LeaderTimer,
-    wire::{Position, Prepare, Priority, Refusal, Reply},
+    wire::{Position, Prepare, PrepareKind, Priority, Refusal, Reply},
 };
 
 /// Follows the id in the key of a part of a prepared footprint, in [`KeySpace::Prepared`]. The part's index follows it.
@@ -161,7 +161,7 @@ impl Leader {
             upload.footprint.append_part(part);
             upload.part_count += 1;
         }
-        match upload.prepare.take_if(|prepare| prepare.part_count == upload.part_count) {
+        match upload.prepare.take_if(|prepare| prepare.kind == PrepareKind::Large { part_count: upload.part_count }) {
             Some(prepare) => {
                 self.queue_validation(services, attempt, prepare.priority, Arc::new(upload.footprint), Some(prepare))
             }
@@ -257,7 +257,7 @@ impl Leader {
             host.timelines.insert_row(self.timeline, get_part_key(attempt, index), row);
         }
         match validation.prepare {
-            Some(prepare) => self.vote_prepared(services, host, prepare, timestamp),
+            Some(prepare) => self.vote_prepared(services, host, prepare, timestamp, None),
             None => self.queue_application(services, host, attempt, timestamp, true),
         }
     }

@@ -57,6 +57,8 @@ pub(super) struct LockGrant {
     pub timestamp: Timestamp,
     /// For a prepared attempt, when this leader took its locks. For a reservation, when it expires.
     pub time: Duration,
+    /// For a prepared attempt, when this leader received the proposal of its executor.
+    pub proposed_at: Option<Duration>,
     pub waiters: Vec<Waiter>,
     pub stream: Option<StreamLock>,
     /// The number of rows that hold parts of a large `footprint`.
@@ -65,7 +67,7 @@ pub(super) struct LockGrant {
 
 impl LockGrant {
     pub fn new(footprint: Arc<Footprint>, timestamp: Timestamp, time: Duration) -> Self {
-        Self { footprint, timestamp, time, waiters: Vec::new(), stream: None, stored_part_count: 0 }
+        Self { footprint, timestamp, time, proposed_at: None, waiters: Vec::new(), stream: None, stored_part_count: 0 }
     }
 
     pub fn is_branch(&self) -> bool {
@@ -145,6 +147,11 @@ pub(super) struct Locks {
 }
 
 impl RowLockView<'_> {
+    /// Returns true unless it belongs to a batch. The stored vote of an attempt does not tell whether it can be amended.
+    fn is_amendable(&self) -> bool {
+        self.is_branch || self.stream.is_none()
+    }
+
     /// Returns true if it is prepared, and is no pending batch of `stream`.
     fn is_unordered(&self, stream: Option<StreamId>) -> bool {
         self.is_prepared() && (stream.is_none() || self.stream != stream || self.is_branch)
@@ -290,7 +297,7 @@ impl Locks {
     /// Returns by how many bytes the same footprints can grow the row.
     pub fn sum_unordered_growth(&self, key: &Key, stream: Option<StreamId>) -> usize {
         let locks = self.iter_locks(key).filter(|lock| lock.is_unordered(stream));
-        locks.map(|lock| lock.row.compute_max_growth(lock.is_branch)).sum()
+        locks.map(|lock| lock.row.compute_max_growth(lock.is_amendable())).sum()
     }
 
     /// Includes every key that a stream has locked.
@@ -324,8 +331,8 @@ impl Locks {
         // The latest is usually decided last, so that a waiter is woken once.
         let row_locks = keys.iter().flat_map(|key| self.iter_locks(key).rev());
         let locks = row_locks.chain(scans.iter().flat_map(|scan| self.iter_range(&scan.range)));
-        // An amendment can turn any exclusive lock of a branch into a write.
-        let writers = locks.filter(|lock| lock.row.is_changed() || (lock.is_branch && lock.row.is_written()));
+        // An amendment can turn any exclusive lock into a write.
+        let writers = locks.filter(|lock| lock.row.is_changed() || (lock.is_amendable() && lock.row.is_written()));
         let is_read = move |written: &KeyRange| {
             keys.iter().any(|key| written.contains(key)) || scans.iter().any(|scan| overlaps(&scan.range, written))
         };
@@ -404,7 +411,7 @@ fn overlaps(first: &KeyRange, second: &KeyRange) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cells::{Digest, RowBase, ScanRead};
+    use crate::cells::{Digest, RowBase, SIZE_COLUMN, ScanRead, Write};
 
     /// The square of this number of comparisons would not end.
     const SCAN_COUNT: u32 = 300_000;
@@ -415,6 +422,18 @@ mod tests {
 
     fn get_priority(start: u64) -> Priority {
         Priority { start: Timestamp(start), executor: NodeId(1), incarnation: 0 }
+    }
+
+    #[test]
+    fn exclusive_lock_of_an_attempt_counts_as_a_write_with_the_growth_of_an_amendment() {
+        let mut row = RowFootprint::default();
+        row.get_or_insert_cell(b"counter").write = Write::Lock;
+        row.get_or_insert_cell(SIZE_COLUMN).is_read = true;
+        let (keys, mut locks) = ([get_key(1)], Locks::new(1024));
+        let footprint = Footprint { rows: vec![(get_key(1), row.clone())], ..Footprint::default() };
+        locks.insert_prepared(get_priority(1), Timestamp(1), footprint.into(), Duration::ZERO);
+        assert_eq!(locks.iter_prepared_writers(&keys, &[]).count(), 1);
+        assert!(locks.sum_unordered_growth(&keys[0], None) > row.compute_max_growth(false));
     }
 
     #[test]

@@ -9,6 +9,7 @@
 mod apply;
 mod branches;
 mod contention;
+mod corrections;
 mod cut_rows;
 mod dead_letters;
 mod fetch;

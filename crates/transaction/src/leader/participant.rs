@@ -17,12 +17,12 @@ use super::{
 };
 use crate::{
     Host,
-    cells::Footprint,
-    codec::{decode_row, decode_tagged_rows, encode_row, get_attempt_key},
+    cells::{Amendments, Footprint},
+    codec::{decode_row, decode_tagged_rows, encode_cell, encode_row, get_attempt_key},
     router::Health,
     services::Services,
     timers::LeaderTimer,
-    wire::{Prepare, Refusal, Reply},
+    wire::{Correction, Prepare, PrepareKind, Refusal, Reply},
 };
 
 /// Follows the id in the keys of a [`PreparedRecord`] and of its [`Acceptor`].
@@ -56,17 +56,31 @@ pub(super) struct PreparedRecord {
     pub footprint: Arc<Footprint>,
 }
 
+impl PreparedRecord {
+    /// Returns the whole footprint, with its parts in the sorted `rows`, as `decision` would commit it.
+    pub fn restore_footprint(self, rows: &[(Key, Row)], decision: Option<&Decision>) -> Arc<Footprint> {
+        let PreparedVote { descriptor, participant_index, .. } = self.vote;
+        let timeline = descriptor.participants.to_vec()[participant_index as usize];
+        let mut footprint = restore_parts(descriptor.id, self.footprint, rows).0;
+        decision.inspect(|decision| Amendments::apply(decision, timeline, &mut footprint));
+        footprint
+    }
+}
+
 impl Leader {
     /// Returns the footprints of the attempts and branches that are prepared in `rows`, each with its
     /// [`crate::PreparedTurn::accepted_commit`] and [`crate::PreparedTurn::sequencer`]. `rows` is sorted.
     pub fn decode_prepared_footprints(
         rows: &[(Key, Row)],
     ) -> Vec<(Arc<Footprint>, Option<Timestamp>, Option<TimelineId>)> {
-        let find_accepted_commit = |vote: &PreparedVote| restore_vote(vote, rows).1.accepted?.1.get_timestamp();
+        let restore_attempt = |record: PreparedRecord| {
+            let accepted = restore_vote(&record.vote, rows).1.accepted.map(|(_, decision)| decision);
+            (record.restore_footprint(rows, accepted.as_ref()), accepted.and_then(|value| value.get_timestamp()), None)
+        };
+        let restore_polled = |(attempt, footprint)| (restore_parts(attempt, footprint, rows).0, None, None);
         let attempts = decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG))
-            .map(|PreparedRecord { vote, footprint }| (vote.descriptor.id, footprint, find_accepted_commit(&vote)))
-            .chain(decode_polled_footprints(rows).map(|(attempt, footprint)| (attempt, footprint, None)))
-            .map(|(attempt, footprint, commit)| (restore_parts(attempt, footprint, rows).0, commit, None));
+            .map(restore_attempt)
+            .chain(decode_polled_footprints(rows).map(restore_polled));
         let branches = decode_tagged_rows::<BranchRecord>(rows, KeySpace::Prepared, Some(BRANCH_TAG));
         attempts.chain(branches.map(|record| (record.footprint, None, Some(record.vote.stream.sequencer)))).collect()
     }
@@ -85,10 +99,10 @@ impl Leader {
         self.locks.insert(Owner::Prepared(attempt), LockGrant { stored_part_count, ..grant });
     }
 
-    pub fn handle_prepare(&mut self, services: &mut Services, host: &mut Host, prepare: Prepare) {
+    pub fn handle_prepare(&mut self, services: &mut Services, host: &mut Host, mut prepare: Prepare) {
         let attempt = prepare.descriptor.id;
         services.router.suggest_leader(prepare.descriptor.root, attempt.executor);
-        if prepare.part_count > 0 {
+        if let PrepareKind::Large { .. } = prepare.kind {
             return self.handle_large_prepare(services, host, prepare);
         }
         let mut effects = Vec::new();
@@ -97,14 +111,14 @@ impl Leader {
         if self.manager.admit_prepare(attempt, &mut effects) == Admission::Answered {
             return self.execute_effects(services, host, effects);
         }
-        if let Err(refusal) =
-            self.check_attempt(services, host, &prepare.footprint, prepare.priority, Freshness::Unknown)
-        {
+        let correction = self.compute_correction(host, &mut prepare);
+        let freshness = if correction.is_some() { Freshness::Corrected } else { Freshness::Unknown };
+        if let Err(refusal) = self.check_attempt(services, host, &prepare.footprint, prepare.priority, freshness) {
             return self.vote_aborted(services, host, attempt, refusal);
         }
         let timestamp = services.clock.tick(host.now);
         self.locks.insert_prepared(attempt, timestamp, prepare.footprint.clone(), host.now.monotonic);
-        self.vote_prepared(services, host, prepare, timestamp);
+        self.vote_prepared(services, host, prepare, timestamp, correction.filter(|rows| !rows.is_empty()));
     }
 
     /// The attempt has just been admitted and validated, and holds its locks.
@@ -114,12 +128,14 @@ impl Leader {
         host: &mut Host,
         prepare: Prepare,
         timestamp: Timestamp,
+        correction: Option<Correction>,
     ) {
         let Prepare { descriptor, participant_index, footprint, timeout_extension_ms, .. } = prepare;
         let (attempt, mut effects) = (descriptor.id, Vec::new());
         let record = PreparedRecord { vote: PreparedVote { descriptor, participant_index, timestamp }, footprint };
         host.timelines.insert_row(self.timeline, get_prepared_key(attempt), encode_row(&record));
-        self.manager.vote_prepared(record.vote, &mut effects);
+        let correction = correction.map(|rows| encode_cell(&rows).into());
+        self.manager.vote_prepared(record.vote, correction, &mut effects);
         let timeout = services.add_jitter(services.timeouts().recovery);
         self.schedule(
             services,
@@ -153,6 +169,11 @@ impl Leader {
         };
         if let CommitMessage::Recover { attempt } | CommitMessage::Decide { attempt, .. } = message {
             self.discard_upload(attempt);
+        }
+        if let CommitMessage::Accept { attempt, .. } | CommitMessage::AcceptAmended { attempt, .. } = message
+            && let Some(grant) = self.locks.get_grant(Owner::Prepared(attempt))
+        {
+            grant.proposed_at.get_or_insert(host.now.monotonic);
         }
         self.manager.handle_message(message, &mut effects);
         self.execute_effects(services, host, effects);
@@ -292,7 +313,11 @@ impl Leader {
                     self.recovery_deadlines.remove(&attempt);
                     host.timelines.write_row(self.timeline, get_acceptor_key(attempt), Row::default());
                     host.timelines.write_row(self.timeline, get_prepared_key(attempt), Row::default());
-                    self.release_prepared(services, host, attempt, decision.get_timestamp(), |_| None);
+                    let timeline = self.timeline;
+                    self.release_prepared(services, host, attempt, decision.get_timestamp(), |footprint| {
+                        Amendments::apply(&decision, timeline, footprint);
+                        None
+                    });
                     if is_recovered && decision == Decision::Abort {
                         self.record_reversal(services, host, attempt.start);
                     }

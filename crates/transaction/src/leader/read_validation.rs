@@ -49,7 +49,7 @@ impl Leader {
         last
     }
 
-    /// The reply waits for a new confirmation of the leadership, and for no lock.
+    /// The reply waits for no lock. It waits for a new confirmation of the leadership, unless the root is asking a follower.
     pub(super) fn serve_validation(
         &mut self,
         services: &mut Services,
@@ -58,15 +58,21 @@ impl Leader {
         fetch: &Fetch,
         request: &ValidationRequest,
     ) {
-        let reply = self.create_reply(fetch, FetchResult::Validated(Box::new(self.validate_reads(services, request))));
+        let needs_follower =
+            request.follower.is_some_and(|follower| host.timelines.has_majority_with(self.timeline, follower));
+        let validation = self.validate_reads(services, request, needs_follower);
+        let reply = self.create_reply(fetch, FetchResult::Validated(Box::new(validation)));
+        if needs_follower {
+            return services.router.reply(origin, reply);
+        }
         let fence = compute_fence(services.clock.tick(host.now));
         self.reply_after_confirmation(services, host, origin, reply, fence, None);
     }
 
-    fn validate_reads(&self, services: &Services, request: &ValidationRequest) -> Validation {
-        let &ValidationRequest { timestamp, known_clock, ref reads } = request;
+    fn validate_reads(&self, services: &Services, request: &ValidationRequest, needs_follower: bool) -> Validation {
+        let &ValidationRequest { timestamp, known_clock, ref reads, .. } = request;
         if timestamp < self.history.get_floor() {
-            return Validation { last_changes: None, is_current: false, sequencers: BTreeSet::new() };
+            return Validation { last_changes: None, is_current: false, needs_follower, sequencers: BTreeSet::new() };
         }
         let is_read = |change: &Change| change.affects_reads(reads);
         // The writers that can have been acknowledged, each as its sequencer if it has one.
@@ -83,6 +89,7 @@ impl Leader {
         Validation {
             last_changes: Some(self.find_last_changes(services, &selection, timestamp, known_clock, is_read)),
             is_current: !writers.contains(&None),
+            needs_follower,
             sequencers: writers.into_iter().flatten().collect(),
         }
     }

@@ -22,6 +22,8 @@ pub(crate) fn probe_recipients(services: &mut Services, host: &mut Host, effects
 
 impl Leader {
     /// Follows the recovery timeout. A large attempt gets `extension_ms` more, but only while its executor leads its root.
+    ///
+    /// The executor's proposal restarts the timeout, because it shows that the attempt is slow and not abandoned.
     pub(super) fn check_executor(
         &mut self,
         services: &mut Services,
@@ -30,6 +32,12 @@ impl Leader {
         extension_ms: u32,
     ) {
         let Some(root) = self.manager.get_vote(attempt).map(|vote| vote.descriptor.root) else { return };
+        let timeout = services.timeouts().recovery;
+        let proposed_at = self.locks.get_prepared(attempt).and_then(|grant| grant.proposed_at);
+        if let Some(proposal_age) = proposed_at.map(|time| host.now.monotonic - time).filter(|&age| age < timeout) {
+            let delay = services.add_jitter(timeout) - proposal_age;
+            return self.schedule(services, host, delay, LeaderTimer::CheckExecutor { attempt, extension_ms });
+        }
         let router = &mut services.router;
         if extension_ms == 0
             || router.probe_timeline(host, root) == Health::Unavailable
@@ -38,7 +46,7 @@ impl Leader {
         {
             return self.recover_attempt(services, host, attempt);
         }
-        let interval = services.timeouts().recovery / 2;
+        let interval = timeout / 2;
         let extension_ms = extension_ms.saturating_sub(interval.as_millis().max(1) as u32);
         self.schedule(services, host, interval, LeaderTimer::CheckExecutor { attempt, extension_ms });
     }

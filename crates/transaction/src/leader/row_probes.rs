@@ -3,7 +3,7 @@
 
 use vatline_model::{Key, KeyRange, KeySpace, ObjectId, Scan};
 
-use super::{Leader, MAX_SCAN_BYTES};
+use super::{Leader, MAX_SCAN_BYTES, fetch::TARGET_REPLY_BYTES};
 use crate::{
     Host,
     cells::{Footprint, MAX_FETCH_COST, RowBase, RowFootprint, SCAN_COST},
@@ -28,12 +28,20 @@ impl Leader {
     fn probe_request(&self, host: &mut Host, request: &Request, loads: &mut RowLoads) {
         match request {
             Request::Fetch(fetch) if !matches!(fetch.mode, FetchMode::Validate(_)) => {
-                fetch.keys.iter().take(MAX_FETCH_COST).for_each(|key| self.probe_key(host, key, loads));
+                loads.max_row_bytes = Some(TARGET_REPLY_BYTES);
+                let mut row_bytes = 0;
+                for key in fetch.keys.iter().take(MAX_FETCH_COST) {
+                    let row = loads.read_row(host.timelines, self.timeline, key);
+                    row_bytes += row.map_or(0, |row| row.get_byte_count());
+                    if row_bytes > TARGET_REPLY_BYTES {
+                        break;
+                    }
+                }
                 let mut byte_count = 0;
                 for scan in fetch.scans.iter().take(MAX_FETCH_COST / SCAN_COST) {
                     let page = loads.scan_page(host.timelines, self.timeline, scan, MAX_SCAN_BYTES);
                     byte_count += page.map_or(0, |page| page.byte_count);
-                    if byte_count > super::fetch::TARGET_REPLY_BYTES {
+                    if byte_count > TARGET_REPLY_BYTES {
                         break;
                     }
                 }

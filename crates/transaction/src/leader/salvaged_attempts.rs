@@ -24,7 +24,7 @@ pub trait CommittedTurns {
 pub(super) struct SalvagedAttempt {
     participants: Vec<TimelineId>,
     pub prepared_timelines: Vec<TimelineId>,
-    /// The tag and the wall time of its turns, unless they record a failure.
+    /// The tag and the wall time of its turns, after any amendment, unless they record a failure.
     origin: Option<([u8; 8], Timestamp)>,
     /// From the record of a participant.
     pub applied_decision: Option<Decision>,
@@ -34,12 +34,15 @@ pub(super) struct SalvagedAttempt {
 impl SalvagedAttempt {
     /// Prefers the decision that a participant is known to have applied, and otherwise does what a Paxos proposer would.
     fn choose_decision(&self, turns: &impl CommittedTurns) -> Decision {
-        let mut clocks = self.accepted_values.iter().filter_map(|(_, decision)| decision.get_timestamp());
-        let applied_clock = clocks.find(|&clock| self.origin.is_some_and(|(tag, _)| turns.has_commit(tag, clock)));
-        if let Some(decision) = self.applied_decision.or(applied_clock.map(Decision::Commit)) {
-            return decision;
+        let is_applied = |decision: &&Decision| {
+            self.origin.zip(decision.get_timestamp()).is_some_and(|((tag, _), clock)| turns.has_commit(tag, clock))
+        };
+        let mut values = self.accepted_values.iter().map(|(_, decision)| decision);
+        if let Some(decision) = self.applied_decision.as_ref().or_else(|| values.find(is_applied)) {
+            return decision.clone();
         }
-        let Some(&(_, Decision::Commit(clock))) = self.accepted_values.iter().max_by_key(|(ballot, _)| *ballot) else {
+        let highest = self.accepted_values.iter().max_by_key(|(ballot, _)| *ballot).map(|(_, decision)| decision);
+        let Some((commit, clock)) = highest.zip(highest.and_then(Decision::get_timestamp)) else {
             return Decision::Abort;
         };
         // A commit is proposed only after all have prepared, so one that has finished without a turn has aborted.
@@ -47,7 +50,13 @@ impl SalvagedAttempt {
             self.prepared_timelines.binary_search(timeline).is_err()
                 && self.origin.is_some_and(|(_, time)| turns.is_complete(*timeline, time.min(clock)))
         };
-        if self.participants.iter().any(has_aborted) { Decision::Abort } else { Decision::Commit(clock) }
+        if self.participants.iter().any(has_aborted) { Decision::Abort } else { commit.clone() }
+    }
+
+    /// All ballots of an attempt that commit have the same value.
+    fn find_commit(&self) -> Option<&Decision> {
+        let accepted = self.accepted_values.iter().map(|(_, decision)| decision);
+        accepted.chain(&self.applied_decision).find(|decision| **decision != Decision::Abort)
     }
 }
 
@@ -56,7 +65,7 @@ impl SalvagedAttempt {
 pub fn decide_salvaged_attempts(commit_rows: &mut [Vec<(Key, Row)>], turns: &impl CommittedTurns) {
     for (id, attempt) in collect_attempts(commit_rows) {
         let decision = attempt.choose_decision(turns);
-        let acceptor = Acceptor { accepted: Some((Ballot::default(), decision)), ..Acceptor::default() };
+        let acceptor = Acceptor { accepted: Some((Ballot::default(), decision.clone())), ..Acceptor::default() };
         // A recovery that finds no accepted value aborts.
         let row = (decision != Decision::Abort).then(|| encode_row(&acceptor));
         for timeline in attempt.prepared_timelines {
@@ -68,19 +77,17 @@ pub fn decide_salvaged_attempts(commit_rows: &mut [Vec<(Key, Row)>], turns: &imp
 
 pub(super) fn collect_attempts(commit_rows: &[Vec<(Key, Row)>]) -> BTreeMap<AttemptId, SalvagedAttempt> {
     let mut attempts = BTreeMap::<_, SalvagedAttempt>::new();
+    let mut prepared = Vec::new();
     for (timeline, rows) in (0..).map(TimelineId).zip(commit_rows) {
-        for PreparedRecord { vote, footprint } in decode_tagged_rows(rows, KeySpace::Prepared, Some(ATTEMPT_TAG)) {
+        for record in decode_tagged_rows::<PreparedRecord>(rows, KeySpace::Prepared, Some(ATTEMPT_TAG)) {
+            let vote = &record.vote;
             let attempt = attempts.entry(vote.descriptor.id).or_insert_with(|| SalvagedAttempt {
                 participants: vote.descriptor.participants.to_vec(),
                 ..SalvagedAttempt::default()
             });
             attempt.prepared_timelines.push(timeline);
-            attempt.accepted_values.extend(restore_vote(&vote, rows).1.accepted);
-            let footprint = super::large_footprints::restore_parts(vote.descriptor.id, footprint, rows).0;
-            if let Some(turn) = footprint.turns.iter().find(|turn| turn.error.is_none()) {
-                let time = split_turn_time(&turn.details).0.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000)));
-                attempt.origin = TurnOrigin::split_details(&turn.details).0.tag.zip(time);
-            }
+            attempt.accepted_values.extend(restore_vote(vote, rows).1.accepted);
+            prepared.push((record, rows));
         }
     }
     for (timeline, rows) in (0..).map(TimelineId).zip(commit_rows) {
@@ -91,6 +98,14 @@ pub(super) fn collect_attempts(commit_rows: &[Vec<(Key, Row)>]) -> BTreeMap<Atte
             } else {
                 attempt.applied_decision = Some(record.decision);
             }
+        }
+    }
+    for (record, rows) in prepared {
+        let attempt = attempts.get_mut(&record.vote.descriptor.id).expect("each vote has an attempt");
+        let footprint = record.restore_footprint(rows, attempt.find_commit());
+        if let Some(turn) = footprint.turns.iter().find(|turn| turn.error.is_none()) {
+            let time = split_turn_time(&turn.details).0.map(|time_ms| Timestamp(time_ms.saturating_mul(1_000_000)));
+            attempt.origin = TurnOrigin::split_details(&turn.details).0.tag.zip(time);
         }
     }
     attempts

@@ -38,6 +38,8 @@ impl From<Refusal> for Obstacle {
 pub(crate) enum Freshness {
     /// It was executed on this leader's rows, and nothing has run since.
     Current,
+    /// Its rows need no validation, because the vote has those that differ. Its writes may be amended.
+    Corrected,
     Unknown,
 }
 
@@ -124,9 +126,7 @@ impl Leader {
         if request.footprint.outcomes.iter().any(|write| self.open_outcomes(host).find_outcome(&write.id).is_some()) {
             return Err(Refusal::Conflict(Vec::new()).into());
         }
-        for (key, row) in
-            request.footprint.rows.iter().filter(|(_, row)| row.cells.iter().any(|cell| cell.write.is_bounded()))
-        {
+        for (key, row) in request.footprint.rows.iter().filter(|(_, row)| row.has_bounded_addition()) {
             let current = read_row(self, host.timelines, key);
             let has_escrow = |(column, addition)| self.has_escrow(key, column, addition, &current, request.stream);
             if !row.iter_additions().all(has_escrow) {
@@ -134,7 +134,8 @@ impl Leader {
             }
         }
         for (key, row) in &request.footprint.rows {
-            if !self.has_capacity(key, row, Some(stream), || read_row(self, host.timelines, key)) {
+            let is_branch = stream.sequencer != self.timeline;
+            if !self.has_capacity(key, row, Some(stream.id), is_branch, || read_row(self, host.timelines, key)) {
                 return Err(Refusal::TooLarge.into());
             }
         }
@@ -185,11 +186,12 @@ impl Leader {
         for (key, row) in &footprint.rows {
             let columns = self.find_invalid_columns(host, key, row, freshness);
             refused_rows.extend(columns.map(|columns| (key.clone(), columns)));
-            if !self.has_capacity(key, row, None, || host.timelines.read_row(self.timeline, key)) {
+            let is_amendable = freshness == Freshness::Corrected;
+            if !self.has_capacity(key, row, None, is_amendable, || host.timelines.read_row(self.timeline, key)) {
                 refused_rows.push((key.clone(), Vec::new()));
             }
         }
-        if freshness == Freshness::Unknown {
+        if freshness != Freshness::Current {
             for write in &footprint.outcomes {
                 if self.open_outcomes(host).find_outcome(&write.id).is_some() {
                     refused_rows.push((write.id.get_result_key(), Vec::new()));
@@ -247,15 +249,15 @@ impl Leader {
         &self,
         key: &Key,
         row: &RowFootprint,
-        stream: Option<&Stream>,
+        stream: Option<StreamId>,
+        is_amendable: bool,
         read_row: impl FnOnce() -> Row,
     ) -> bool {
-        let is_branch = stream.is_some_and(|stream| stream.sequencer != self.timeline);
-        let growth = row.compute_max_growth(is_branch);
-        if growth == 0 || (row.is_read_whole && !is_branch) {
+        let growth = row.compute_max_growth(is_amendable);
+        if growth == 0 || (row.is_read_whole && !is_amendable) {
             return true;
         }
-        let prepared_growth = self.locks.sum_unordered_growth(key, stream.map(|stream| stream.id));
+        let prepared_growth = self.locks.sum_unordered_growth(key, stream);
         can_grow(&read_row(), growth + prepared_growth)
     }
 

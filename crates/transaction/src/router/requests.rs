@@ -78,7 +78,7 @@ impl Router {
     /// so nothing would probe that timeline, and every repetition would be answered to a leader that has failed.
     pub fn learn_sender(&mut self, host: &mut Host, routed: &Routed) {
         let timeline = match routed.request {
-            Request::Commit(CommitMessage::Propose { proposal, .. }) => proposal.ballot.timeline,
+            Request::Commit(CommitMessage::Propose { ref proposal, .. }) => proposal.ballot.timeline,
             Request::Commit(
                 CommitMessage::Inquire { acceptor: sender, .. }
                 | CommitMessage::RequestDecision { participant: sender, .. }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use vatline_model::{Key, KeyRange, KeySpace, Row, RowAddress};
+use vatline_model::{Key, KeyRange, KeySpace};
 
 use super::PreparedBranch;
-use crate::cells::{Addition, CellFootprint, Footprint, Footprints, RowBase, RowFootprint, Schedule, Sending, Write};
+use crate::cells::{CellFootprint, Footprint, Footprints, RowFootprint, Write};
 
 const MAX_RANGE_ROW_COUNT: u32 = 512;
 
@@ -19,95 +19,17 @@ impl PreparedBranch {
         self.iter_ranges().any(|range| range.start <= read.start && read.end <= range.end)
     }
 
-    /// Turns the additions to exclusively locked counters into puts of their sums. `inputs` are the rows that were read.
-    ///
-    /// Such a counter may be shared with a branch that relies on escrow, and whose snapshot lacks additions from outside
-    /// the stream. A put replaces that snapshot, so the branch's execution checks its bounds against the true value.
-    pub(super) fn resolve_additions(&self, executed: &mut Footprint, inputs: &[(RowAddress, Row)]) {
-        for (key, row) in &mut executed.rows {
-            for cell in &mut row.cells {
-                if let Write::Add(addition @ Addition { bounds: Some(_), .. }) = cell.write
-                    && self
-                        .footprint
-                        .get_row(key)
-                        .and_then(|row| row.get_cell(&cell.column))
-                        .is_some_and(|locked| locked.is_exclusive() && locked.is_read)
-                    && let Some((_, input)) =
-                        inputs.iter().find(|(address, _)| address.timeline == self.timeline && address.key == *key)
-                {
-                    // An undone addition remains with `delta` 0, and must not create the cell of an untouched counter.
-                    let sum = addition.apply(input.get_column(&cell.column));
-                    cell.write = if addition.delta == 0 { Write::None } else { Write::Put(Some(sum)) };
-                }
-            }
-        }
-    }
-
     /// Returns true if the branch's locks and snapshot are enough for `executed`.
     pub(super) fn covers(&self, executed: &Footprint) -> bool {
         let covers_row = |(key, row): &(Key, RowFootprint)| {
-            self.footprint.get_row(key).is_some_and(|locked| locked.covers(key, row))
+            self.footprint.covers_row(key, row)
                 || self.snapshot.ranges.iter().any(|range| range.contains(key))
                 || (!row.is_written() && self.iter_ranges().any(|range| range.contains(key)))
-                // The lock on its channel protects a dead letter.
-                || key.is_in(KeySpace::DeadLetter)
         };
         executed.rows.iter().all(covers_row)
             && executed.scans.iter().all(|scan| self.covers_range(&scan.range))
-            && executed.sends.iter().all(|sending| covers_sending(&self.footprint.sends, sending))
+            && executed.sends.iter().all(|sending| self.footprint.covers_sending(sending))
     }
-}
-
-/// A prepare holds up the channel of each message, and checks that no deploy has retired a message or a timer.
-fn covers_sending(prepared: &[Sending], executed: &Sending) -> bool {
-    let get_key = |Sending { message, schedule, .. }: &Sending| {
-        (message.target.class, message.deploy, (*schedule == Schedule::Immediate).then_some(message.target.timeline))
-    };
-    prepared.iter().any(|other| get_key(other) == get_key(executed) && other.message.method == executed.message.method)
-}
-
-impl RowFootprint {
-    fn covers(&self, key: &Key, executed: &Self) -> bool {
-        let is_exclusive_row = self.base != RowBase::Existing;
-        let covers_cell = |cell: &CellFootprint| {
-            let locked = self.get_cell(&cell.column);
-            let is_known = self.is_read_whole || locked.is_some_and(|locked| locked.is_read);
-            let is_exclusive = is_exclusive_row || locked.is_some_and(CellFootprint::is_exclusive);
-            let is_writable = match (&cell.write, locked.map(|locked| &locked.write)) {
-                (Write::None, _) => true,
-                (Write::Add(addition), Some(Write::Add(escrow))) => covers_addition(key, escrow, addition),
-                (Write::Add(addition), _) => is_exclusive && addition.bounds.is_none(),
-                (Write::Lock | Write::Put(_), _) => is_exclusive,
-            };
-            is_writable && (is_known || !cell.is_read)
-        };
-        (self.is_read_whole || !executed.is_read_whole)
-            && (is_exclusive_row || executed.base == RowBase::Existing)
-            && executed.cells.iter().all(covers_cell)
-            && executed.compute_max_growth(false) <= self.compute_max_growth(true)
-    }
-
-    /// Returns the columns of `row` that are locked.
-    pub fn project(&self, row: &Row) -> Row {
-        if self.is_read_whole {
-            return row.clone();
-        }
-        row.with_changes(row.columns().filter(|(name, _)| self.get_cell(name).is_none()).map(|(name, _)| (name, None)))
-    }
-
-    /// Locks the bounded counters that `is_selected` against other additions, so that any amount can be added.
-    pub fn lock_counters(&mut self, is_selected: impl Fn(&Key) -> bool) {
-        for cell in self.cells.iter_mut().filter(|cell| cell.write.is_bounded() && is_selected(&cell.column)) {
-            (cell.is_read, cell.write, self.version) = (true, Write::Lock, None);
-        }
-    }
-}
-
-fn covers_addition(key: &Key, escrow: &Addition, addition: &Addition) -> bool {
-    // A prepare checks the bounds of a counter, and that a class whose count it raises is not being dropped.
-    escrow.bounds == addition.bounds
-        && (addition.bounds.is_none() || (escrow.lowest <= addition.lowest && addition.highest <= escrow.highest))
-        && (!key.is_in(KeySpace::ClassCount) || addition.delta <= 0 || escrow.delta > 0)
 }
 
 /// What the branches of a method lock beyond the cells of its predicted execution, because hot values decide them.
@@ -149,7 +71,7 @@ impl Widening {
                 self.merge_row(&mut footprint.rows[index].1, old);
             }
             for sending in &previous.sends {
-                if !covers_sending(&footprint.sends, sending) {
+                if !footprint.covers_sending(sending) {
                     footprint.sends.push(sending.clone());
                 }
             }
@@ -180,9 +102,10 @@ impl Widening {
 
 #[cfg(test)]
 mod tests {
-    use vatline_model::{Bounds, ClassId, DeployNumber, Message, ObjectId, Reference, TimelineId};
+    use vatline_model::{Bounds, ClassId, DeployNumber, Message, ObjectId, Reference, Row, RowAddress, TimelineId};
 
     use super::*;
+    use crate::cells::{Addition, Schedule, Sending};
 
     #[test]
     fn undone_addition_to_a_locked_counter_writes_nothing() {
@@ -195,7 +118,8 @@ mod tests {
         locked.rows[0].1.lock_counters(|_| true);
         let branch =
             PreparedBranch { timeline: address.timeline, footprint: locked.into(), snapshot: Default::default() };
-        branch.resolve_additions(&mut executed, &[(address, Row::default())]);
+        let input = Row::default();
+        branch.footprint.resolve_additions(&mut executed, |_| Some(&input));
         assert!(branch.covers(&executed));
         assert_eq!(executed.rows[0].1.apply(&Row::default()), Row::default());
     }
@@ -220,14 +144,5 @@ mod tests {
             let branch = prepare_branch(footprints[&TimelineId(1)].clone());
             assert!(branch.covers(&payment) && branch.covers(&refund));
         }
-    }
-
-    #[test]
-    fn only_a_branch_that_raises_a_class_count_covers_a_new_object() {
-        let (key, [creation, destruction]) =
-            (Key::new(KeySpace::ClassCount), [1, -1].map(|delta| Addition::new(delta, None)));
-        assert!(!covers_addition(&key, &creation.followed_by(destruction), &creation));
-        assert!(covers_addition(&key, &creation, &creation.followed_by(creation)));
-        assert!(covers_addition(&key, &creation, &destruction));
     }
 }

@@ -6,10 +6,9 @@
 //!    refused for being stale.
 //! 3. The sequencer executes the transaction again (`sequencing`): on its own rows as the pending batches leave them, and
 //!    on the voted rows plus the stream's later writes to them (`overlay`). If the result stays within the locks
-//!    (`coverage`), it joins the next batch with an `amendment` for each branch.
+//!    (`coverage`), it joins the next batch with an amendment for each branch.
 //! 4. The mirror logs the batch and tells the root, which answers its client and passes the decision to the branches.
 
-mod amendment;
 mod coverage;
 mod gated;
 mod hints;
@@ -21,7 +20,6 @@ mod witness;
 
 use std::sync::Arc;
 
-pub(crate) use amendment::Amendment;
 pub(crate) use coverage::Widening;
 pub(crate) use hints::HotHints;
 pub(crate) use mirror::StreamMirrors;

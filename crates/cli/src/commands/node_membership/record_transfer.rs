@@ -24,7 +24,7 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_ATTEMPT_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until all turns of `node`, which has no replicas left, are in its record and its spool.
+/// Waits until the turns of all shards of the host `node`, which has no replicas left, are in their records and spools.
 pub async fn wait_for_checkpoint(client: &Client, node: NodeId) -> anyhow::Result<()> {
     let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
     loop {
@@ -38,7 +38,10 @@ pub async fn wait_for_checkpoint(client: &Client, node: NodeId) -> anyhow::Resul
             Instant::now() < deadline,
             "no checkpoint has stored turn_count={turn_count} within {CHECKPOINT_TIMEOUT:?}"
         );
-        ask_nodes::<()>(client, [(node, AdminRequest::Server(ServerRequest::RequestCheckpoint))]).await.remove(0).1?;
+        let shard_count = report["server"]["shard_cpu_seconds"].as_array().context("it runs another release")?.len();
+        let requests = (0..shard_count as u8)
+            .map(|shard_index| (node.with_shard(shard_index), AdminRequest::Server(ServerRequest::RequestCheckpoint)));
+        ask_nodes::<()>(client, requests).await.into_iter().try_for_each(|(_, reply)| reply)?;
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }

@@ -501,6 +501,32 @@ fn detects_defective_backup() {
     }
 }
 
+/// The recovery has operations 1 to 3, and its requested time is between 3 and 4.
+#[test]
+fn detects_defective_recovery() {
+    for defect in ["early cut", "late cut", "aborted call"] {
+        assert_detected("backups", |builder, is_corrupted| {
+            let (mut restored, has_defect) = (Builder::new(), |name| is_corrupted && name == defect);
+            builder.commit(transfer(&[(1, 0)], None));
+            if has_defect("aborted call") {
+                builder.abandon(transfer(&[(3, 0)], None), Answer::Unknown);
+            } else {
+                builder.commit(transfer(&[(3, 0)], None));
+            }
+            builder.commit(transfer(&[(1, 0)], None));
+            restored.commit(transfer(&[(1, 0)], None));
+            restored.commit(transfer(&[(3, 0)], None));
+            let start = match () {
+                _ if has_defect("early cut") => 5 * SECOND + SECOND / 2 + 1,
+                _ if has_defect("late cut") => 2 * SECOND - 1,
+                _ => 4 * SECOND - 1,
+            };
+            let accounts = restored.finish().accounts;
+            builder.0.backups.push(Backup { start, is_recovery: true, accounts, ..Backup::default() });
+        });
+    }
+}
+
 #[test]
 fn detects_backup_with_only_the_later_of_two_calls() {
     assert_detected("backups", |builder, is_corrupted| {

@@ -9,11 +9,11 @@ use vatline_model::{ConsoleLine, Execution, KeySpace, TimelineId, Timestamp};
 use super::source::{PredictedRows, SubmissionSource};
 use crate::{
     Host,
-    cells::Footprint,
+    cells::{Amendment, Footprint},
     claim::{execute_turn, update_wall_time},
     leader::{Leader, LockRequest, Obstacle},
     services::Services,
-    stream::{Amendment, MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
+    stream::{MAX_STREAMED_BYTES, PreparedBranch, Submission, overlay::Overlay},
     wire::{Position, Refusal, Reply},
 };
 
@@ -93,7 +93,11 @@ impl FormingBatch {
         let mut amended = Vec::with_capacity(branches.len());
         for branch in branches {
             let mut footprint = footprints.remove(&branch.timeline).unwrap_or_default();
-            branch.resolve_additions(&mut footprint, &inputs);
+            branch.footprint.resolve_additions(&mut footprint, |key| {
+                let input =
+                    inputs.iter().find(|(address, _)| address.timeline == branch.timeline && address.key == *key);
+                input.map(|(_, row)| row)
+            });
             let replace =
                 || branch.covers(&footprint).then(|| Amendment::from_replacement(&branch.footprint, &footprint));
             let Some(mut amendment) = Amendment::from_values(&branch.footprint, &footprint).or_else(replace) else {

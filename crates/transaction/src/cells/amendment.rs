@@ -1,12 +1,15 @@
-//! How a commit tells a branch what the sequencer's execution wrote. It is part of the disk format.
+//! How a commit tells a participant what the execution on the voted rows wrote. It is part of the disk format.
 //!
-//! The sequencer sends each amendment to two followers and three mirrors, so it holds only the changed bytes if it can.
+//! Several timelines log each amendment, so it holds only the changed bytes if it can.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vatline_model::{CellValue, TurnRecord, encode_turn_time, split_turn_time};
+use vatline_commit::Decision;
+use vatline_model::{
+    CellValue, TimelineId, TurnRecord, append_encoded, decode_sequence, encode_turn_time, split_turn_time,
+};
 
 use crate::{
     cells::{CellFootprint, Footprint, RowFootprint, Write},
@@ -153,6 +156,30 @@ impl Amendment {
         let Self { change, send_position } = decode_cell(encoded);
         change.apply(footprint);
         send_position
+    }
+}
+
+/// The content of [`Decision::AmendedCommit`]: each participant whose footprint changes, with its encoded [`Amendment`].
+#[derive(Default)]
+pub(crate) struct Amendments(Vec<u8>);
+
+impl Amendments {
+    pub fn push(&mut self, timeline: TimelineId, amendment: &Amendment) {
+        amendment.encode().inspect(|encoded| append_encoded(&mut self.0, &(timeline, encoded)));
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.0.into()
+    }
+
+    /// Turns the `footprint` that `timeline` has prepared into the one that `decision` commits.
+    pub fn apply(decision: &Decision, timeline: TimelineId, footprint: &mut Arc<Footprint>) {
+        if let Decision::AmendedCommit(_, amendments) = decision
+            && let Some((_, encoded)) =
+                decode_sequence::<(TimelineId, &[u8])>(amendments).find(|(id, _)| *id == timeline)
+        {
+            Amendment::apply(encoded, footprint);
+        }
     }
 }
 

@@ -1,0 +1,1 @@
+../../../packages/vatline/types/index.d.ts
