@@ -506,6 +506,7 @@
 - [The benchmark reported false violations after a long outage](testing/benchmark-unresolved-calls.md)
 - [The availability check blamed an outage for a refusal after it](testing/checker-refusal-after-outage.md)
 - [The fault tests stalled their own proxies](testing/fault-proxies-stall.md)
+- [A late timer failed the fault tests' check of the record](testing/late-timer-fails-record-check.md)
 - [One seed decided marginal figures of the simulator](testing/one-seed-decides-marginal-figures.md)
 - [The loads' partitions dropped no packet between nodes](testing/partitions-dropped-no-packets.md)
 - [Two tests of the record timed out on a saturated machine](testing/record-tests-time-out.md)

@@ -168,3 +168,36 @@ RUN WITHOUT A FIND
 
 NOT RUN: Chromium, the Rust client as a library, browser calls through a repeating proxy, accept-rollback with many idle vats.
 ```
+
+## After the fixes to streams and queries
+
+```text
+All on 17f042a8, compared with 0.4.0 where that is stated.
+
+LEADS
+1. version_load.py --seed 78 --seconds 80 --rate 120 --sync-delay-us 60000 --shards 1,2 --timers 0.3 --skew-s 0.2: 7 to 10 timers were over 5 s late (at most 8.5 s) in 2 of 2 runs.
+   0.4.0 had 7 too (1 run). That load overloads the cluster. Not traced.
+2. In one of those runs a watch showed no new result from 1.4 s to 61 s, of which the checker counts 9.2 s as free of faults. Not in the second run, or on 0.4.0. Not traced.
+3. purchase_load.py --sync 150000 with the features timer and buyerTimer, under faults: about 1 commit a second, and 7 of 108 purchases had no answer in 45 s. Not run on 0.4.0.
+   Without timers and with --sync 100000, both releases needed at most 9.2 s.
+4. With 600 clients on two hot objects that postpone timers, the rate is 3 times that of 0.4.0, but some purchases still got only `overloaded` for the whole 16 s.
+5. If the data directories that `restore` wrote are copied before their first start, `cluster open` fails with "the directory did not answer", which does not name the cause. 0.4.0 does the same.
+6. One scan of a map beside 64 writers over two vats has a median of 242 ms, and 64 ms on 0.4.0. The writers lose 12%. The journal of 0dfee351 names that kind of cost.
+7. One round of the mixed-release replay had 12 final `timeline_unavailable` in 1,469 requests. Its faults may have overlapped; not checked.
+8. By reading: the sampled sync time decays only in ticks that have a sample (replication/src/degradation.rs, record_tick), so an idle cluster may keep long timeouts after one stall of most disks.
+
+RUN WITHOUT A FIND
+- replay_load.py: 41 rounds, 187,000 requests; 25 of them under kills, pauses, cuts or moves. 7 rounds mixed 0.4.0 and 17f042a8, 6 had syncs of 40 ms, and 16 had only counters, maps and lists.
+- version_load.py: 3 runs, 46,000 operations, 119 faults. No violation other than leads 1 and 2.
+- turn_order_load.py (new; queries, watches and aborted calls against each vat's turns): 27 rounds, 34,000 answers, 105 faults, with shards, clock skew, large writes and slow disks. None was wrong.
+  It finds 104 wrong answers of 7,700 on 0.4.0.
+- purchase_load.py: 26,000 calls on 9 nodes with losses of the mirror and the directory. open/leads/returned_mirror_releases_no_locks passes.
+- job_deploy_load.py (new): 3 runs, 117 jobs across a rolling upgrade, beside deploys that exchange parameters or base classes, kills and pauses. Every visit and count was right.
+- 10,000 random programs on copies of a map entry: no wrong result or crash. The differences from 0.4.0 are the documented ones.
+- 8 ways to lose a majority by empty, old or stalled disks: `timeline_unavailable` within 1.6 s.
+- Salvages: 2 runs of salvage_load.py (a third was refused as documented), two of the new scripts with 2 and 3 shards, and a salvage of nodes of 0.4.0. Restores with an empty or absent node, and with 2 shards.
+- The loads use the partitions of open/harness.py. harness_cuts_links.py was not run again.
+
+NOT RUN
+- Nested migrations (d565db72) were only read. So were the reservations of tasks.
+```

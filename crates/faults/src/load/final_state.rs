@@ -9,13 +9,10 @@ use futures_util::{
     stream,
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use vatline_client::{Client, Token, Value, parse_transaction_id};
 
-use super::{Load, create_client, follow_record, generator::MAX_TIMER_DELAY_MS, transport::request_outcome};
+use super::{Load, create_client, generator::MAX_TIMER_DELAY_MS, record::reread_record, transport::request_outcome};
 use crate::{
     history::{
         Account, Entry, Exchange, History, Observation, Operation, Record, Request, Scenario, Transaction, Turn,
@@ -72,8 +69,7 @@ impl Load {
         history.turn_samples.extend(samples.unwrap_or_default().concat());
 
         let read_record = async {
-            let reread_turns = follow_record(create_client(&self.operator)?, watch::channel(true).1);
-            let (turns, reread_turns) = tokio::try_join!(followed_turns, reread_turns)?;
+            let (turns, reread_turns) = reread_record(create_client(&self.operator)?, followed_turns).await?;
             Ok(Record { turns, reread_turns: reread_turns.iter().map(Turn::get_summary).collect() })
         };
         let restore_backups =

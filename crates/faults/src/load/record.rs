@@ -1,6 +1,9 @@
 //! Follows the record like a consumer that restarts often, and keeps nothing but its cursor.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -21,10 +24,35 @@ const READ_LIMITS: [usize; 5] = [10_000, 7, 10_000, 10_000, 300];
 
 /// Returns all turns from the first, up to a read that finds none although it began after `is_idle`.
 pub async fn follow_record(client: Client, is_idle: watch::Receiver<bool>) -> anyhow::Result<Vec<Turn>> {
-    let (mut turns, mut saved_cursor) = (Vec::new(), serde_json::to_string(&RecordCursor::default())?);
+    continue_record(&client, &mut serde_json::to_string(&RecordCursor::default())?, is_idle).await
+}
+
+/// Reads the record again from its start. Returns `followed_turns`, and what must equal them.
+///
+/// A timer can add a turn at any time. So the follower ends after the first part of this read, and must have all of it.
+/// The second part covers the follower's later turns.
+pub async fn reread_record(
+    client: Client,
+    followed_turns: impl Future<Output = anyhow::Result<Vec<Turn>>>,
+) -> anyhow::Result<(Vec<Turn>, Vec<Turn>)> {
+    let (mut saved_cursor, is_idle) = (serde_json::to_string(&RecordCursor::default())?, watch::channel(true).1);
+    let mut reread_turns = continue_record(&client, &mut saved_cursor, is_idle.clone()).await?;
+    let turns = followed_turns.await?;
+    let last_indexes = BTreeMap::from_iter(turns.iter().map(|turn| (turn.timeline, turn.index)));
+    let later_turns = continue_record(&client, &mut saved_cursor, is_idle).await?.into_iter();
+    reread_turns.extend(later_turns.filter(|turn| Some(&turn.index) <= last_indexes.get(&turn.timeline)));
+    Ok((turns, reread_turns))
+}
+
+async fn continue_record(
+    client: &Client,
+    saved_cursor: &mut String,
+    is_idle: watch::Receiver<bool>,
+) -> anyhow::Result<Vec<Turn>> {
+    let mut turns = Vec::new();
     let mut deadline = Instant::now() + LIVENESS_TIMEOUT;
     loop {
-        let mut follower = client.follow_record(serde_json::from_str(&saved_cursor)?, None);
+        let mut follower = client.follow_record(serde_json::from_str(saved_cursor)?, None);
         for (read_index, limit) in READ_LIMITS.into_iter().enumerate() {
             let was_idle = *is_idle.borrow();
             if !was_idle {
@@ -37,7 +65,7 @@ pub async fn follow_record(client: Client, is_idle: watch::Receiver<bool>) -> an
                 Err(error) if error.is_retryable() => sleep(POLL_INTERVAL).await,
                 Err(error) => return Err(error).context("cannot follow the record"),
             }
-            saved_cursor = serde_json::to_string(follower.cursor())?;
+            *saved_cursor = serde_json::to_string(follower.cursor())?;
         }
     }
 }
