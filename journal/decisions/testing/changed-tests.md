@@ -439,3 +439,21 @@ Another model changed these tests after that review. Nobody has reviewed its cha
 | `backup_load.py --upgrade` | Restored, with the step `migration resume`. One run on 4 nodes found no problem in 9,907 calls and 4 restores | Nothing |
 
 No test requires its original seed, because any new message changes what that seed does. The other rows of the review are unchanged.
+
+## From 8b034890 to d5af176a
+
+A model that had written none of the changes read the changed tests up to d5af176a, and ran none. This covers the restored tests above. Each verdict compares with 8b034890.
+
+| Test | Verdict | What it no longer catches, or still misses |
+|---|---|---|
+| `reread_record` | Weaker in two ways. The old test was wrong, and lost, changed or repeated turns of the follower still fail | A reader that reports the end too early once: the second part supplies the missing turns. To be as strict, the first part must reach each timeline's last index in `turn_samples`. Also, the follower's `LIVENESS_TIMEOUT` begins only after the first part, so it has that much longer to catch up. Turns after its end are rightly not compared |
+| `node_with_many_vats_…` | Stricter assertion, weaker workload | A deploy that is repeated during its dry run. The new expected failure repeats only a finished deploy. To be as strict, also run the former client, with every assertion but that of the summary |
+| The stream model's `WITHOUT_WITNESS`, and the removed `known_issue_mirror_catches_up_on_a_forgotten_batch` | Stricter: every search and walk now has the removed condition, with a narrower exemption | Nothing: the removed test only expected the bug. Its topology has 1,000 walks, and no finished exhaustive search |
+| `backups`, for later calls | Stricter | Every fault but six lifts the limit of 1 s, also a cut link, for which `docs/backup.md` has no exception. The margin of 2 s exceeds the quiet second after a fault, so the limit may seldom apply |
+| `failed_follower_of_the_mirror_…`, `calls_that_wait_for_a_lost_timeline_…`, `burst_causes_no_recovery_…`, the costs of hot purchases | Stricter: every seed is bounded, and the first two now verify all cases | Nothing new. Two seeds may still miss the limits of 0.4.0 |
+| The known issue of a failed relay | Stricter: only the limit of 1.5 s satisfies it | It no longer shows that late calls exceed 100 ms |
+| `a_drain_returns_…`, `a_node_survives_sighup`, `backup_load.py --upgrade` | Stricter | Nothing, except that the signal now never precedes readiness |
+| The fixture `reserved.ts`, `start_without_reservations`, the helpers of `slow_disks.rs`, the chart's lint | As strict | Nothing. The fixture's queue is now a subclass of `TaskQueue` |
+| Eight deleted scripts of `reproductions/open` | Each expected a bug that is now fixed, and its record names a test | Those tests were not compared with the scripts |
+
+No inline test module and no test of `packages/vatline` lost a line.
