@@ -35,7 +35,7 @@ The first run of 47dcc6f5 followed the builds, and its delay is not traced. In t
 ## Checks that are still to do
 
 - Testers have not tried the second fixes to imports, the archive, rollbacks, watches, the search for the record's end, the age of repeats, and the chart.
-- Several tests [remain weaker](changed-tests.md) than in 0.4.0, and their last tightening has had no second reader. `calls_that_wait_for_a_lost_timeline_…` has no spare seed.
+- Several tests [remain weaker](changed-tests.md) than in 0.4.0. `calls_that_wait_for_a_lost_timeline_…` has no spare seed.
 - `vatline-simulator --effects --seed 300015` once left a call unanswered, on a build near d2449659. Seeds 770063940 of 47dcc6f5 and 57010674 of d97d768 are not traced.
 - `memory::large_messages_of_many_vats_for_one_are_all_handled` failed once at a load average of 80, and its message was not kept.
 - The timing of the first test of tasks, of two tests of benchmarks and of the interrupted dry run is unchanged. None of them failed.

@@ -66,15 +66,17 @@ impl Load {
         let deadline = get_deadline(history);
         let samples = self.list_timelines().into_iter().map(|id| self.sample_converged_replicas(id, deadline));
         let samples = record_result(history, try_join_all(samples).await);
-        history.turn_samples.extend(samples.unwrap_or_default().concat());
+        let final_samples = samples.unwrap_or_default().concat();
 
         let read_record = async {
-            let (turns, reread_turns) = reread_record(create_client(&self.operator)?, followed_turns).await?;
+            let (turns, reread_turns) =
+                reread_record(create_client(&self.operator)?, &final_samples, followed_turns).await?;
             Ok(Record { turns, reread_turns: reread_turns.iter().map(Turn::get_summary).collect() })
         };
         let restore_backups =
             OptionFuture::from(history.incidents.is_empty().then(|| self.restore_backups(&history.operations)));
         let (record, backups) = tokio::join!(read_record, restore_backups);
+        history.turn_samples.extend(final_samples);
         history.record = record_result(history, record);
         let backups = backups.transpose().context("cannot restore a backup");
         history.backups = record_result(history, backups).flatten().unwrap_or_default();

@@ -15,7 +15,7 @@ use tokio::{
 use vatline_client::{Client, RecordCursor};
 
 use crate::{
-    history::Turn,
+    history::{Turn, TurnSample},
     operator::{LIVENESS_TIMEOUT, POLL_INTERVAL},
 };
 
@@ -30,13 +30,22 @@ pub async fn follow_record(client: Client, is_idle: watch::Receiver<bool>) -> an
 /// Reads the record again from its start. Returns `followed_turns`, and what must equal them.
 ///
 /// A timer can add a turn at any time. So the follower ends after the first part of this read, and must have all of it.
-/// The second part covers the follower's later turns.
+/// That part must reach the turns of `samples`. The second part covers the follower's later turns.
 pub async fn reread_record(
     client: Client,
+    samples: &[TurnSample],
     followed_turns: impl Future<Output = anyhow::Result<Vec<Turn>>>,
 ) -> anyhow::Result<(Vec<Turn>, Vec<Turn>)> {
     let (mut saved_cursor, is_idle) = (serde_json::to_string(&RecordCursor::default())?, watch::channel(true).1);
     let mut reread_turns = continue_record(&client, &mut saved_cursor, is_idle.clone()).await?;
+    let read_indexes = BTreeMap::from_iter(reread_turns.iter().map(|turn| (turn.timeline, turn.index)));
+    for TurnSample { timeline, digests, .. } in samples {
+        let (read_index, sampled_index) = (read_indexes.get(timeline), digests.iter().map(|(index, _)| index).max());
+        ensure!(
+            read_index >= sampled_index,
+            "timeline={timeline} ended at {read_index:?}, before sampled_index={sampled_index:?}"
+        );
+    }
     let turns = followed_turns.await?;
     let last_indexes = BTreeMap::from_iter(turns.iter().map(|turn| (turn.timeline, turn.index)));
     let later_turns = continue_record(&client, &mut saved_cursor, is_idle).await?.into_iter();

@@ -123,7 +123,8 @@ impl Executor {
         let mut timing = transaction.end_timing(context, &body);
         self.abandon_job(context, &mut transaction);
         if !is_decided {
-            self.undecided_calls.record_call(context.host.now.monotonic, &transaction);
+            let is_overload = matches!(&body, ResponseBody::Refused(failure) if failure.code == ErrorCode::Overloaded);
+            self.undecided_calls.record_call(context.host.now.monotonic, &transaction, is_overload);
         }
         self.resume_repeats(&transaction);
         if !transaction.is_in_doubt() {

@@ -1,7 +1,8 @@
 //! A call that has lost conflicts and ended without an outcome passes its age on to the next request with its id.
 //!
 //! Otherwise each repeat would be the youngest transaction, and a call whose turn takes longer than its timeout would starve.
-//! Its refusals by a stream are not passed on. They would make ever more calls commit alone, each of which stops the stream.
+//! Its refusals by a stream are passed on too, but not through an overload. There they would make ever more calls commit alone,
+//! each of which stops the stream.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -23,6 +24,7 @@ struct UndecidedCall {
     priority: Priority,
     /// Leaders ignore the reservations of `priority` up to this round, which it has released.
     round: u32,
+    refusal_score: u32,
     ended_at: Duration,
 }
 
@@ -35,14 +37,15 @@ pub(super) struct UndecidedCalls {
 
 impl UndecidedCalls {
     /// `transaction` has released its reservations.
-    pub fn record_call(&mut self, now: Duration, transaction: &Transaction) {
+    pub fn record_call(&mut self, now: Duration, transaction: &Transaction, is_overload: bool) {
         let Some((id, call)) = transaction.get_call_id().zip(transaction.as_call()) else { return };
         let (priority, refusal_score) = (transaction.priority, call.stream_history.refusal_score);
         if (transaction.admission.has_conflicted || refusal_score > 0 || call.is_continued)
             && self.calls.get(&id).is_none_or(|other| priority < other.priority)
         {
             let round = transaction.reads.round;
-            self.calls.insert(id, UndecidedCall { priority, round, ended_at: now });
+            let refusal_score = if is_overload { 0 } else { refusal_score };
+            self.calls.insert(id, UndecidedCall { priority, round, refusal_score, ended_at: now });
             self.expiry_queue.push_back((now, id));
             self.remove_expired_calls(now);
         }
@@ -57,7 +60,9 @@ impl UndecidedCalls {
         let Some(previous) = transaction.get_call_id().and_then(|id| self.calls.remove(&id)) else { return };
         transaction.priority = transaction.priority.min(previous.priority);
         transaction.reads.round = transaction.reads.round.max(previous.round);
-        transaction.expect_call().is_continued = true;
+        let call = transaction.expect_call();
+        call.stream_history.refusal_score = call.stream_history.refusal_score.max(previous.refusal_score);
+        call.is_continued = true;
     }
 
     fn remove_expired_calls(&mut self, now: Duration) {
