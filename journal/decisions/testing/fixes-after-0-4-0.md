@@ -1,6 +1,6 @@
 # The state of the fixes after 0.4.0
 
-Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 109 now pass. The other 103 are in `reproductions/open/`, where CI expects them to fail.
+Testers, which are models, had shown 212 bugs of 0.4.0 with a script each. The scripts of 108 now pass: 106 also ran once on an optimized build of the code of 1723588b, and two are the replacements in `reproductions/replaced/`. The other 104 are in `reproductions/open/`, where CI expects them to fail.
 Further testers tried 0.4.0 and then each group of fixes, and left [leads](leads-after-0-4-0.md). Nearly half of what they found were regressions of those fixes.
 
 ## What the fixes cost
@@ -28,6 +28,7 @@ The first run of 47dcc6f5 followed the builds, and its delay is not traced. In t
 | The chart's zones | It refuses more pods than zones instead of spreading them. Its script does not read the chart, and cannot pass |
 | The recovery's checker | It allows no missing call, but later calls for up to 1 s, and longer beside a node's failure |
 | Secrets | The record shows numbered ids, and no test searches a fault run's output for every secret |
+| `open/replication/accept_rollback_activates_all_idle_vats` | It passed three times after its fix, and failed in that last run. The memory stayed at 152 of 256 MiB, but the command had not ended after 60 s, and some calls failed meanwhile. That is not traced |
 | Hot purchases | The backlogs after faults and bursts were not attempted |
 | `open/clients/replaced_token_gets_later_error_data` | It passed once, probably by the fix of watches. It has no test of its own, so it stays listed |
 | A salvage of earlier code with later timers | Its script no longer reaches its trigger, which is no pass |
