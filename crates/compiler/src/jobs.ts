@@ -2,6 +2,9 @@
 //
 // The job is in the root's vat, and creates a cursor in each vat that has objects of the class. A cursor advances in the
 // transaction that lists a batch, and sends itself one message for each object of that batch, so each is visited exactly once.
+//
+// Each step that needs another vat is a timer. Unlike a message, a timer that needs an unavailable vat is tried again later, and
+// does not block its channel.
 
 import { Persistent, cancelTimer, destroy, facet, getRef, getRefStatus, send, sendLater, type Ref } from "vatline";
 import { authorizeJob, countObjects, createInVat, listObjects, listVats, resolveObject } from "vatline:jobs";
@@ -22,9 +25,14 @@ class VatlineJob extends Persistent {
   private status: JobStatus = "running";
   private succeededCount = 0;
   private failedCount = 0;
-  /** Absent once every vat has been opened. */
+  /** Absent once every vat has been selected. */
   private nextVat: number | undefined = 1;
   private isOpeningVats = false;
+  /** The number of pending timers of `checkVat`. */
+  private awaitedVatCount?: number;
+  /** The vats that have objects, and wait until there are fewer cursors. */
+  private readyVats?: number[];
+  /** It includes those that a pending timer of `openVat` creates. */
   private cursorCount = 0;
   /** The cursors whose batches wait for the rate limit. A timer is pending for the first. */
   private batches: { cursor: Ref<VatlineJobCursor>; size: number }[] = [];
@@ -50,7 +58,8 @@ class VatlineJob extends Persistent {
   }
 
   getProgress() {
-    return { status: this.status, succeededCount: this.succeededCount, failedCount: this.failedCount };
+    const { status, succeededCount, failedCount, awaitedVatCount } = this;
+    return { status, succeededCount, failedCount, ...(awaitedVatCount && status === "running" ? { awaitedVatCount } : {}) };
   }
 
   async cancelJob(): Promise<void> {
@@ -61,29 +70,47 @@ class VatlineJob extends Persistent {
   }
 
   /** This turn is separate from `openVats`, because only one that stays on the protocol thread can ask for the vats. */
-  selectVats(): void {
+  async selectVats(): Promise<void> {
     if (this.status !== "running") return;
     this.reserveMethod();
-    const vats = listVats(this.nextVat, MAX_CURSOR_COUNT - this.cursorCount);
-    if (vats) this.setTimer(1).openVats(vats);
-    else this.setTimer(DIRECTORY_POLL_INTERVAL_MS).selectVats();
+    const vats = listVats(this.nextVat, Math.max(MAX_CURSOR_COUNT - this.cursorCount, 1));
+    if (vats === undefined) return this.setTimer(DIRECTORY_POLL_INTERVAL_MS).selectVats();
+    if (vats.length === 0) return this.endSelection(vats);
+    this.setTimer(1).openVats(vats);
+    this.setTimer(2).splitVats(vats);
   }
 
   async openVats(vats: number[]): Promise<void> {
-    if (this.status !== "running") return;
+    if (!this.isSelected(vats)) return;
     this.reserveMethod();
-    // A spare that has been abandoned since the selection would never answer.
-    const currentVats = listVats(this.nextVat, vats.length) ?? vats;
-    const liveVats = vats.filter((vat) => currentVats.includes(vat));
-    const objectCounts = await Promise.all(liveVats.map((vat) => countObjects(this.call.className, vat)));
-    const batchSize = Math.min(Math.ceil(this.maxPerSecond / 10), MAX_BATCH_SIZE);
-    for (const vat of liveVats.filter((_, index) => objectCounts[index] > 0)) {
-      await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize, this.reservedDeploy], vat);
-      this.cursorCount += 1;
-    }
-    this.nextVat = vats.length > 0 ? vats.at(-1)! + 1 : undefined;
-    this.isOpeningVats = false;
+    await this.countVats(vats);
+    await this.endSelection(vats);
+  }
+
+  /** It follows `openVats` in the channel of timers. So if that has not committed, it needs an unavailable vat or has failed. */
+  async splitVats(vats: number[]): Promise<void> {
+    if (!this.isSelected(vats)) return;
+    for (const vat of vats) this.setTimer(1).checkVat(vat);
+    this.awaitedVatCount = (this.awaitedVatCount ?? 0) + vats.length;
+    await this.endSelection(vats);
+  }
+
+  async checkVat(vat: number): Promise<void> {
+    if (this.status !== "running") return;
+    await this.countVats([vat]);
+    this.awaitedVatCount = this.awaitedVatCount! - 1 || undefined;
     await this.advanceJob();
+  }
+
+  /** A cursor has a copy of the arguments, so a transaction creates only one. */
+  async openVat(vat: number): Promise<void> {
+    if (this.status === "running") {
+      const batchSize = Math.min(Math.ceil(this.maxPerSecond / 10), MAX_BATCH_SIZE);
+      await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize, this.reservedDeploy], vat);
+    } else {
+      this.cursorCount -= 1;
+      await this.advanceJob();
+    }
   }
 
   /** `size` is that of the cursor's next batch, or 0 at the end of its vat. */
@@ -114,8 +141,32 @@ class VatlineJob extends Persistent {
   /** The engine turns a timer to this method into a reservation. See `reservations.rs` of the crate `bundle`. */
   reserveVatlineMethod(_className: string, _method: string): void {}
 
+  /** Returns false once `openVats` or `splitVats` has committed for `vats`. */
+  private isSelected(vats: number[]): boolean {
+    return this.status === "running" && this.nextVat !== undefined && vats.every((vat) => vat >= this.nextVat!);
+  }
+
+  /** Adds those of `vats` that have objects to `readyVats`. */
+  private async countVats(vats: number[]): Promise<void> {
+    // A spare that has been abandoned since the selection would never answer.
+    const liveVats = vats.filter((vat) => listVats(vat, 1)?.includes(vat) ?? true);
+    const objectCounts = await Promise.all(liveVats.map((vat) => countObjects(this.call.className, vat)));
+    (this.readyVats ??= []).push(...liveVats.filter((_, index) => objectCounts[index] > 0));
+  }
+
+  private endSelection(vats: number[]): Promise<void> {
+    this.nextVat = vats.length > 0 ? vats.at(-1)! + 1 : undefined;
+    this.isOpeningVats = false;
+    return this.advanceJob();
+  }
+
   private async advanceJob(): Promise<void> {
-    if (this.cursorCount > 0 || (this.status === "running" && this.nextVat !== undefined)) return this.continueJob();
+    if (this.status === "running") {
+      this.continueJob();
+      if (this.cursorCount > 0 || this.nextVat !== undefined || this.awaitedVatCount) return;
+    } else if (this.status !== "cancelling" || this.cursorCount > 0) {
+      return;
+    }
     this.status = this.status === "running" ? "finished" : "cancelled";
     if (this.reservationTimer !== undefined) await cancelTimer(this.reservationTimer);
   }
@@ -128,9 +179,13 @@ class VatlineJob extends Persistent {
   }
 
   private continueJob(): void {
-    if (this.status === "running" && this.nextVat !== undefined && !this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
+    for (const vat of this.readyVats?.splice(0, MAX_CURSOR_COUNT - this.cursorCount) ?? []) {
+      this.cursorCount += 1;
+      this.setTimer(1).openVat(vat);
+    }
+    if (this.readyVats?.length === 0) this.readyVats = undefined;
+    if (this.nextVat !== undefined && !this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
       this.isOpeningVats = true;
-      // Unlike a message, a timer that needs an unavailable vat does not block its channel.
       this.setTimer(1).selectVats();
     }
   }

@@ -29,6 +29,8 @@ pub struct MemoryStore {
     pub fetch_mode: FetchMode,
     /// The highest timeline in use. `claim_vat` returns the ones above it.
     pub last_timeline: TimelineId,
+    /// The timelines that `poll_vats` omits.
+    pub abandoned_vats: BTreeSet<TimelineId>,
     /// The target of the latest creation of a root.
     pub root_object: Option<vatline_model::ObjectId>,
 }
@@ -216,6 +218,16 @@ fn get_addresses(timeline: TimelineId, range: &KeyRange) -> std::ops::Range<RowA
 impl Turn for MemoryTurn<'_> {
     fn get_root_object(&self) -> Option<vatline_model::ObjectId> {
         self.store.root_object
+    }
+
+    fn poll_vats(
+        &mut self,
+        _job: vatline_model::ObjectId,
+        first_vat: TimelineId,
+        limit: usize,
+    ) -> Option<Vec<TimelineId>> {
+        let vats = (first_vat.0..=self.store.last_timeline.0.max(TimelineId::ROOT.0)).map(TimelineId);
+        Some(vats.filter(|vat| !self.store.abandoned_vats.contains(vat)).take(limit).collect())
     }
 
     /// This store does not tell the delivery of one of its messages from a call.

@@ -3,7 +3,7 @@
 // The declaration of an index is stored and immutable, so no deploy can make it disagree with the entries. Each member remembers
 // the entries that it has written, so a call that changes no indexed field does not involve the index's vat.
 
-import { Persistent, PersistentMap, facet, getRef, isSameObject, revoke, type Ref } from "vatline";
+import { Persistent, PersistentMap, facet, getRef, getRefStatus, isSameObject, revoke, tryCall, type Ref } from "vatline";
 
 type KeyElement = string | number;
 type Fields = Record<string, unknown>;
@@ -45,6 +45,8 @@ interface Membership {
   keys: string[];
   fields: Fields;
 }
+
+type Entries = Pick<Membership, "keys" | "fields">;
 
 const MAX_PAGE_SIZE = 1000;
 const MAX_KEY_COUNT = 256;
@@ -107,45 +109,52 @@ export class Index<Target = Persistent> extends Persistent {
   }
 }
 
-/** The base class of objects that can be in indexes. Their entries change at the end of each call that changes an indexed field. */
+/**
+ * The base class of objects that can be in indexes. Their entries change at the end of each call that changes an indexed field.
+ *
+ * Its helpers are functions, because a method of a subclass would replace a private method of the same name.
+ */
 export abstract class Indexed extends Persistent {
   /** The engine hides it from all code outside this module, since it has the indexes' own references. */
   private indexMemberships: Membership[] = [];
 
-  /** Adds this object to `index`, whose readers get only `exposedRef`. Joining again replaces that reference. */
+  /** Adds this object to `index`, whose readers get only `exposedRef`. Joining again replaces both references. */
   protected async joinIndex<Target>(index: Ref<Index<Target>>, exposedRef: Ref<NoInfer<Target>>): Promise<void> {
     const declaration = await index.getDeclaration();
-    const id = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
-    const membership = { index, declaration, exposedRef, id, keys: [], fields: {} } as unknown as Membership;
-    const previous = this.takeMembership(membership.index);
-    this.indexMemberships.push(membership);
-    if (previous) await writeEntries(previous, [], {});
-    await this.updateMembership(membership);
+    const previous = this.indexMemberships.find((membership) => isSameObject(membership.index, index));
+    if (!previous) requireFields(this, declaration, (name) => isField(this, name));
+    const id = previous?.id ?? btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
+    // This can throw, so it precedes every change.
+    const { keys, fields } = computeEntries(this, declaration, id);
+    removeMembership(this.indexMemberships, index);
+    this.indexMemberships.push({ index, declaration, exposedRef, id, keys, fields } as unknown as Membership);
+    const deletedKeys = previous?.keys.filter((key) => !keys.includes(key)) ?? [];
+    if (deletedKeys.length + keys.length > 0) await index.replaceEntries(deletedKeys, keys, fields, exposedRef as Ref);
   }
 
   protected async leaveIndex(index: Ref): Promise<void> {
-    const membership = this.takeMembership(index);
-    if (membership) await writeEntries(membership, [], {});
+    const membership = removeMembership(this.indexMemberships, index);
+    if (membership) await writeEntries(membership, { keys: [], fields: {} }, index as Ref<Index>);
   }
 
-  /** The engine calls this after each call or upgrade that may have changed a field. */
-  protected async _updateIndexes(isDestroyed: boolean): Promise<void> {
-    for (const membership of this.indexMemberships) {
-      if (isDestroyed) await writeEntries(membership, [], {});
-      else await this.updateMembership(membership);
+  /**
+   * The engine calls this after each call or upgrade that may have changed a field. `removedNames` are the fields that a dry run has
+   * removed, and is otherwise empty. An engine of release 0.4.0 omits it.
+   */
+  protected async _updateIndexes(isDestroyed: boolean, removedNames?: string[]): Promise<void> {
+    for (const membership of [...this.indexMemberships]) {
+      const { declaration, id, index } = membership;
+      if (!isDestroyed) requireFields(this, declaration, (name) => (removedNames ? !removedNames.includes(name) : name in this));
+      const entries = isDestroyed ? { keys: [], fields: {} } : computeEntries(this, declaration, id);
+      const hasIndex = await writeEntries(membership, entries, index);
+      if (!hasIndex && !isDestroyed) removeMembership(this.indexMemberships, index);
     }
   }
+}
 
-  private takeMembership(index: Ref): Membership | undefined {
-    const position = this.indexMemberships.findIndex((membership) => isSameObject(membership.index, index));
-    return position < 0 ? undefined : this.indexMemberships.splice(position, 1)[0];
-  }
-
-  private async updateMembership(membership: Membership): Promise<void> {
-    const { key, include = [] } = membership.declaration;
-    const fields = Object.fromEntries(include.map((name) => [name, readIncludedField(this, name)]));
-    await writeEntries(membership, listKeys(this, key, membership.id), fields);
-  }
+function removeMembership(memberships: Membership[], index: Ref): Membership | undefined {
+  const position = memberships.findIndex((membership) => isSameObject(membership.index, index));
+  return position < 0 ? undefined : memberships.splice(position, 1)[0];
 }
 
 function parseCursor(cursor: string): KeyElement[] {
@@ -166,9 +175,29 @@ function isKeyBefore(first: KeyElement[], second: KeyElement[]): boolean {
   return typeof left === typeof right ? left < right : typeof left === "number";
 }
 
+/** An accessor is no field: a deploy can change its values without an upgrade. Within this module, `in` also finds a deleted field. */
+function isField(object: object, name: string): boolean {
+  return name in Object.getPrototypeOf(object) ? Object.hasOwn(object, name) : name in object;
+}
+
+function requireFields(object: object, { key, include = [] }: IndexDeclaration, hasField: (name: string) => boolean): void {
+  const name = [...key, ...include].find((name) => !hasField(name));
+  if (name === undefined) return;
+  throw new TypeError(
+    `${object.constructor.name} has no field ${name}, which one of its indexes declares; an accessor cannot be indexed, and a member must ` +
+      "call leaveIndex before a deploy removes the field",
+  );
+}
+
+/** A field that has been removed without a dry run of this object is `undefined`, even if a method now has its name. */
 function readField(object: object, name: string): unknown {
-  if (!(name in object)) throw new TypeError(`${object.constructor.name} has no field ${name}, which one of its indexes declares`);
-  return (object as Fields)[name];
+  const value = (object as Fields)[name];
+  return typeof value === "function" && !isField(object, name) ? undefined : value;
+}
+
+function computeEntries(object: object, { key, include = [] }: IndexDeclaration, id: string): Entries {
+  const fields = Object.fromEntries(include.map((name) => [name, readIncludedField(object, name)]));
+  return { keys: listKeys(object, key, id), fields };
 }
 
 function readIncludedField(object: object, name: string): unknown {
@@ -192,11 +221,17 @@ function listKeys(object: object, names: string[], id: string): string[] {
   return keys.map((key) => JSON.stringify([...key, id]));
 }
 
-async function writeEntries(membership: Membership, keys: string[], fields: Fields): Promise<void> {
+/** Uses `fallbackIndex` if the stored reference has been revoked. Returns false if it has found the index destroyed. */
+async function writeEntries(membership: Membership, { keys, fields }: Entries, fallbackIndex: Ref<Index>): Promise<boolean> {
   const hasSameFields = Object.keys(fields).every((name) => Object.is(fields[name], membership.fields[name]));
   const deletedKeys = membership.keys.filter((key) => !keys.includes(key));
   const writtenKeys = hasSameFields ? keys.filter((key) => !membership.keys.includes(key)) : keys;
-  if (deletedKeys.length + writtenKeys.length === 0) return;
+  if (deletedKeys.length + writtenKeys.length === 0) return true;
   Object.assign(membership, { keys, fields });
-  await membership.index.replaceEntries(deletedKeys, writtenKeys, fields, membership.exposedRef);
+  const { index, exposedRef } = membership;
+  if ((await tryCall(index).replaceEntries(deletedKeys, writtenKeys, fields, exposedRef)).ok) return true;
+  if ((await getRefStatus(index)) === "destroyed") return false;
+  // With the same reference, this aborts the transaction with the original error.
+  await fallbackIndex.replaceEntries(deletedKeys, writtenKeys, fields, exposedRef);
+  return true;
 }

@@ -117,7 +117,7 @@ impl MessageHistory {
             );
             unreadable_messages.push(UnreadableMessages { filter: messages.clone(), conflict });
         }
-        unreadable_messages.extend(list_reservations(active, previous, candidate, &changes));
+        unreadable_messages.extend(list_reservations(active, candidate, request, &changes));
         (history, unreadable_messages)
     }
 
@@ -134,26 +134,13 @@ impl MessageHistory {
             let name = format!("{}.{}", class.name, earlier.messages.method);
             let current = find_signature(bundle, class.id, &earlier.messages.method);
             if let Some(current) = current.as_ref().filter(|_| !earlier.is_drained && request.accepts_change(&name)) {
-                let names = earlier.signature.parameter_names.iter_mut().zip(&current.parameter_names);
-                names.for_each(|(name, accepted_name)| name.clone_from(accepted_name));
+                earlier.signature.accept_names(current);
             }
             let stored = &earlier.signature;
             let changed_value = current.as_ref().and_then(|current| stored.find_changed_value(current, &name));
             let renaming = current.as_ref().and_then(|current| stored.find_renaming(current, &name));
-            earlier.misreading = changed_value.clone().or(renaming.clone());
-            let mut alternative = String::new();
-            let problem = match (current, changed_value) {
-                (None, _) => format!("removes {name}"),
-                (_, Some(changed_value)) => changed_value,
-                (Some(current), _) if !stored.is_assignable(&current, classes, Strictness::Lossless) => {
-                    format!("changes the parameters of {name} from {} to {}", stored.arguments, current.arguments)
-                }
-                _ => {
-                    let option = format_acceptance(&name);
-                    alternative = format!("; if each argument keeps its meaning, confirm that with `{option}`");
-                    renaming?
-                }
-            };
+            earlier.misreading = changed_value.or(renaming);
+            let (problem, alternative) = stored.find_incompatibility(current.as_ref(), &name, classes)?;
             let was_drained = std::mem::replace(&mut earlier.is_drained, true);
             (!was_drained).then(|| IncompatibleChange { messages: earlier.messages.clone(), problem, alternative })
         };
@@ -161,7 +148,7 @@ impl MessageHistory {
     }
 }
 
-fn find_signature(bundle: &Bundle, class: ClassId, method: &str) -> Option<Signature> {
+pub(super) fn find_signature(bundle: &Bundle, class: ClassId, method: &str) -> Option<Signature> {
     let class = bundle.get_class(class)?;
     Some(Signature::new(bundle, class, class.get_method(method)?))
 }
@@ -211,6 +198,32 @@ impl Signature {
                     .collect(),
             },
         }
+    }
+
+    /// Returns [`IncompatibleChange::problem`] and its alternative, unless `current` reads all arguments of this signature.
+    pub(super) fn find_incompatibility(
+        &self,
+        current: Option<&Self>,
+        name: &str,
+        classes: &[ClassId],
+    ) -> Option<(String, String)> {
+        let Some(current) = current else { return Some((format!("removes {name}"), String::new())) };
+        if let Some(changed_value) = self.find_changed_value(current, name) {
+            return Some((changed_value, String::new()));
+        }
+        if !self.is_assignable(current, classes, Strictness::Lossless) {
+            let problem = format!("changes the parameters of {name} from {} to {}", self.arguments, current.arguments);
+            return Some((problem, String::new()));
+        }
+        let alternative =
+            format!("; if each argument keeps its meaning, confirm that with `{}`", format_acceptance(name));
+        Some((self.find_renaming(current, name)?, alternative))
+    }
+
+    /// Applies `--accept-change` to the method that now has the signature `current`.
+    pub(super) fn accept_names(&mut self, current: &Self) {
+        let names = self.parameter_names.iter_mut().zip(&current.parameter_names);
+        names.for_each(|(name, accepted_name)| name.clone_from(accepted_name));
     }
 
     fn is_assignable(&self, expected: &Self, classes: &[ClassId], strictness: Strictness) -> bool {

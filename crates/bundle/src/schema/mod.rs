@@ -4,6 +4,7 @@
 //! deploy's, and stores the resulting [`ClassGenerations`] in the new bundle. So they reach every engine and every
 //! backup together with the code.
 
+mod added_subclasses;
 pub(crate) mod assignability;
 mod enumerations;
 pub(crate) mod field_enums;

@@ -5,8 +5,8 @@
 
 use vatline_model::{ClassId, DeployNumber, Message};
 
-use super::{MessageFilter, UnreadableMessages};
-use crate::{Bundle, Class, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
+use super::{MessageFilter, UnreadableMessages, added_subclasses::list_added_overrides};
+use crate::{Bundle, Class, DeployRequest, JOB_CLASS_NAME, JOBS_MODULE_NAME, compute_class_id};
 
 /// The engine stores a cancellable timer to this method as a reservation. Its arguments are a job's class name or a task's
 /// `replyTo`, and the name of the method. Release 0.4.0 stores it unchanged, so it names no method.
@@ -52,16 +52,26 @@ pub(super) struct IncompatibleChange {
     pub alternative: String,
 }
 
-/// Returns the reservations that refuse `candidate`, which makes `changes` to `active`, the deploy `number`.
+/// Returns the reservations that refuse `candidate`, which makes `changes` to `active`.
 pub(super) fn list_reservations(
     active: &Bundle,
-    number: DeployNumber,
     candidate: &Bundle,
+    request: &DeployRequest,
     changes: &[IncompatibleChange],
 ) -> Vec<UnreadableMessages> {
+    let number = request.get_active_number();
     let has_tasks = active.get_class(compute_class_id(TASK_QUEUE_CLASS_NAME)).is_some();
     let mut reservations: Vec<_> = changes.iter().flat_map(|change| change.list_reservations(candidate)).collect();
     let mut job_problem = changes.first().map(|change| change.problem.clone());
+    for IncompatibleChange { messages, problem, alternative } in list_added_overrides(active, candidate, request) {
+        let conflict = format!(
+            "the deploy {problem}, but a running job calls that method; keep the parameters of the base class until the job has \
+             finished, or cancel the job{alternative}"
+        );
+        let method = ReservationOwner::Job.format_timer_method(&messages.method);
+        reservations.push(describe_messages(messages.class, method, number, &conflict));
+        job_problem.get_or_insert(problem);
+    }
     let mut reserve_class = |class: &Class, owner: ReservationOwner, conflict: String| {
         let methods = class.methods.iter().map(|method| owner.format_timer_method(&method.name));
         reservations.extend(methods.map(|method| describe_messages(class.id, method, number, &conflict)));
@@ -103,7 +113,7 @@ pub(super) fn list_reservations(
 }
 
 /// Yields `class` and its base classes.
-fn iter_ancestry(bundle: &Bundle, class: ClassId) -> impl Iterator<Item = ClassId> {
+pub(super) fn iter_ancestry(bundle: &Bundle, class: ClassId) -> impl Iterator<Item = ClassId> {
     std::iter::successors(Some(class), |&class| bundle.get_class(class)?.parent)
 }
 

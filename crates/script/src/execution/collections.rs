@@ -131,14 +131,16 @@ impl Runner<'_> {
         [start, end, limit, reverse, prefix]: [&Value; 5],
     ) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
+        let describe_map = || self.describe_attachment(&collection);
+        let encode_bound = |key| self.append_map_bound(collection.get_entry_prefix().key, key, &describe_map);
         let mut range = KeyRange::from_prefix(&collection.get_entry_prefix().key);
         for (bound, key) in [(&mut range.start, start), (&mut range.end, end)] {
             if !key.is_undefined() {
-                *bound = self.encode_map_key(&collection, key)?;
+                *bound = encode_bound(key)?;
             }
         }
         if !prefix.is_undefined() {
-            let KeyRange { start, end } = KeyRange::from_prefix(&self.encode_map_key(&collection, prefix)?);
+            let KeyRange { start, end } = KeyRange::from_prefix(&encode_bound(prefix)?);
             range = KeyRange { start: range.start.max(start), end: range.end.min(end) };
         }
         let limit = match limit.get_kind() {

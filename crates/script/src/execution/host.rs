@@ -117,7 +117,9 @@ impl Host for Runner<'_> {
 
     fn has_property(&self, handle: u64, key: Atom) -> JsResult<bool> {
         match self.tables.decode_handle(handle) {
-            Some(Handle::Instance(_)) | None => Ok(self.get_property(handle, key)?.is_some()),
+            Some(Handle::Instance(index)) => Ok(self.get_property(handle, key)?.is_some()
+                || self.is_declared_for_indexes(&*self.get_live_instance(index)?, key)),
+            None => Ok(false),
             Some(handle) => Ok(self.has_remote_method(handle, key)),
         }
     }

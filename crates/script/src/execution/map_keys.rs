@@ -9,30 +9,50 @@ use crate::{
     quickjs::{JsResult, Kind, Value},
 };
 
+/// Includes `prefix` and the tag of the key's type.
+fn get_max_key_bytes(prefix: &Key) -> usize {
+    prefix.len() + 1 + MAX_KEY_BYTES
+}
+
 impl Runner<'_> {
     /// Returns `prefix` followed by the encoding of `key`.
     pub(super) fn append_map_key(&self, prefix: Key, key: &Value, describe_map: &dyn Fn() -> String) -> JsResult<Key> {
-        let fail = |code, rule: &str| self.fail(code, format!("a key of {} {rule}", describe_map()));
-        let fail_on_size = || fail(ErrorCode::LimitExceeded, &format!("exceeds max_key_bytes={MAX_KEY_BYTES}"));
+        let max_bytes = get_max_key_bytes(&prefix);
+        let key = self.append_map_bound(prefix, key, describe_map)?;
+        if key.len() > max_bytes {
+            let message = format!("a key of {} exceeds max_key_bytes={MAX_KEY_BYTES}", describe_map());
+            return Err(self.fail(ErrorCode::LimitExceeded, message));
+        }
+        Ok(key)
+    }
+
+    /// Like [`Self::append_map_key`], but truncates a longer key to one byte more than the limit. That keeps its order
+    /// relative to each valid key.
+    pub(super) fn append_map_bound(
+        &self,
+        prefix: Key,
+        key: &Value,
+        describe_map: &dyn Fn() -> String,
+    ) -> JsResult<Key> {
+        let max_bytes = get_max_key_bytes(&prefix);
         let append = |prefix: Key, scalar: &Value, encode: fn(EntryKey, Key) -> Key| match scalar.get_kind() {
             Kind::Number(number) if !number.is_nan() => Ok(encode(EntryKey::Number(number), prefix)),
-            Kind::String => scalar
-                .with_cesu8(|text| (text.len() <= MAX_KEY_BYTES).then(|| encode(EntryKey::String(text), prefix)))?
-                .ok_or_else(fail_on_size),
-            _ => Err(fail(
-                ErrorCode::InvalidArgument,
-                "must be a string or a number other than NaN, or an array of them",
-            )),
+            Kind::String => {
+                scalar.with_cesu8(|text| encode(EntryKey::String(&text[..text.len().min(MAX_KEY_BYTES + 1)]), prefix))
+            }
+            _ => {
+                let rule = "must be a string or a number other than NaN, or an array of them";
+                Err(self.fail(ErrorCode::InvalidArgument, format!("a key of {} {rule}", describe_map())))
+            }
         };
         if key.get_kind() != Kind::Array {
             return append(prefix, key, |key, prefix| key.append_to(prefix));
         }
         let mut tuple = EntryKey::start_tuple(prefix);
-        let max_bytes = tuple.len() + MAX_KEY_BYTES;
         for element in key.elements()? {
             tuple = append(tuple, &element?, |element, tuple| element.append_to_tuple(tuple))?;
             if tuple.len() > max_bytes {
-                return Err(fail_on_size());
+                return Ok(Key::from(&tuple[..=max_bytes]));
             }
         }
         Ok(tuple)

@@ -96,10 +96,16 @@ impl<'a> Runner<'a> {
         }
         self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
         match procedure {
-            Procedure::Conversion(conversion) => Converter::new(self, instance, conversion).convert_object()?,
-            Procedure::Legacy(upgrade) => self.as_legacy().run_upgrade(instance, &stored, &upgrade)?,
+            Procedure::Conversion(conversion) => {
+                self.end_memberships(instance, &conversion.removed_fields)?;
+                Converter::new(self, instance, conversion).convert_object()?;
+                self.update_indexes_without_fields(instance, &conversion.removed_fields)?;
+            }
+            Procedure::Legacy(upgrade) => {
+                self.as_legacy().run_upgrade(instance, &stored, &upgrade)?;
+                self.update_indexes(instance)?;
+            }
         }
-        self.update_indexes(instance)?;
         // A method that follows in this execution must see the stored values, as it does after a separate upgrade.
         if !instance.is_destroyed.get() {
             self.release_entry_copies(instance)?;
