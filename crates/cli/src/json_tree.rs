@@ -5,8 +5,9 @@
 
 use std::fmt;
 
-use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{Deserialize, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 use serde_json::{Map, Value as Json};
+use vatline_value::ValueError;
 
 pub struct JsonTree(pub Json);
 
@@ -48,7 +49,9 @@ impl<'de> Visitor<'de> for TreeBuilder {
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Json, A::Error> {
         let mut object = Map::new();
         while let Some((key, JsonTree(value))) = entries.next_entry()? {
-            object.insert(key, value);
+            if object.insert(key, value).is_some() {
+                return Err(A::Error::custom(ValueError::RepeatedKey));
+            }
         }
         Ok(Json::Object(object))
     }

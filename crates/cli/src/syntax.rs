@@ -36,7 +36,7 @@ pub fn parse_argument(text: &str) -> anyhow::Result<Value> {
         }
         _ => match serde_json::from_str(text).map(|JsonTree(json)| json) {
             Ok(Json::Number(_)) if check_number_literals(text.as_bytes()).is_err() => {
-                bail!("the integer is too large for a number; append n for a bigint, or put it in double quotes")
+                bail!("a number cannot keep that value; append n for a bigint, or put it in double quotes")
             }
             Ok(json) => check_number_literals(text.as_bytes()).map(|()| json)?,
             // This checks only the syntax, and so accepts an overflowing number and a lone surrogate.
@@ -117,6 +117,10 @@ mod tests {
             "[NaN]",
             "{limit: 1e999}",
             "1e999",
+            "1e-400",
+            "9007199254740993.0",
+            "{amount: 1, amount: 2}",
+            r#" {"amount": 1, "amount": 2}"#,
             r#""\ud83d""#,
             &format!("{{title: '{token}'"),
             &token[..token.len() - 2],

@@ -21,9 +21,9 @@ static COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| create_collator(S
 static PRIMARY_COLLATOR: LazyLock<CollatorBorrowed> = LazyLock::new(|| create_collator(Strength::Primary));
 static PERMUTATION: LazyLock<Permutation> = LazyLock::new(Permutation::new);
 
-/// Compares two texts in UTF-8.
+/// Compares two texts in WTF-8.
 pub fn compare_texts(first: &[u8], second: &[u8]) -> std::cmp::Ordering {
-    let [first, second] = [first, second].map(String::from_utf8_lossy);
+    let [first, second] = [first, second].map(vatline_value::decode_wtf8_lossy);
     if [&first, &second].iter().any(|text| text.chars().all(|character| character < FIRST_RADICAL)) {
         return COLLATOR.compare(&first, &second);
     }

@@ -20,6 +20,8 @@ pub enum ValueError {
          {{\"$bigint\": \"digits\"}}, and NaN or an infinity with the tag $number"
     )]
     InexactNumber { offset: usize },
+    #[error("an object has the same key twice: remove one of the two")]
+    RepeatedKey,
     #[error("arguments must be an array")]
     ArgumentsNotArray,
     #[error("invalid {tag} value: expected {expected}")]

@@ -39,19 +39,11 @@ struct JsonEncoder {
     writer: Writer,
     /// The replacement of a part of `writer`.
     scratch: Writer,
-    /// The members of the objects that are open.
-    members: Vec<Member>,
+    /// The positions of the encoded keys of the objects that are open.
+    keys: Vec<Range<usize>>,
     value_count: usize,
     /// The cause of an error that is not the deserializer's own.
     failure: Option<Failure>,
-}
-
-/// The offsets of an encoded key, of its value and of their end.
-#[derive(Clone, Copy)]
-struct Member {
-    start: usize,
-    value_start: usize,
-    end: usize,
 }
 
 impl JsonEncoder {
@@ -71,9 +63,9 @@ impl JsonEncoder {
         self.writer.len() - 1
     }
 
-    fn finish_object(&mut self, start: usize, first_member_index: usize) -> Result<(), ValueError> {
-        let member_count = self.merge_repeated_keys(start + 1, first_member_index);
-        self.members.truncate(first_member_index);
+    fn finish_object(&mut self, start: usize, first_key_index: usize) -> Result<(), ValueError> {
+        let member_count = self.count_keys(first_key_index)?;
+        self.keys.truncate(first_key_index);
         let mut reader = Reader::new(&self.writer.as_slice()[start + 1..]);
         if member_count == 1
             && let Some((tag, expected)) = str::from_utf8(reader.read_key()?).ok().and_then(find_tag)
@@ -88,21 +80,12 @@ impl JsonEncoder {
         Ok(())
     }
 
-    /// Gives a repeated key its first position and its last value, as `JSON.parse` does. Returns the number of keys.
-    fn merge_repeated_keys(&mut self, members_start: usize, first_member_index: usize) -> usize {
-        let (encoded, members) = (self.writer.as_slice(), &mut self.members[first_member_index..]);
-        let get_key = |member: &Member| &encoded[member.start..member.value_start];
-        members.sort_unstable_by_key(|member| (get_key(member), member.start));
-        let groups = members.chunk_by(|first, second| get_key(first) == get_key(second));
-        let key_count = groups.clone().count();
-        if key_count < members.len() {
-            let mut groups: Vec<_> = groups.collect();
-            groups.sort_unstable_by_key(|group| group[0].start);
-            let last_members = groups.iter().filter_map(|group| group.last());
-            let merged: Vec<u8> = last_members.flat_map(|member| &encoded[member.start..member.end]).copied().collect();
-            self.writer.replace_range(members_start..self.writer.len(), &merged);
-        }
-        key_count
+    /// Returns the number of keys. A repeated one is refused, because either value could be the intended one.
+    fn count_keys(&mut self, first_key_index: usize) -> Result<usize, ValueError> {
+        let (encoded, keys) = (self.writer.as_slice(), &mut self.keys[first_key_index..]);
+        keys.sort_unstable_by_key(|key| &encoded[key.clone()]);
+        let has_repeat = keys.windows(2).any(|pair| encoded[pair[0].clone()] == encoded[pair[1].clone()]);
+        if has_repeat { Err(ValueError::RepeatedKey) } else { Ok(keys.len()) }
     }
 }
 
@@ -207,21 +190,25 @@ impl<'de> Visitor<'de> for &mut JsonEncoder {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
-        let (object_start, first_member_index) = (self.start_container(), self.members.len());
+        let (object_start, first_key_index) = (self.start_container(), self.keys.len());
         let mut start = self.writer.len();
         while entries.next_key_seed(KeyEncoder(self))?.is_some() {
-            let value_start = self.writer.len();
+            self.keys.push(start..self.writer.len());
             entries.next_value_seed(&mut *self)?;
-            self.members.push(Member { start, value_start, end: self.writer.len() });
             start = self.writer.len();
         }
-        self.finish_object(object_start, first_member_index).map_err(|error| self.record_failure(error))
+        self.finish_object(object_start, first_key_index).map_err(|error| self.record_failure(error))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use proptest::{collection::vec, prelude::*, sample::select, test_runner::RngSeed};
+    use proptest::{
+        collection::{btree_map, vec},
+        prelude::*,
+        sample::select,
+        test_runner::RngSeed,
+    };
 
     use super::*;
 
@@ -240,13 +227,12 @@ mod tests {
         r#""2027-01-07T12:00:00Z""#,
     ];
     const SCALAR_TAGS: &[&str] = &["$ref", "$undefined", "$bigint", "$bytes", "$date", "$number"];
-    const KEYS: &[&str] = &["a", "b", "\\u0061", "$map", "$set", "$object"];
+    const KEYS: &[&str] = &["a", "b", "\\u0063", "$map", "$set", "$object"];
 
     fn encode_tree(text: &str) -> Option<Bytes> {
         Value::from_json(&serde_json::from_str(text).ok()?).ok()?.encode().ok()
     }
 
-    /// Only the outermost value can be invalid, since a tree does not check a value that a repeated key replaces.
     fn generate_json() -> impl Strategy<Value = String> {
         let leaf = prop_oneof![
             select(SCALARS).prop_map(String::from),
@@ -255,11 +241,13 @@ mod tests {
         ];
         leaf.prop_recursive(3, 200, 10, |child| {
             let child = child.prop_map(|text| if encode_tree(&text).is_some() { text } else { r#""x""#.into() });
-            let member = (select(KEYS), child.clone()).prop_map(|(key, value)| format!(r#""{key}": {value}"#));
+            let members = btree_map(select(KEYS), child.clone(), 0..5).prop_map(|members| {
+                members.iter().map(|(key, value)| format!(r#""{key}": {value}"#)).collect::<Vec<_>>()
+            });
             let pair = (child.clone(), child.clone()).prop_map(|(key, value)| format!("[{key}, {value}]"));
             prop_oneof![
                 vec(child, 0..20).prop_map(|elements| format!("[{}]", elements.join(","))),
-                vec(member, 0..5).prop_map(|members| format!("{{{}}}", members.join(","))),
+                members.prop_shuffle().prop_map(|members| format!("{{{}}}", members.join(","))),
                 (select(KEYS), vec(pair, 0..4))
                     .prop_map(|(key, pairs)| format!(r#"{{"{key}": [{}]}}"#, pairs.join(","))),
             ]
@@ -288,6 +276,7 @@ mod tests {
         assert!(encode_json(&nest_arrays(100)).is_ok());
         for (text, expected) in [
             ("{} {}".into(), "trailing"),
+            (r#"[{"a": 1, "b": {"a": 2}, "\u0061": 3}]"#.into(), "the same key twice"),
             (format!("[{}0]", "0,".repeat(MAX_VALUE_COUNT)), "max_value_count"),
             (nest_arrays(101), "max_depth"),
             (nest_arrays(1000), "max_depth"),

@@ -52,7 +52,7 @@ pub use key_ring::KeyRing;
 pub use literals::check_number_literals;
 pub use num_bigint::{BigInt, Sign};
 pub use reader::{Item, Reader, validate_value, visit_references};
-pub use text::Text;
+pub use text::{Text, decode_wtf8_lossy};
 pub use token::{ClusterKey, TOKEN_PREFIX, TokenVerifier, find_token, format_token, parse_token, redact_tokens};
 pub use transaction_id::{
     MAX_KEY_BYTES, SEALED_ID_PREFIX, format_transaction_id, parse_transaction_id, validate_transaction_id,

@@ -52,8 +52,14 @@ impl Text {
 
     /// Replaces each lone surrogate with U+FFFD.
     pub fn to_string_lossy(&self) -> Cow<'_, str> {
-        self.as_str().map_or_else(|| String::from_utf16_lossy(&self.to_utf16()).into(), Cow::Borrowed)
+        decode_wtf8_lossy(&self.0)
     }
+}
+
+/// Replaces each lone surrogate with one U+FFFD.
+pub fn decode_wtf8_lossy(bytes: &[u8]) -> Cow<'_, str> {
+    let replace_surrogates = |_| String::from_utf16_lossy(&Text::from_valid_wtf8(bytes).to_utf16()).into();
+    str::from_utf8(bytes).map_or_else(replace_surrogates, Cow::Borrowed)
 }
 
 impl From<String> for Text {

@@ -1,6 +1,6 @@
 // The binary value format. `crates/value/src/tag.rs` specifies it. Nodes accept only the canonical encoding.
 
-import { isDeepStrictEqual, types } from "node:util";
+import { inspect, isDeepStrictEqual, types } from "node:util";
 
 import { prependAnnotation, type Annotation, type IndexRange } from "./annotation.js";
 import { ByteReader, ByteWriter } from "./bytes.js";
@@ -9,7 +9,9 @@ import { findToken } from "./reference.js";
 import { FACET_TOKEN_TAG, REVISION_TOKEN_TAG, TOKEN_TAG, readToken, writeToken, type Token } from "./token.js";
 
 const MAX_DEPTH = 100;
-const MAX_INSPECTED_BYTES = 4096;
+const MAX_LISTED_BYTES = 4096;
+/** Shows every own property of a `Uint8Array` except its bytes. */
+const PROPERTY_OPTIONS = { showHidden: true, maxArrayLength: 0, depth: 0, customInspect: false };
 
 const enum Tag {
   Undefined,
@@ -185,9 +187,10 @@ function countPrototypes(object: object): number {
 
 /** Returns the key of a property that is not enumerable, unless it only attaches a library's methods to the data. */
 function findHiddenData(object: object): string | symbol | undefined {
-  // Listing the names would create a string for each byte.
-  const isLarge = types.isUint8Array(object) && object.length > MAX_INSPECTED_BYTES;
-  const keys = isLarge ? Object.getOwnPropertySymbols(object) : Reflect.ownKeys(object);
+  // Listing the keys would create a string for each byte.
+  const isLarge = types.isUint8Array(object) && object.length > MAX_LISTED_BYTES;
+  if (isLarge && inspect(object, PROPERTY_OPTIONS) === inspect(object.subarray(), PROPERTY_OPTIONS)) return undefined;
+  const keys = Reflect.ownKeys(object);
   // The indexes of an array precede its length.
   return keys.slice(Array.isArray(object) ? keys.lastIndexOf("length") + 1 : 0).find((key) => {
     if (Object.prototype.propertyIsEnumerable.call(object, key)) return false;

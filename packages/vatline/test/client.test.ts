@@ -187,7 +187,7 @@ test("an object that an argument holds twice stays one object", async () => {
 });
 
 test("an argument with data that is not enumerable is refused", async () => {
-  for (const value of [{}, [1], new Map(), new Set(), new Date(0), Uint8Array.of(1)]) {
+  for (const value of [{}, [1], new Map(), new Set(), new Date(0), Uint8Array.of(1), new Uint8Array(5000), Buffer.alloc(5000)]) {
     const expected = { code: "invalid_value", message: /arguments\[0\]\.unit is a property that is not enumerable/ };
     await assert.rejects(bank.echo(Object.defineProperty(value, "unit", { value: 1 })), expected);
   }

@@ -322,7 +322,7 @@ impl Value {
     }
 
     pub fn to_text(&self) -> JsResult<String> {
-        self.with_text(|text| String::from_utf8_lossy(text).into_owned())
+        self.with_text(|text| vatline_value::decode_wtf8_lossy(text).into_owned())
     }
 
     /// Returns a copy of the contents of a `Uint8Array`.
