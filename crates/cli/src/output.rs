@@ -22,8 +22,16 @@ pub fn is_closed_output(error: &anyhow::Error) -> bool {
     error.is::<ClosedOutput>()
 }
 
-/// Like `println!`, but returns an error instead of panicking when standard output is closed.
+/// Like `println!`. If the reader has exited, the line is dropped, so that a command's work and exit status do not depend on it.
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
+    match print_stream_line(line) {
+        Err(error) if is_closed_output(&error) => Ok(()),
+        result => result,
+    }
+}
+
+/// For a command whose only work is an output of any length. If the reader has exited, the error ends it with status 0.
+pub fn print_stream_line(line: impl Display) -> anyhow::Result<()> {
     writeln!(io::stdout().lock(), "{line}").map_err(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => anyhow::Error::msg(ClosedOutput),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),

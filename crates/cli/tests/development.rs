@@ -132,10 +132,51 @@ fn failing_tests_are_reported_with_their_positions() {
         "the test awaits a promise that never settles",
         "expected the error read_only, got the result 2",
         "must be declared at the top level",
-        "8 of 8 test(s) failed",
+        "cannot compare [object Set Iterator]",
+        "expected ArrayBuffer [9], got ArrayBuffer [1, 2]",
+        "expected 500, got 5",
+        "expected 5, got 4",
+        "14 of 14 test(s) failed",
     ] {
         assert!(output.contains(expected), "expected={expected:?}\n{output}");
     }
+}
+
+#[test]
+fn a_generator_function_is_no_test() {
+    let project = create_project();
+    let source = "import { test } from 'vatline/test'; test('steps', async function* () {});";
+    fs::write(project.path().join("app.test.ts"), source).unwrap();
+    assert!(run_vatline(project.path(), &["test"], false).contains("is a generator function"));
+}
+
+#[test]
+fn a_test_finds_the_application_above_the_working_directory() {
+    let project = create_project();
+    let (test_directory, other_directory) = (project.path().join("tests"), project.path().join("other"));
+    [&test_directory, &other_directory].into_iter().try_for_each(fs::create_dir).unwrap();
+    let source = fs::read_to_string(project.path().join("app.test.ts")).unwrap();
+    fs::write(test_directory.join("app.test.ts"), source.replace("./app.js", "../app.js")).unwrap();
+    fs::write(other_directory.join("app.ts"), "// This is not above the test.").unwrap();
+    run_vatline(&test_directory, &["test"], true);
+    run_vatline(&other_directory, &["test", "../tests"], true);
+}
+
+#[test]
+fn dev_repeats_a_refused_deploy_at_the_next_save() {
+    let project = create_project();
+    let save_members = |members: &str| {
+        let class = format!("export default class Root extends Persistent {{ price = 0; {members} }}");
+        fs::write(project.path().join("app.ts"), format!("import {{ Persistent }} from 'vatline';\n{class}")).unwrap();
+    };
+    save_members("setPrice() { this.price = 1; }");
+    let server = DevelopmentServer::start(project.path(), &[]);
+    let members = "static version = 2; migrate() { if (this.price === 0) throw new Error('no price'); }";
+    save_members(members);
+    server.wait_for_output("Nothing was deployed");
+    run_vatline(project.path(), &["call", "root", "setPrice"], true);
+    save_members(members);
+    server.wait_for_output("Deployed version 2");
 }
 
 #[test]

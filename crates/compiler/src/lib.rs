@@ -80,9 +80,20 @@ pub fn compile_sources(sources: &[(&str, &str)]) -> Result<Bundle, CompileError>
 /// Compiles a test file and its imports. Tests run outside transactions, so the rules for applications do not apply.
 /// The first module is the test file, and modules may import [`TEST_MODULE`].
 pub fn compile_test_file(test_path: &Path) -> Result<Vec<Module>, CompileError> {
+    compile_test_modules(&mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE])
+}
+
+/// Like [`compile_test_file`], for `(name, source text)` pairs. The caller provides the modules of `runtime_specifiers`.
+pub fn compile_test_sources(
+    sources: &[(&str, &str)],
+    runtime_specifiers: &[&str],
+) -> Result<Vec<Module>, CompileError> {
+    compile_test_modules(&mut MemorySources::new(sources)?, runtime_specifiers)
+}
+
+fn compile_test_modules(sources: &mut dyn Sources, runtime_specifiers: &[&str]) -> Result<Vec<Module>, CompileError> {
     let allocator = Allocator::default();
-    let graph = Graph::load(&allocator, &mut DiskSources::new(test_path)?, &[RUNTIME_MODULE, TEST_MODULE], false)?;
-    emit::emit_modules(&graph, None, false)
+    emit::emit_modules(&Graph::load(&allocator, sources, runtime_specifiers, false)?, None, false)
 }
 
 fn compile_application(

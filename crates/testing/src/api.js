@@ -1,7 +1,11 @@
 // The module "vatline/test". It queues commands, which the runner takes through `__driver` and completes later.
 
+import { CallError, tokens } from "vatline:client/support.js";
+import { encodeValue } from "vatline:client/value.ts";
+
+export { CallError };
+
 const tests = [];
-const tokens = new WeakMap();
 /** The test in progress. Output from outside a test goes to the next one. */
 let state = createState();
 let hasStarted = false;
@@ -10,9 +14,7 @@ function createState(commands = []) {
   return { commands, waiters: new Map(), rejections: new Map(), nextCommandId: 0, result: undefined };
 }
 
-export class CallError extends Error {
-  name = "CallError";
-}
+class AssertionError extends Error {}
 
 export class TaskFailure extends Error {
   name = "TaskFailure";
@@ -44,7 +46,7 @@ function createStub(token, invoke) {
 
 function createReference(token, isQuery = false) {
   return createStub(token, async (method, args) => {
-    return sendCommand({ type: "invoke", token, method, arguments: toJson(args, "arguments", 0), isQuery });
+    return sendCommand({ type: "invoke", token, method, arguments: encodeArguments(args), isQuery });
   });
 }
 
@@ -59,32 +61,8 @@ function requireToken(reference) {
   return tokens.get(reference);
 }
 
-/** Converts to the tagged JSON of the HTTP API. */
-function toJson(value, path, depth) {
-  const refuse = (code, cause) => {
-    throw Object.assign(new CallError(`${code}: ${cause}`), { code });
-  };
-  if (depth > 32) refuse("limit_exceeded", "an argument in a test has a cycle or more than 32 levels");
-  const convert = (child, key) => toJson(child, `${path}[${key}]`, depth + 1);
-  if (value === undefined) return { $undefined: true };
-  if (Object.is(value, -0)) return { $number: "-0" };
-  if (typeof value === "number") return Number.isFinite(value) ? value : { $number: `${value}` };
-  if (typeof value === "bigint") return { $bigint: `${value}` };
-  if (typeof value === "string") {
-    return value.isWellFormed() ? value : { $utf16: value.split("").map((unit) => unit.charCodeAt(0)) };
-  }
-  if (value === null || typeof value === "boolean") return value;
-  if (tokens.has(value)) return { $ref: tokens.get(value) };
-  if (Array.isArray(value)) return Array.from(value, convert);
-  if (value instanceof Uint8Array) return { $bytes: value.toBase64() };
-  if (value instanceof Date) return { $date: value.getTime() };
-  if (value instanceof Set) return { $set: Array.from(value, convert) };
-  if (value instanceof Map)
-    return { $map: Array.from(value, (entry, index) => entry.map((part) => convert(part, index))) };
-  if (![Object.prototype, null].includes(Object.getPrototypeOf(value))) {
-    refuse("invalid_value", `${path} is ${formatValue(value)}, which cannot be passed to an object`);
-  }
-  return { $object: Object.entries(value).map(([key, child]) => [convert(key, key), convert(child, key)]) };
+function encodeArguments(args) {
+  return encodeValue(args, "arguments").toBase64();
 }
 
 const TAG_PARSERS = new Map([
@@ -117,6 +95,7 @@ function formatValue(value, depth = 0) {
   if (tokens.has(value)) return `Ref(${tokens.get(value).slice(-6)})`;
   if (value instanceof Error || value instanceof RegExp) return String(value);
   if (value instanceof Date) return `Date(${value.toJSON()})`;
+  if (value instanceof ArrayBuffer) return `ArrayBuffer [${new Uint8Array(value).join(", ")}]`;
   if (depth > 10) return "...";
   const format = (child) => formatValue(child, depth + 1);
   const typeName = Object.getPrototypeOf(value)?.constructor?.name ?? "Object";
@@ -132,9 +111,8 @@ function isEqual(left, right) {
   if (tokens.has(left) || tokens.has(right)) return tokens.get(left) === tokens.get(right);
   if (Object.getPrototypeOf(left) !== Object.getPrototypeOf(right)) return false;
   if (left instanceof Date) return Object.is(left.getTime(), right.getTime());
-  if (left instanceof Error || left instanceof RegExp) return String(left) === String(right);
-  // A promise has no properties, so two missing `await`s would compare as equal.
-  if (left instanceof Promise) return false;
+  if (left instanceof RegExp) return String(left) === String(right);
+  if (left instanceof ArrayBuffer) return isEqual(new Uint8Array(left), new Uint8Array(right));
   if (left instanceof Map || left instanceof Set) {
     const unmatched = [...right];
     const removeMatch = (entry) => {
@@ -144,21 +122,29 @@ function isEqual(left, right) {
     return left.size === right.size && [...left].every(removeMatch);
   }
   const keys = Object.keys(left);
+  if (left instanceof Error) {
+    if (String(left) !== String(right) || !isEqual(left.cause, right.cause)) return false;
+  } else if (Array.isArray(left) || (ArrayBuffer.isView(left) && "length" in left)) {
+    if (left.length !== right.length) return false;
+  } else if (keys.length === 0 && ![Object.prototype, null].includes(Object.getPrototypeOf(left))) {
+    const remedy = left instanceof Promise ? "add `await`" : "compare its contents, as with `[...iterator]`";
+    throw new AssertionError(`cannot compare ${Object.prototype.toString.call(left)}, which has no properties; ${remedy}`);
+  }
   const hasSameKeys = keys.length === Object.keys(right).length && keys.every((key) => Object.hasOwn(right, key));
   return hasSameKeys && keys.every((key) => isEqual(left[key], right[key]));
 }
 
 export function assert(condition, message = "the assertion failed") {
-  if (condition instanceof Promise) throw new TypeError("the condition is a promise; add `await`");
-  if (!condition) throw new Error(message);
+  if (condition instanceof Promise) throw new AssertionError("the condition is a promise; add `await`");
+  if (!condition) throw new AssertionError(message);
 }
 
 export function assertEqual(actual, expected) {
-  if (!isEqual(actual, expected)) throw new Error(`expected ${formatValue(expected)}, got ${formatValue(actual)}`);
+  if (!isEqual(actual, expected)) throw new AssertionError(`expected ${formatValue(expected)}, got ${formatValue(actual)}`);
 }
 
 export async function assertRejects(call, code, messagePart = "") {
-  const mismatch = new Error();
+  const mismatch = new AssertionError();
   let actual;
   try {
     actual = `the result ${formatValue(await call)}`;
@@ -172,6 +158,9 @@ export async function assertRejects(call, code, messagePart = "") {
 
 export function test(name, body, { nodeCount = 3, entryPath } = {}) {
   if (typeof body !== "function") throw new TypeError(`the body of the test ${formatValue(name)} must be a function`);
+  if (`${body[Symbol.toStringTag]}`.includes("Generator")) {
+    throw new TypeError(`the body of the test ${formatValue(name)} is a generator function, which would never run`);
+  }
   if (hasStarted) throw new Error(`the test ${formatValue(name)} must be declared at the top level, not within a test`);
   tests.push({ name: `${name}`, body, nodeCount, entryPath });
 }
@@ -185,6 +174,7 @@ async function runTask({ id, input, attempt }, handleTask) {
   try {
     return { status: "succeeded", value: await handleTask(input, { idempotencyKey: id, attempt }) };
   } catch (error) {
+    if (error instanceof AssertionError) throw error;
     if (error instanceof TaskFailure) return { status: "failed", message: error.message, data: error.data };
     print(`task with id=${id} will run again after`, error);
     return { status: "unknown" };
@@ -198,7 +188,7 @@ function createCluster(rootToken, timeMs) {
     query: (target) => createReference(requireToken(target), true),
     watch(target) {
       const token = requireToken(target);
-      return createStub(token, (method, args) => watchResults(token, method, toJson(args, "arguments", 0)));
+      return createStub(token, (method, args) => watchResults(token, method, encodeArguments(args)));
     },
     getTime: () => timeMs,
     async advanceTime(durationMs) {

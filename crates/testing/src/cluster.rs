@@ -105,6 +105,9 @@ impl Cluster {
         settings.transaction.is_time_virtual = true;
         // All nodes share one wall clock, whose steps must take effect before the next heartbeat.
         settings.replication.max_clock_error = Duration::MAX;
+        // No vat becomes idle, because only its leader reports its timers, messages and dead letters.
+        settings.replication.min_active_replica_count = u32::MAX as usize;
+        settings.replication.max_active_replica_count = u32::MAX as usize;
         let config = Config {
             node_id: id,
             initial_members: (1..=self.machines.len() as u32).map(describe_member).collect(),

@@ -8,6 +8,7 @@
 //! - `session` implements the commands of the test API.
 //! - `runner` and `api.js` run the test's code.
 
+mod client_modules;
 mod cluster;
 mod jobs;
 mod requests;

@@ -20,6 +20,7 @@ use vatline_value::format_token;
 
 use crate::{
     LoadApplication,
+    client_modules::compile_client_modules,
     cluster::{Cluster, Output},
     session::{Command, CommandId, START_TIME, Session},
 };
@@ -64,6 +65,9 @@ impl TestFile {
         let provided = [(TEST_MODULE, include_str!("api.js").to_owned()), (RUNTIME_MODULE, stubs.collect())];
         let mut loader = BuiltinLoader::default();
         for (name, code) in modules.iter().map(|module| (module.name.as_str(), module.code.clone())).chain(provided) {
+            loader.add_module(name, code);
+        }
+        for (name, code) in compile_client_modules()? {
             loader.add_module(name, code);
         }
         let runtime = Runtime::new()?;
@@ -111,19 +115,19 @@ impl TestFile {
 
     fn drive_test(&self, session: &mut Session) -> anyhow::Result<()> {
         loop {
-            let commands = match self.call_driver("takeProgress", ())? {
-                RunnerState::Running { commands } => commands,
-                RunnerState::Passed => return Ok(()),
-                RunnerState::Failed { message, stack } => bail!("{message}\n{}", self.map_stack_trace(&stack)),
-            };
-            let results = if commands.is_empty() {
-                let results = session.wait_for_invocations()?;
-                Some(results)
+            let results = match self.call_driver("takeProgress", ())? {
+                RunnerState::Running { commands } if commands.is_empty() => Some(session.wait_for_invocations()?)
                     .filter(|results| !results.is_empty())
-                    .context("the test awaits a promise that never settles")?
-            } else {
-                let execute = |(id, command)| Some((id, session.execute_command(id, command).transpose()?));
-                commands.into_iter().filter_map(execute).collect()
+                    .context("the test awaits a promise that never settles")?,
+                RunnerState::Running { commands } => {
+                    let execute = |(id, command)| Some((id, session.execute_command(id, command).transpose()?));
+                    commands.into_iter().filter_map(execute).collect()
+                }
+                RunnerState::Passed => match session.wait_for_last_watch_results()? {
+                    results if results.is_empty() => return Ok(()),
+                    results => results,
+                },
+                RunnerState::Failed { message, stack } => bail!("{message}\n{}", self.map_stack_trace(&stack)),
             };
             for (id, result) in results {
                 let reply: Json = match result.map_err(anyhow::Error::downcast::<Failure>) {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{anyhow, bail, ensure};
+use base64::{Engine, prelude::BASE64_STANDARD};
 use rand::Rng;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value as Json, json};
@@ -33,14 +34,17 @@ pub const START_TIME: Duration = Duration::from_secs(1_893_456_000);
 /// The virtual time for which a command waits for the cluster. It exceeds the interval at which nodes check timers.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The virtual time for which the watches of a test that has returned wait for a further value.
+const LAST_WATCH_DELAY: Duration = Duration::from_secs(2);
 /// The calls in progress run for up to this long before a crash, which thus hits varying steps of their commits.
 const MAX_CRASH_DELAY_MS: u64 = 16;
 
+/// `arguments` are encoded, and then in base64.
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub(crate) enum Command {
-    Invoke { token: String, method: String, arguments: Json, is_query: bool },
-    Watch { token: String, method: String, arguments: Json, known_digest: Option<ResultDigest> },
+    Invoke { token: String, method: String, arguments: String, is_query: bool },
+    Watch { token: String, method: String, arguments: String, known_digest: Option<ResultDigest> },
     AdvanceTime { duration_ms: u64 },
     DrainMessages,
     ListDeadLetters,
@@ -115,7 +119,7 @@ impl<'a, 'b> Session<'a, 'b> {
     pub fn execute_command(&mut self, id: CommandId, command: Command) -> anyhow::Result<Option<Json>> {
         match command {
             Command::Invoke { token, method, arguments, is_query } => {
-                let (target, arguments) = (parse_token(&token)?, encode_arguments(&arguments)?);
+                let (target, arguments) = (parse_token(&token)?, BASE64_STANDARD.decode(arguments)?.into());
                 let body = if is_query {
                     RequestBody::Query { target, method, arguments, timeout_ms: 10_000 }
                 } else {
@@ -125,7 +129,7 @@ impl<'a, 'b> Session<'a, 'b> {
                 return Ok(None);
             }
             Command::Watch { token, method, arguments, known_digest } => {
-                let (target, arguments) = (parse_token(&token)?, encode_arguments(&arguments)?);
+                let (target, arguments) = (parse_token(&token)?, BASE64_STANDARD.decode(arguments)?.into());
                 let body = RequestBody::Watch { target, method, arguments, timeout_ms: 10_000, known_digest };
                 self.watches.insert(self.requests.start_request(None, body), id);
                 return Ok(None);
@@ -164,12 +168,26 @@ impl<'a, 'b> Session<'a, 'b> {
         while !(self.invocations.is_empty() && self.watches.is_empty()) && self.requests.responses.is_empty() {
             self.requests.step(Duration::MAX)?;
         }
+        Ok(self.take_results())
+    }
+
+    /// Returns the values that the watches of a test that has returned still have, so that the assertions on them run.
+    pub fn wait_for_last_watch_results(&mut self) -> anyhow::Result<Vec<(CommandId, anyhow::Result<Json>)>> {
+        if self.watches.is_empty() || !self.invocations.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.requests.run_for(LAST_WATCH_DELAY)?;
+        // A watch without a further change ends with a timeout.
+        Ok(self.take_results().into_iter().filter(|(_, result)| result.is_ok()).collect())
+    }
+
+    fn take_results(&mut self) -> Vec<(CommandId, anyhow::Result<Json>)> {
         let responses = std::mem::take(&mut self.requests.responses).into_iter();
-        Ok(responses
+        responses
             .filter_map(|(id, response)| {
                 Some((self.invocations.remove(&id).or(self.watches.remove(&id))?, convert_response(response)))
             })
-            .collect())
+            .collect()
     }
 
     /// Fails if the test has ignored a failure: a call that it did not await, or a message whose handler threw.
@@ -314,10 +332,6 @@ impl<'a, 'b> Session<'a, 'b> {
         let body = RequestBody::Admin(serde_json::to_string(request)?);
         Ok(serde_json::from_value(convert_response(self.requests.perform_request(node, body)?)?)?)
     }
-}
-
-fn encode_arguments(arguments: &Json) -> Result<bytes::Bytes, Failure> {
-    Ok(Value::from_json(arguments)?.encode()?)
 }
 
 /// Returns the result as JSON. The error is a [`Failure`] if the request was aborted or refused.

@@ -25,11 +25,20 @@ test("a new project passes tsc, and runs the tutorial's client with the packed p
   assert.equal(run(TSX, "script.ts"), "function 36\n");
 
   const archive = run("npm", "pack", "--silent", "--ignore-scripts", resolve(".")).trim();
+  for (const name of ["tutorial.md", "typescript-client.md"]) {
+    assert.ok(readFileSync(`../../docs/${name}`, "utf8").includes(`npm install PATH/${archive}`), name);
+  }
   // The project's only other dependency is TypeScript, which this workspace provides.
   writeFileSync(join(directory, "package.json"), '{ "type": "module" }');
   run("npm", "install", "--offline", "--no-audit", "--prefix", directory, `./${archive}`);
   symlinkSync(resolve("../../node_modules/@types"), join(directory, "node_modules/@types"));
   cpSync("../../examples/tutorial", directory, { recursive: true });
+  const readDocument = (name: string) => readFileSync(`../../docs/${name}`, "utf8");
+  writeFileSync(join(directory, "market.ts"), /```ts\n(.*?)```/s.exec(readDocument("indexes.md"))![1]!);
+  const timer = /^.*= sendLater\(.*$/m.exec(readDocument("api.md"))![0];
+  const session = `import { Persistent, getRef, sendLater } from "vatline"; export { TaskQueue } from "vatline/tasks";
+    export class Session extends Persistent { expiry = ""; expire() {} renew() { ${timer}\n} }`;
+  writeFileSync(join(directory, "session.ts"), session);
   run(TSC, "--noEmit", "false", "--rewriteRelativeImportExtensions", "--outDir", "build");
   assert.equal(run(TSX, "script.ts"), "function 36\n");
 

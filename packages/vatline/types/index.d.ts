@@ -42,12 +42,12 @@ export type Ref<out Target = Persistent> = {
     : RemoteMethod<Target[Name]>;
 };
 
+type WatchedMethod<Method> = Method extends (...args: infer Args) => infer Result
+  ? (...args: Args) => AsyncIterableIterator<Awaited<Result>>
+  : NotAMethod;
+
 /** The methods of an object as live queries. */
-export type WatchedRef<Target> = {
-  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => infer Result
-    ? (...args: Args) => AsyncIterableIterator<Awaited<Result>>
-    : NotAMethod;
-};
+export type WatchedRef<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: WatchedMethod<Target[Name]> };
 
 type SentMethod<Method> = Method extends (...args: infer Args) => void ? (...args: Args) => void : NotAMethod;
 
@@ -92,12 +92,10 @@ export function revoke(facetRef: Ref): Promise<void>;
  */
 export function send<Target>(target: Ref<Target>, options?: { delayMs?: number }): Sender<Target>;
 
+type TimerMethod<Method> = Method extends (...args: infer Args) => void ? (...args: Args) => string : NotAMethod;
+
 /** The methods of an object as cancellable timers. Each returns the id of its timer. */
-export type TimerSender<Target> = {
-  readonly [Name in keyof Target as CallableName<Name>]-?: Target[Name] extends (...args: infer Args) => void
-    ? (...args: Args) => string
-    : NotAMethod;
-};
+export type TimerSender<Target> = { readonly [Name in keyof Target as CallableName<Name>]-?: TimerMethod<Target[Name]> };
 
 /** Like `send` with `delayMs`, and the timer can be cancelled. */
 export function sendLater<Target>(target: Ref<Target>, delayMs: number): TimerSender<Target>;

@@ -97,7 +97,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if is_hotfix {
         eprintln!("A hotfix upgrades no object again. To correct the upgraded ones, deploy the next `version`.");
     }
-    if reply.version != DeployNumber(1) && !is_token_printed {
+    if reply.version != DeployNumber(1) && !reply.is_root_created && !is_token_printed {
         eprintln!(
             "Deployed version {}. Commands accept `root` for the root's token; --print-token prints it.",
             reply.version

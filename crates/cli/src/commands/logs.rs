@@ -6,6 +6,8 @@ use std::{
 };
 
 use serde::Serialize;
+use tokio::sync::watch;
+use vatline_client::Client;
 use vatline_model::{
     NodeId,
     admin::{
@@ -16,10 +18,11 @@ use vatline_model::{
 
 use crate::{
     options::{ClusterOptions, ask_nodes, explain_error, list_host_ids},
-    output::{escape_control_characters, format_wall_time, print_json, print_line},
+    output::{escape_control_characters, format_wall_time, print_json, print_stream_line},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -49,10 +52,14 @@ pub async fn run(Arguments { is_following, mut line_count, node, cluster }: Argu
         Some(id) => vec![NodeId(id)],
         None => list_host_ids(&client).await?,
     };
-    let mut next_sequences: BTreeMap<NodeId, u64> = nodes.into_iter().map(|node| (node, 0)).collect();
-    let mut failed_nodes = BTreeSet::new();
+    let (node_sender, nodes) = watch::channel(nodes);
+    if is_following && node.is_none() {
+        tokio::spawn(follow_members(client.clone(), node_sender));
+    }
+    let (mut next_sequences, mut failed_nodes) = (BTreeMap::new(), BTreeSet::new());
     loop {
-        let requests = next_sequences.iter().map(|(&node, &first_sequence)| {
+        let requests = nodes.borrow().clone().into_iter().map(|node| {
+            let first_sequence = next_sequences.get(&node).copied().unwrap_or(0);
             (node, AdminRequest::Server(ServerRequest::ReadConsole { first_sequence }))
         });
         let mut records = Vec::new();
@@ -74,13 +81,27 @@ pub async fn run(Arguments { is_following, mut line_count, node, cluster }: Argu
             return print_json(&records);
         }
         for line in records {
-            print_line(if cluster.is_json { serde_json::to_string(line)? } else { format_record(&line.record) })?;
+            print_stream_line(if cluster.is_json {
+                serde_json::to_string(line)?
+            } else {
+                format_record(&line.record)
+            })?;
         }
         if !is_following {
             return Ok(());
         }
         line_count = usize::MAX;
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Sends the hosts whenever the directory confirms them. Its outage does not delay the output.
+async fn follow_members(client: Client, node_sender: watch::Sender<Vec<NodeId>>) {
+    loop {
+        tokio::time::sleep(MEMBER_POLL_INTERVAL).await;
+        if let Ok(nodes) = client.list_node_ids().await {
+            node_sender.send_replace(nodes.into_iter().filter(|node| node.shard_index() == 0).collect());
+        }
     }
 }
 

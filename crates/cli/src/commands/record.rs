@@ -12,7 +12,7 @@ use vatline_model::{
 
 use crate::{
     options::{ClusterOptions, explain_error},
-    output::{escape_control_characters, format_list, print_line},
+    output::{escape_control_characters, format_list, print_line, print_stream_line},
 };
 
 const PAGE_TURN_COUNT: usize = 64;
@@ -128,13 +128,13 @@ impl Printer<'_> {
     async fn print_transactions(&mut self, turns: Vec<RecordedTurn>) -> anyhow::Result<()> {
         for transaction in self.client.complete_transactions(turns).await {
             if self.is_json {
-                print_line(format!(
+                print_stream_line(format!(
                     "{}{}",
                     if self.count == 0 { '[' } else { ',' },
                     serde_json::to_string(&transaction)?
                 ))?;
             } else {
-                print_line(format_transaction(&transaction))?;
+                print_stream_line(format_transaction(&transaction))?;
             }
             self.count += 1;
             self.incomplete_count +=

@@ -7,12 +7,13 @@ use serde_json::{Value as Json, json};
 use vatline_client::{
     CallKind, CallOptions, Client, Error, Outcome, Value, format_token, format_transaction_id, parse_transaction_id,
 };
-use vatline_model::Token;
+use vatline_model::{ErrorCode, Failure, Token};
 use vatline_server::{ApiError, ResultDocument};
+use vatline_value::ValueError;
 
 use crate::{
     options::{ClusterOptions, explain_error},
-    output::{print_json, print_line},
+    output::{print_json, print_line, print_stream_line},
     syntax::parse_argument,
 };
 
@@ -74,6 +75,18 @@ impl Target {
         Ok((client?.with_timeout(Duration::from_millis(self.timeout_ms)), self.cluster.resolve_target(&self.token)?))
     }
 
+    /// Runs the steps before a request is sent. With `--json`, their error has a document too, as in the HTTP API.
+    fn prepare_request<T>(&self, prepare: impl FnOnce(Client, Token) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let error = match self.resolve().and_then(|(client, token)| prepare(client, token)) {
+            Err(error) if self.cluster.is_json => error,
+            result => return result,
+        };
+        let code = error.downcast_ref().map(ValueError::code).or(error.downcast_ref().map(Error::code));
+        let failure = Failure::new(code.unwrap_or(ErrorCode::InvalidRequest), format!("{error:#}"));
+        print_line(ApiError::from(failure).into_document())?;
+        Err(error)
+    }
+
     fn report_error(&self, error: Error, id: Option<String>) -> anyhow::Result<()> {
         if self.cluster.is_json {
             print_json(&ApiError::from_client_error(error.clone(), || id).into_document())?;
@@ -87,27 +100,28 @@ pub fn parse_arguments(texts: &[String]) -> anyhow::Result<Vec<Value>> {
 }
 
 /// A reference is printed as its bare token, so that a shell can capture it.
-fn print_result(encoded: &[u8], print_document: fn(&Json) -> anyhow::Result<()>) -> anyhow::Result<()> {
+fn format_result(encoded: &[u8], format_document: fn(&Json) -> serde_json::Result<String>) -> anyhow::Result<String> {
     let result = Value::decode(encoded)?;
-    match result.as_token() {
-        Some(token) => print_line(format_token(&token)),
-        None if result == Value::Undefined => print_document(&json!(null)),
-        None => print_document(&result.to_json()),
-    }
+    Ok(match result.as_token() {
+        Some(token) => format_token(&token),
+        None if result == Value::Undefined => format_document(&json!(null))?,
+        None => format_document(&result.to_json())?,
+    })
 }
 
 pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow::Result<()> {
     let QueryArguments { target, method, arguments } = invocation;
-    let (client, token) = target.resolve()?;
-    let id = id.as_deref().map(parse_transaction_id).transpose()?;
-    let options = CallOptions { id, kind: CallKind::Retained, timeout: None };
-    let mut call = client.prepare_call(token, &method, &parse_arguments(&arguments)?, options)?;
+    let mut call = target.prepare_request(|client, token| {
+        let id = id.as_deref().map(parse_transaction_id).transpose()?;
+        let options = CallOptions { id, kind: CallKind::Retained, timeout: None };
+        Ok(client.prepare_call(token, &method, &parse_arguments(&arguments)?, options)?)
+    })?;
     let id = format_transaction_id(call.id());
     match call.send_encoded().await {
         Ok(result) if target.cluster.is_json => {
             print_json(&ResultDocument { id: Some(id), result, is_undefined_tagged: false })
         }
-        Ok(Some(result)) => print_result(&result, print_json),
+        Ok(Some(result)) => print_line(format_result(&result, serde_json::to_string_pretty)?),
         Ok(None) => {
             eprintln!("The call committed earlier, and its result has expired.");
             Ok(())
@@ -117,28 +131,29 @@ pub async fn run_call(CallArguments { invocation, id }: CallArguments) -> anyhow
 }
 
 pub async fn run_query(QueryArguments { target, method, arguments }: QueryArguments) -> anyhow::Result<()> {
-    let (client, token) = target.resolve()?;
-    match client.query_encoded(token, &method, &parse_arguments(&arguments)?).await {
+    let (client, token, arguments) =
+        target.prepare_request(|client, token| Ok((client, token, parse_arguments(&arguments)?)))?;
+    match client.query_encoded(token, &method, &arguments).await {
         Ok(result) if target.cluster.is_json => {
             print_json(&ResultDocument { id: None, result: Some(result), is_undefined_tagged: false })
         }
-        Ok(result) => print_result(&result, print_json),
+        Ok(result) => print_line(format_result(&result, serde_json::to_string_pretty)?),
         Err(error) => target.report_error(error, None),
     }
 }
 
 pub async fn run_watch(WatchArguments { invocation, result_count }: WatchArguments) -> anyhow::Result<()> {
     let QueryArguments { target, method, arguments } = invocation;
-    let (client, token) = target.resolve()?;
-    let mut watch = client.watch(token, &method, &parse_arguments(&arguments)?)?;
+    let mut watch =
+        target.prepare_request(|client, token| Ok(client.watch(token, &method, &parse_arguments(&arguments)?)?))?;
     for _ in 0..result_count.unwrap_or(u64::MAX) {
         match watch.next_encoded_result().await {
-            Ok(result) if target.cluster.is_json => print_line(serde_json::to_string(&ResultDocument {
+            Ok(result) if target.cluster.is_json => print_stream_line(serde_json::to_string(&ResultDocument {
                 id: None,
                 result: Some(result),
                 is_undefined_tagged: false,
             })?)?,
-            Ok(result) => print_result(&result, |document| print_line(document))?,
+            Ok(result) => print_stream_line(format_result(&result, serde_json::to_string)?)?,
             Err(error) => {
                 if target.cluster.is_json {
                     print_line(ApiError::from_client_error(error.clone(), || None).into_document())?;
@@ -151,8 +166,9 @@ pub async fn run_watch(WatchArguments { invocation, result_count }: WatchArgumen
 }
 
 pub async fn run_outcome(OutcomeArguments { target, id }: OutcomeArguments) -> anyhow::Result<()> {
-    let (client, token) = target.resolve()?;
-    let outcome = match client.get_outcome(token, &parse_transaction_id(&id)?).await {
+    let (client, token, parsed_id) =
+        target.prepare_request(|client, token| Ok((client, token, parse_transaction_id(&id)?)))?;
+    let outcome = match client.get_outcome(token, &parsed_id).await {
         Ok(Outcome::Committed) => "committed",
         Ok(Outcome::Aborted) => "aborted",
         Err(Error::Aborted(failure)) => return target.report_error(Error::Refused(failure), None),

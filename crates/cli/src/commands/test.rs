@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
     time::Instant,
 };
 
@@ -50,7 +50,7 @@ pub fn run(Arguments { paths, entry_path, filter, seed, is_output_shown }: Argum
     for path in find_test_files(&paths)? {
         print_line(path.display())?;
         let file = TestFile::load(&path)?;
-        let entry_path = entry_path.clone().unwrap_or_else(|| find_entry_path(&path));
+        let entry_path = entry_path.clone().map_or_else(|| find_entry_path(&path), Ok)?;
         for (index, name) in file.list_test_names().enumerate().filter(|(_, name)| name.contains(&filter)) {
             let start_time = Instant::now();
             let result = file.run_test(index, seed, &entry_path, &mut load_application);
@@ -90,7 +90,14 @@ fn find_test_files(paths: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 /// Returns a path beside the test file if there is no entry file, so that the error names the expected location.
-fn find_entry_path(test_path: &Path) -> PathBuf {
-    let mut candidates = test_path.ancestors().skip(1).map(|directory| directory.join(DEFAULT_ENTRY_FILE));
-    candidates.find(|path| path.exists()).unwrap_or_else(|| test_path.with_file_name(DEFAULT_ENTRY_FILE))
+fn find_entry_path(test_path: &Path) -> anyhow::Result<PathBuf> {
+    let mut absolute_path = PathBuf::new();
+    for component in std::path::absolute(test_path)?.components() {
+        match component {
+            Component::ParentDir => _ = absolute_path.pop(),
+            _ => absolute_path.push(component),
+        }
+    }
+    let mut candidates = absolute_path.ancestors().skip(1).map(|directory| directory.join(DEFAULT_ENTRY_FILE));
+    Ok(candidates.find(|path| path.exists()).unwrap_or_else(|| test_path.with_file_name(DEFAULT_ENTRY_FILE)))
 }

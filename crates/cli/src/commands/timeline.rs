@@ -12,7 +12,7 @@ use vatline_model::{
 use super::timeline_archive::{print_archive, print_dropped_turns};
 use crate::{
     options::{ClusterOptions, explain_error},
-    output::print_line,
+    output::print_stream_line,
 };
 
 const PAGE_TURN_COUNT: usize = 1000;
@@ -103,7 +103,7 @@ async fn print_turns(arguments: TurnsArguments) -> anyhow::Result<()> {
         is_failing = false;
         last_index = last_index.or(page.replica.map(|replica| replica.turn_count));
         for turn in page.turns.iter().take_while(|turn| last_index.is_none_or(|last_index| turn.index <= last_index)) {
-            print_line(serde_json::to_string(turn)?)?;
+            print_stream_line(serde_json::to_string(turn)?)?;
         }
         match page.resumes_after {
             _ if page.next_index > next_index => (next_index, has_start) = (page.next_index, true),

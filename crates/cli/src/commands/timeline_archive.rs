@@ -23,7 +23,7 @@ use vatline_record::{ClassNames, HistoryRun, describe_history};
 
 use crate::{
     options::{ask_directory, ask_nodes, list_node_ids},
-    output::print_line,
+    output::print_stream_line,
 };
 
 /// How long the archive may make no progress while nodes upload their spools.
@@ -45,7 +45,7 @@ fn create_printer(
                 Some(index) <= common_count,
                 "the archive has a turn index={index} of timeline={timeline} that a rollback has discarded"
             );
-            print_line(serde_json::to_string(&RecordedTurn { is_unverified, ..turn })?)
+            print_stream_line(serde_json::to_string(&RecordedTurn { is_unverified, ..turn })?)
         })
     }
 }

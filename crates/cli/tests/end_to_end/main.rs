@@ -7,6 +7,7 @@ mod backup_locations;
 mod bench;
 #[cfg(target_os = "linux")]
 mod clock;
+mod command_results;
 mod commands;
 mod compatibility;
 mod console_lines;

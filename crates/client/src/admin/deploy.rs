@@ -71,7 +71,7 @@ impl<'a> Deployer<'a> {
             let options = CallOptions { kind: CallKind::CreateRoot, ..CallOptions::default() };
             match self.client.prepare_call(reply.root, "", &[], options)?.send().await {
                 Ok(Some(vatline_value::Value::Token(root))) => return Ok(DeployReply { root, ..reply }),
-                Ok(_) => return Ok(reply),
+                Ok(result) => return Ok(DeployReply { is_root_created: result == Some(true.into()), ..reply }),
                 Err(error) if self.is_retried(&error) => sleep(RETRY_DELAY).await,
                 Err(error @ Error::Aborted(_)) => return Err(error),
                 Err(error) => {

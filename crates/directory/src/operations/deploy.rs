@@ -242,6 +242,7 @@ impl Deployment {
         };
         let root = sign_reference(context.map.deploy().expect("the deploy is in the map").root);
         Some(Ok(DeployReply {
+            is_root_created: false,
             root,
             version: self.get_number(),
             unreachable_nodes,

@@ -165,6 +165,9 @@ pub struct DeployReply {
     /// Describes a node that cannot load the code. The deploy is stored nevertheless, so this is no refusal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub installation_error: Option<String>,
+    /// Whether this deploy has created the root object. The client sets it if that call returns `true`.
+    #[serde(skip)]
+    pub is_root_created: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -198,6 +198,7 @@ impl Runner<'_> {
             if !self.turn().read_row(&get_class_count_row(timeline))?.is_empty() {
                 return Ok(None);
             }
+            self.result.set(Some(vatline_value::Value::from(true).encode().expect("a boolean is a valid value")));
         } else {
             self.turn().create_row(&row);
         }

@@ -54,7 +54,7 @@ impl Harness {
             transaction_count: 0,
         };
         let execution = harness.execute(InvocationKind::CreateRoot, root, "", &[]);
-        assert_eq!(decode_execution(execution), Ok(Value::Undefined));
+        assert_eq!(decode_execution(execution), Ok(true.into()));
         harness
     }
 

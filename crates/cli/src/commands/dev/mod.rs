@@ -111,13 +111,14 @@ async fn print_console(console: &ConsoleLog) -> anyhow::Result<()> {
     }
 }
 
-/// Deploys whenever the sources compile to another result. It never returns.
+/// Deploys whenever the sources compile to another result, or are saved after a failed deploy. It never returns.
 async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path, accepted_changes: &[String]) {
-    let (mut previous_result, mut input_paths) = (None, Vec::new());
+    let (mut previous_result, mut input_paths, mut has_deploy_failed) = (None, Vec::new(), false);
     loop {
         // The versions are read first, so that a save during the compilation is noticed.
         let (start_time, versions) = (Instant::now(), read_file_versions(&input_paths));
         let compilation = super::deploy::compile_with_warnings(entry_path);
+        let has_same_inputs = input_paths == compilation.input_paths;
         input_paths = compilation.input_paths;
         let compiled = compilation.result.map_err(|error| error.to_string());
         if previous_result.as_ref() != Some(&compiled) {
@@ -127,7 +128,9 @@ async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path, accepted_
                 let client = cluster.create_operator_client()?;
                 deploy_saved_code(&client, build_application(bundle)?, accepted_changes, &cluster.directory).await
             };
-            match deploy.await {
+            let result = deploy.await;
+            has_deploy_failed = compiled.is_ok() && result.is_err();
+            match result {
                 Ok(reply) => {
                     eprintln!("Deployed version {} in {} ms.", reply.version, start_time.elapsed().as_millis())
                 }
@@ -138,7 +141,8 @@ async fn deploy_on_change(cluster: &ClusterOptions, entry_path: &Path, accepted_
         while compiled.is_ok() && read_file_versions(&input_paths) == versions {
             sleep(POLL_INTERVAL).await;
         }
-        previous_result = Some(compiled);
+        // With other inputs, `versions` was outdated, so the wait has ended without a save.
+        previous_result = Some(compiled).filter(|_| !(has_deploy_failed && has_same_inputs));
         // An editor may truncate a file first and write it a moment later.
         sleep(POLL_INTERVAL).await;
     }

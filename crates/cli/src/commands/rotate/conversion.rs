@@ -20,6 +20,9 @@ pub fn convert_tokens(ConversionArguments { cluster }: &ConversionArguments) -> 
     let (mut line, mut counts) = (Vec::new(), ConversionCounts::default());
     while input.read_until(b'\n', &mut line).context("cannot read standard input")? > 0 {
         convert_line(&key_ring, &mut line, &mut counts);
+        if line.contains(&0) {
+            convert_utf16_line(&key_ring, &mut line, &mut counts);
+        }
         output.write_all(&line)?;
         line.clear();
     }
@@ -38,6 +41,15 @@ struct ConversionCounts {
     converted: u64,
     current: u64,
     invalid: u64,
+}
+
+/// In UTF-16 of either byte order, the characters of a token are every second byte.
+fn convert_utf16_line(key_ring: &KeyRing, line: &mut [u8], counts: &mut ConversionCounts) {
+    for first_index in 0..2 {
+        let mut characters: Vec<u8> = line.iter().skip(first_index).step_by(2).copied().collect();
+        convert_line(key_ring, &mut characters, counts);
+        line.iter_mut().skip(first_index).step_by(2).zip(characters).for_each(|(byte, character)| *byte = character);
+    }
 }
 
 /// A token keeps its length, so it is converted in place. `line` can have any ASCII-compatible encoding.
