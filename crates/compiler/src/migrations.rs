@@ -66,6 +66,7 @@ pub(crate) fn check_migration_order(graph: &Graph, class: &PersistentClass, repo
 
 #[derive(Default)]
 struct SuperCallFinder {
+    /// The calls of `super.migrate`, and its other uses, as in `super.migrate.apply(this, values)`.
     calls: Vec<Span>,
     first_this: Option<Span>,
 }
@@ -86,15 +87,17 @@ impl<'a> Visit<'a> for SuperCallFinder {
             },
             _ => None,
         };
-        let callee = call.and_then(|call| call.callee.get_inner_expression().as_member_expression());
-        if callee.is_some_and(|callee| callee.object().is_super() && callee.static_property_name() == Some("migrate")) {
+        let member = call.map_or(expression, |call| call.callee.get_inner_expression()).as_member_expression();
+        if member.is_some_and(|member| member.object().is_super() && member.static_property_name() == Some("migrate")) {
             self.calls.push(expression.span());
+            call.into_iter().for_each(|call| self.visit_arguments(&call.arguments));
+        } else {
+            walk::walk_expression(self, expression);
         }
-        walk::walk_expression(self, expression);
     }
 }
 
-/// Makes the expressions at `spans` evaluate to `undefined`, except in a pending migration of format 1.
+/// Disables the uses of `super.migrate` at `spans`, except in a pending migration of format 1.
 pub(crate) struct CallRemover<'a> {
     pub allocator: &'a Allocator,
     pub spans: Vec<Span>,
@@ -105,7 +108,8 @@ impl<'a> VisitMut<'a> for CallRemover<'a> {
         if !self.spans.contains(&expression.span()) {
             return walk_mut::walk_expression(self, expression);
         }
-        let template = self.allocator.alloc_str(&format!("this[{BASE_MIGRATION_PROPERTY:?}] ? $ : void 0"));
+        let replacement = if expression.is_member_expression() { "() => {}" } else { "void 0" };
+        let template = self.allocator.alloc_str(&format!("this[{BASE_MIGRATION_PROPERTY:?}] ? $ : {replacement}"));
         *expression = instantiate_template(self.allocator, template, [expression.clone_in(self.allocator)]);
     }
 }

@@ -71,7 +71,7 @@ A test with a merged enum and an inferred default in one parameter list showed t
 ## What is no longer refused
 
 - A step that is added to an existing `migrate` without a higher `version`. It does not run. A class's first `migrate` is a declaration, so that refusal of 0.3.0 was restored after the
-  first version had dropped it.
+  first version had dropped it. After 0.4.0 [each new statement is refused again](../../bugs/deploys/added-step-never-runs.md), by its text alone.
 - After `--accept-change`, a `migrate` that leaves the old value of a renumbered member.
 - A step whose own condition skips it. Every object gets the same result, and `deploy --check` prints samples.
 

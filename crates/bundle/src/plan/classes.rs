@@ -64,6 +64,12 @@ impl<'a> ClassView<'a> {
         self.lineage.iter().find(|owner| owner.name == name)
     }
 
+    /// Returns the nearest ancestor of the class `name` that declares a version.
+    pub fn find_versioned_ancestor(&self, name: &str) -> Option<&VersionOwner<'a>> {
+        let ancestors = self.lineage.iter().take_while(|ancestor| ancestor.name != name);
+        ancestors.filter(|ancestor| ancestor.declares_version).last()
+    }
+
     pub fn describe_field(&self, field_name: &str) -> String {
         format!("{}.{}", self.name, format_field_name(field_name))
     }

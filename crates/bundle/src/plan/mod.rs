@@ -1,13 +1,15 @@
 //! Decides whether an application can replace the active one, and which objects it must convert.
 //!
-//! A plan reads the declarations of these two deploys, and never their code. It needs no counts either: a refusal that
-//! depends on stored objects or messages is part of the plan, and the directory searches for those.
+//! A plan reads the declarations of these two deploys, and of their code only the text of `migrate`. It needs no counts: a
+//! refusal that depends on stored objects or messages is part of the plan, and the directory searches for those.
 
 mod classes;
 mod enumerations;
 mod fields;
+mod migrate_methods;
 mod recovery;
 mod reverts;
+mod steps;
 mod transitions;
 mod versions;
 
@@ -85,6 +87,7 @@ struct Planner<'a> {
     precision: Precision,
     /// The classes of the candidate.
     class_ids: Vec<ClassId>,
+    step_checker: steps::StepChecker<'a>,
     refusals: Vec<String>,
     unreadable_generations: Vec<UnreadableGeneration>,
 }
@@ -103,6 +106,7 @@ impl DeployPlan {
             request: DeployRequest { mode: resolve_mode(request, active.as_ref())?, ..*request },
             precision: active_schema.precision,
             class_ids: request.candidate.classes.iter().map(|class| class.id).collect(),
+            step_checker: steps::StepChecker::new(*request, active.as_ref(), candidate.as_ref()),
             refusals: Vec::new(),
             unreadable_generations: Vec::new(),
         };

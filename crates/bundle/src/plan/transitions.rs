@@ -7,7 +7,7 @@ use super::{
     classes::ClassView,
     fields::{Change, FieldDifferences, StoredFields, list_retyped_collections},
     format_acceptance,
-    versions::{VersionChange, VersionDifferences, find_unreachable_migration},
+    versions::{VersionChange, VersionDifferences},
 };
 use crate::{
     ClassGenerations, Conversion, FieldShape, Generation, GenerationId, Precision, Source,
@@ -105,8 +105,9 @@ impl Planner<'_> {
     fn plan_new_generation(&mut self, transition: &Transition) -> (GenerationId, Option<Source>) {
         let Transition { active, class, stored, stored_fields, fields, versions } = transition;
         let mut conflicts = versions.list_unconfirmed(active, class, &self.request);
+        conflicts.extend(self.step_checker.check_upgrade(active, class, versions));
+        conflicts.extend(self.step_checker.check_revert(class, versions));
         if versions.raised.is_empty() {
-            conflicts.extend(find_unreachable_migration(active, class, &self.request));
             let next_version = stored.get_version(class.name).unwrap_or(1).saturating_add(1);
             conflicts.extend(fields.changes.iter().map(|Change { description, action }| {
                 let class_name = class.name;
@@ -126,7 +127,7 @@ impl Planner<'_> {
 
     /// Keeps both generations. The objects of the source are converted to the new declarations.
     fn plan_hotfix(&mut self, transition: &Transition, source: Option<Source>) -> (GenerationId, Option<Source>) {
-        let Transition { class, stored, stored_fields, fields, versions, .. } = transition;
+        let Transition { active, class, stored, stored_fields, fields, versions, .. } = transition;
         let remedy = match self.request.mode {
             DeployMode::Revert => {
                 "to revert this class, raise its `version` by 1, and convert the migrated objects back in `migrate`"
@@ -140,9 +141,9 @@ impl Planner<'_> {
         for difference in raised.chain(fields.describe_all(class)) {
             self.add_refusal(format!("{difference}; {remedy}"));
         }
-        let source = source.map(|source| match source {
+        let next_source = source.clone().map(|source| match source {
             Source::Generation(source) => self.plan_conversion(
-                &source.generation,
+                &versions.continue_inherited_versions(active, &source.generation),
                 source.get_stored_fields(stored_fields.may_have_stale_fields),
                 class,
             ),
@@ -151,7 +152,13 @@ impl Planner<'_> {
                 Source::Legacy(conversion)
             }
         });
-        (stored.id, source)
+        let mut findings = self.step_checker.check_revert(class, versions);
+        if findings.is_empty() {
+            findings =
+                self.step_checker.check_hotfix((active, source.as_ref()), (class, next_source.as_ref()), versions);
+        }
+        findings.into_iter().for_each(|finding| self.add_refusal(finding));
+        (stored.id, next_source)
     }
 
     /// Exchanges the generations. The objects of `source` get the new versions without running anything.
@@ -166,6 +173,9 @@ impl Planner<'_> {
             return (stored.id, None);
         };
         self.refusals.extend(versions.list_unconfirmed(active, class, &self.request));
+        for finding in self.step_checker.check_upgrade(active, class, versions) {
+            self.add_refusal(finding);
+        }
         let mut differences = FieldDifferences::new(
             source.get_stored_fields(stored_fields.may_have_stale_fields),
             class,

@@ -19,6 +19,8 @@ pub(super) struct VersionDifferences<'a> {
     /// The base class first.
     pub raised: Vec<VersionChange<'a>>,
     pub lowered: Vec<VersionChange<'a>>,
+    /// The classes that take over an inherited version.
+    continued_names: Vec<&'a str>,
 }
 
 impl<'a> VersionDifferences<'a> {
@@ -33,12 +35,13 @@ impl<'a> VersionDifferences<'a> {
                 continue;
             };
             // A class that inherited its version continues it if it gains a `migrate`, or absorbs the declaring class.
-            let ancestors = active.lineage.iter().take_while(|ancestor| ancestor.name != owner.name);
-            let declaring_class = ancestors.filter(|ancestor| ancestor.declares_version).last();
+            let declaring_class = active.find_versioned_ancestor(owner.name);
             if owner.own_version > 1
+                && from_version < earlier.static_version
                 && (!owner.declares_version || declaring_class.is_some_and(|base| class.get_owner(base.name).is_none()))
             {
-                from_version = from_version.max(earlier.static_version);
+                from_version = earlier.static_version;
+                differences.continued_names.push(owner.name);
             }
             let change = VersionChange { class_name: owner.name, from_version, to_version: owner.static_version };
             if owner.static_version < from_version {
@@ -51,6 +54,23 @@ impl<'a> VersionDifferences<'a> {
             differences.versions.push((owner.name.into(), owner.own_version.max(from_version)));
         }
         differences
+    }
+
+    pub fn is_raised(&self, class_name: &str) -> bool {
+        self.raised.iter().any(|change| change.class_name == class_name)
+    }
+
+    /// Returns the `source` generation of `active`, in which each class that takes over an inherited version has the one
+    /// that those objects have inherited.
+    pub fn continue_inherited_versions(&self, active: &ClassView, source: &Generation) -> Generation {
+        let mut continued = source.clone();
+        for (name, version) in continued.versions.iter_mut().filter(|(name, _)| self.continued_names.contains(&&**name))
+        {
+            let inherited = active.find_versioned_ancestor(name).and_then(|base| source.get_version(base.name));
+            // A new base class has nothing to migrate.
+            *version = inherited.or(find_version(&self.stored_versions, name)).unwrap_or(1).max(*version);
+        }
+        continued
     }
 
     /// Describes each raised version that needs an `--accept-change` and lacks it.
@@ -92,8 +112,7 @@ impl<'a> VersionDifferences<'a> {
 
     /// If no `migrate` runs, returns an ancestor of `owner_name` that has one.
     fn find_skipped_migration(&self, class: &ClassView<'a>, owner_name: &str) -> Option<&'a str> {
-        let is_raised = |name: &str| self.raised.iter().any(|change| change.class_name == name);
-        let has_step = class.lineage.iter().any(|owner| owner.has_migration && is_raised(owner.name));
+        let has_step = class.lineage.iter().any(|owner| owner.has_migration && self.is_raised(owner.name));
         let mut ancestors = class.lineage.iter().take_while(|ancestor| ancestor.name != owner_name);
         ancestors.find(|ancestor| ancestor.has_migration && !has_step).map(|ancestor| ancestor.name)
     }
@@ -121,29 +140,4 @@ impl<'a> VersionDifferences<'a> {
         })?;
         Some(previous_owner.name)
     }
-}
-
-/// Describes the first `migrate` of a class, for a deploy that raises no version and so would not run it. One at version 1
-/// is no mistake unless the deploy also adds a field.
-pub(super) fn find_unreachable_migration(
-    active: &ClassView,
-    class: &ClassView,
-    request: &DeployRequest,
-) -> Option<String> {
-    let count_migrations = |class: &ClassView| class.lineage.iter().filter(|owner| owner.has_migration).count();
-    let has_new_field = class.fields.iter().any(|field| active.get_field(&field.name).is_none());
-    let owner = class.lineage.iter().find(|owner| {
-        let is_new = owner.has_migration && active.get_owner(owner.name).is_some_and(|earlier| !earlier.has_migration);
-        is_new && (owner.own_version > 1 || has_new_field) && !request.accepts_change(owner.name)
-    })?;
-    // With the same count, it has moved within the hierarchy.
-    (count_migrations(class) > count_migrations(active)).then(|| {
-        format!(
-            "{0}.migrate is new, and would not run on the stored objects; set `static version = {1}` in {0}, or confirm \
-             with `{2}` that they need none of its steps",
-            owner.name,
-            owner.own_version.saturating_add(1),
-            format_acceptance(owner.name)
-        )
-    })
 }

@@ -28,7 +28,7 @@ impl Cluster {
         Self { harness: Harness::new(&format!("{classes}\n{ROOT}")), accepted_changes: Vec::new() }
     }
 
-    fn plan_in_mode(&self, classes: &str, mode: DeployMode) -> Result<DeployPlan, String> {
+    pub fn plan_in_mode(&self, classes: &str, mode: DeployMode) -> Result<DeployPlan, String> {
         self.harness.plan_deploy(&build_application(&format!("{classes}\n{ROOT}")), mode, &self.accepted_changes)
     }
 

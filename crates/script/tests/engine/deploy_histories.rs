@@ -1,9 +1,12 @@
 //! An object gets the values of every deploy, whether a call, a query or the backfill upgrades it.
 
+mod step_sequences;
+
 use std::collections::BTreeMap;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IteratorRandom};
 use serde_json::json;
+use vatline_bundle::DeployMode;
 use vatline_model::{ErrorCode, InvocationKind, Reference};
 
 use crate::{cluster::*, harness::*, initializers::format_hierarchy};
@@ -191,6 +194,13 @@ impl History {
         if expected.is_ok() { "access" } else { "failure" }
     }
 
+    /// A release without a step also gets new statements in `migrate`.
+    fn confirm_unused_statements(&mut self, mode: DeployMode) {
+        let is_refused =
+            !self.release.has_step && self.cluster.plan_in_mode(&self.release.format_source(), mode).is_err();
+        self.cluster.accepted_changes.extend(is_refused.then(|| "Item".into()));
+    }
+
     fn deploy_successor(&mut self) -> &'static str {
         let (rng, stored) = (&mut self.rng, &self.release.fields);
         let has_step = rng.random_ratio(3, 4);
@@ -204,8 +214,10 @@ impl History {
         let converted =
             Vec::from_iter(self.objects.iter().map(|object| self.release.convert_fields(object.fields.as_ref()?)));
         let source = self.release.format_source();
+        self.confirm_unused_statements(DeployMode::Ordinary);
         assert_eq!(self.cluster.check_deploy(&source).is_ok(), converted.iter().all(Option::is_some));
         self.cluster.deploy(&source);
+        self.cluster.accepted_changes.clear();
         for (object, fields) in self.objects.iter_mut().zip(converted) {
             object.source_fields = std::mem::replace(&mut object.fields, fields).filter(|_| has_backfill);
         }
@@ -215,7 +227,9 @@ impl History {
     fn deploy_hotfix(&mut self) -> &'static str {
         (self.release.factor, self.release.is_faulty) = (self.rng.random_range(2..MODULUS), false);
         self.release.fields.values_mut().for_each(|initial| *initial += 1);
+        self.confirm_unused_statements(DeployMode::Hotfix);
         self.cluster.deploy_hotfix(&self.release.format_source());
+        self.cluster.accepted_changes.clear();
         for object in &mut self.objects {
             if let Some(stored) = &object.source_fields {
                 object.fields = self.release.convert_fields(stored);

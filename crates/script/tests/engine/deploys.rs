@@ -122,6 +122,8 @@ fn each_class_of_a_hierarchy_migrates_once_with_its_own_version() {
     let [eager, lazy] = [(); 2].map(|()| cluster.create_item());
     cluster.deploy(&format_hierarchy(&base(2), &item(2)));
     cluster.expect_fields(eager, r#"["Base 1"]"#);
+    cluster.expect_refusal(&format_hierarchy(&base(2), &item(3)), "`super.migrate` in Item does nothing");
+    cluster.accepted_changes.push("Item".into());
     cluster.deploy(&format_hierarchy(&base(2), &item(3)));
     cluster.expect_fields(eager, r#"["Base 1", "Item 2"]"#);
     cluster.expect_fields(lazy, r#"["Base 1", "Item 2"]"#);
@@ -145,8 +147,24 @@ fn a_new_base_class_with_a_migration_needs_a_migration_of_the_subclass() {
     let (mut cluster, item) = store_item("");
     let base = "static version = 2; migrate() { throw new Error('the object never had version 1 of Base'); }";
     cluster.expect_refusal(&format_hierarchy(base, ""), "Item has the new base class Base");
-    cluster.deploy(&format_hierarchy(base, "static version = 2; migrate() { this.steps.push('Item'); }"));
+    let source = format_hierarchy(base, "static version = 2; migrate() { this.steps.push('Item'); }");
+    cluster.expect_refusal(&source, "Base.migrate is new, and would not run");
+    cluster.accepted_changes.push("Base".into());
+    cluster.deploy(&source);
     cluster.expect_fields(item, r#"["Item"]"#);
+}
+
+#[test]
+fn an_indirect_call_of_super_migrate_repeats_no_step() {
+    for call in ["apply(this, [from])", "call(this, from)", "bind(this)(from)"] {
+        let mut cluster = Cluster::new(&format_hierarchy("", ""));
+        let item = cluster.create_item();
+        cluster.deploy(&format_hierarchy(
+            "static version = 2; migrate(from) { this.steps.push('Base'); }",
+            &format!("migrate(from) {{ super.migrate.{call}; this.steps.push('Item'); }}"),
+        ));
+        cluster.expect_fields(item, r#"["Base", "Item"]"#);
+    }
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn migration_runs_once_after_initializers_also_for_a_query() {
 
 #[test]
 fn new_field_is_initialized_without_a_version_change() {
-    let mut harness = Harness::new(&FIRST.replacen('{', "{ migrate() {}", 1));
+    let mut harness = Harness::new(&FIRST.replacen('{', "{ migrate() { throw new Error('version is unchanged'); }", 1));
     harness.deploy(
         "export default class Root extends Persistent {
            price = 0; balance = 0; #tags = ['new']; note?: string;

@@ -7,7 +7,7 @@ use crate::harness::*;
 #[test]
 fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() {
     for (old, new) in [
-        ("get() { return 1; }", "get() { return 2; } migrate() { throw new Error(); }"),
+        ("get() { return 1; }", "get() { return 2; } migrate() {}"),
         ("static version = 2; a = 1; migrate() { this.a++; }", "static version = 2; a = 1;"),
         ("a = 1;", "a: number | string | null = null;"),
         ("a = 1;", "a: unknown = 1;"),

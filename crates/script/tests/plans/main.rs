@@ -5,4 +5,5 @@ mod fields;
 mod harness;
 mod legacy;
 mod modes;
+mod steps;
 mod versions;

@@ -7,11 +7,11 @@ const VERSION_2: &str = "static version = 2;";
 const STEP_2: &str = "static version = 2; migrate() {}";
 const STEP_3: &str = "static version = 3; migrate() {}";
 
-fn format_hierarchy(base_members: &str, item_members: &str) -> String {
+pub fn format_hierarchy(base_members: &str, item_members: &str) -> String {
     format!("class Base extends Persistent {{ {base_members} }} class Item extends Base {{ {item_members} }}")
 }
 
-fn format_steps(deploy: &Deploy) -> String {
+pub fn format_steps(deploy: &Deploy) -> String {
     let steps = deploy.get_generations().source.map(|_| deploy.get_conversion().steps).unwrap_or_default();
     Vec::from_iter(steps.iter().map(|(class_name, version)| format!("{class_name}({version})"))).join(" ")
 }
@@ -86,8 +86,9 @@ fn an_inherited_migration_that_would_not_run_needs_a_confirmation() {
 #[test]
 fn a_new_migration_without_a_higher_version_needs_a_confirmation() {
     let active = Deploy::new(&format_item(VERSION_2));
-    active.expect_refusal(&format_item(STEP_2), &[], "Item.migrate is new");
-    assert!(!active.deploy_source(&format_item(STEP_2), &["Item"]).has_backfill());
+    let source = format_item("static version = 2; migrate() { console.log(); }");
+    active.expect_refusal(&source, &[], "Item.migrate is new");
+    assert!(!active.deploy_source(&source, &["Item"]).has_backfill());
     let backfilling = Deploy::new(&format_item("")).deploy_source(&format_item(VERSION_2), &[]);
     assert_eq!(format_steps(&backfilling.deploy_source(&format_item(STEP_2), &["--hotfix"])), "Item(1)");
 }

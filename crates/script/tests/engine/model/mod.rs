@@ -87,8 +87,10 @@ fn compare_steps(program: &Program, steps: &[Step], fetch_mode: FetchMode) -> Ve
                 model.version += usize::from(harness.list_source_objects().is_empty());
                 model.program = program;
                 let candidate = build_application(&program.format_source(model.version));
-                harness
-                    .install_application(harness.plan_deploy(&candidate, DeployMode::Hotfix, &[]).unwrap().application);
+                // The hotfix can delete the statements of `migrate`.
+                let plan = (harness.plan_deploy(&candidate, DeployMode::Hotfix, &[]))
+                    .or_else(|_| harness.plan_deploy(&candidate, DeployMode::Hotfix, &["Peer".into()]));
+                harness.install_application(plan.unwrap().application);
                 continue;
             }
         };

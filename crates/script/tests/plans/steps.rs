@@ -1,0 +1,151 @@
+//! A statement of `migrate` runs once on each stored object, or the deploy needs a confirmation.
+
+use crate::{
+    harness::*,
+    versions::{format_hierarchy, format_steps},
+};
+
+const STEP_2: &str = "if (from < 2) console.log('second');";
+const STEP_3: &str = "if (from < 3) console.log('third');";
+
+fn format_migration(statements: &[&str]) -> String {
+    format!("migrate(from: number) {{ {} }}", statements.join(" "))
+}
+
+fn format_members(version: u32, statements: &[&str]) -> String {
+    format!("static version = {version}; {}", format_migration(statements))
+}
+
+fn format_source(version: u32, statements: &[&str]) -> String {
+    format_item(&format_members(version, statements))
+}
+
+#[test]
+fn a_new_statement_needs_a_higher_version_or_a_confirmation() {
+    let active = Deploy::new(&format_source(2, &[STEP_2]));
+    for statements in [&[STEP_2, STEP_3][..], &[STEP_3], &[STEP_2, STEP_2]] {
+        let source = format_source(2, statements);
+        active.expect_refusal(&source, &[], "would not run on the stored objects; set `static version = 3` in Item");
+        active.expect_refusal(&source, &["--hotfix"], "Item.migrate has a new statement");
+        assert!(!active.deploy_source(&source, &["Item"]).has_backfill());
+        assert_eq!(format_steps(&active.deploy_source(&format_source(3, statements), &[])), "Item(2)");
+    }
+    Deploy::new(&format_item("")).expect_refusal(
+        &format_item(&format_migration(&[STEP_2])),
+        &[],
+        "Item.migrate is new",
+    );
+}
+
+#[test]
+fn deleted_and_reformatted_statements_need_nothing() {
+    let cases = "switch (from) { case 1: console.log(1); case 2: console.log(2); }";
+    let active = Deploy::new(&format_source(3, &[STEP_2, cases]));
+    for statement in [
+        "",
+        "if ((from as any)\n<2) /* Comment. */ console.log(\"second\")",
+        &cases.replace("case 1: console.log(1);", ""),
+    ] {
+        assert!(!active.deploy_source(&format_source(3, &[statement]), &[]).has_backfill());
+    }
+    active.expect_refusal(&format_source(3, &[&cases.replace("case 1", "case 3")]), &[], "has a new statement");
+}
+
+#[test]
+fn a_new_statement_does_not_run_with_the_version_of_another_class() {
+    let (old, new) = (format_members(2, &[STEP_2]), format_members(2, &[STEP_2, STEP_3]));
+    let (active, raised) = (Deploy::new(&format_hierarchy(&old, &old)), format_members(3, &[STEP_3]));
+    active.expect_refusal(&format_hierarchy(&new, &raised), &[], "Base.migrate has a new statement");
+    active.expect_refusal(&format_hierarchy(&raised, &new), &[], "Item.migrate has a new statement");
+    let backfilling = active.deploy_source(&format_hierarchy(&raised, &old), &[]);
+    backfilling.expect_refusal(&format_hierarchy(&raised, &new), &["--hotfix"], "Item.migrate has a new statement");
+}
+
+#[test]
+fn a_step_that_moves_to_a_class_with_a_lower_version_needs_a_confirmation() {
+    let active = Deploy::new(&format_hierarchy(&format_members(3, &[STEP_3]), &format_members(2, &[STEP_2])));
+    let source = format_hierarchy(&format_members(3, &[]), &format_members(2, &[STEP_2, STEP_3]));
+    active.expect_refusal(&source, &[], "Item.migrate takes over a step of Base.migrate");
+    active.deploy_source(&source, &["Item"]);
+    let copy = format_hierarchy(&format_members(3, &[STEP_3]), &format_members(3, &[STEP_3]));
+    active.expect_refusal(&copy, &[], "Item.migrate takes over a step of Base.migrate");
+    active.deploy_source(&format_hierarchy(&format_members(3, &[STEP_2, STEP_3]), &format_members(2, &[])), &[]);
+}
+
+#[test]
+fn a_hotfix_keeps_the_steps() {
+    let active = Deploy::new(&format_source(2, &[STEP_2])).deploy_source(&format_source(3, &[STEP_2, STEP_3]), &[]);
+    for source in [format_item("static version = 3;"), format_source(3, &[]), format_source(3, &[STEP_2])] {
+        active.expect_refusal(&source, &["--hotfix"], "the hotfix removes a step of Item.migrate");
+        active.deploy_source(&source, &["--hotfix", "Item"]);
+    }
+    active.deploy_source(&format_source(3, &[STEP_2, "if (from < 3) console.log('corrected');"]), &["--hotfix"]);
+}
+
+#[test]
+fn a_hotfix_gives_a_subclass_the_version_that_its_objects_have_inherited() {
+    let (base, migration) = (format_members(3, &[STEP_2, STEP_3]), format_migration(&[STEP_2, STEP_3]));
+    let first = Deploy::new(&format_hierarchy(&format_members(2, &[STEP_2]), ""));
+    let active = first.deploy_source(&format_hierarchy(&base, ""), &[]);
+    for (source, options, expected) in [
+        (format_hierarchy(&base, &migration), &["--hotfix", "Item"][..], "Base(2) Item(2)"),
+        (format_hierarchy("static version = 3;", &migration), &["--hotfix", "Base", "Item"], "Item(2)"),
+    ] {
+        active.expect_refusal(&source, &["--hotfix"], "adds the steps of Item.migrate with fromVersion=2");
+        let hotfix = active.deploy_source(&source, options);
+        assert_eq!(format_steps(&hotfix), expected);
+        assert_eq!(format_steps(&hotfix.deploy_source(&source, &["--hotfix"])), expected);
+    }
+}
+
+#[test]
+fn a_revert_raises_the_version_of_each_class_with_a_step() {
+    let format_classes =
+        |item: &str, wallet: &str| format!("{} class Wallet extends Persistent {{ {wallet} }}", format_item(item));
+    let (migrated, reverted) = (format_members(2, &[STEP_2]), format_members(3, &[STEP_3]));
+    let backfilling = Deploy::new(&format_classes("", "")).deploy_source(&format_classes(&migrated, &migrated), &[]);
+    for active in [backfilling.clone(), backfilling.finish_backfill()] {
+        for wallet in ["static version = 2;", &migrated, &format_members(2, &[STEP_3])] {
+            let source = format_classes(&reverted, wallet);
+            active.expect_refusal(&source, &["--revert"], "the revert keeps Wallet.version");
+            active.deploy_source(&source, &["--revert", "Wallet"]);
+        }
+        let source = format_classes(&reverted, &reverted);
+        active.deploy_source(&source, &["--revert"]).deploy_source(&source, &["--revert"]);
+    }
+}
+
+#[test]
+fn a_disabled_call_of_a_base_class_without_a_step_needs_a_confirmation() {
+    let base = format_members(2, &[STEP_2]);
+    for active in [Deploy::new(&format_item("")), Deploy::new(&format_hierarchy(&base, "static version = 1;"))] {
+        for call in ["super.migrate(from);", "super.migrate.apply(this, [from]);"] {
+            let source = format_hierarchy(&base, &format_members(2, &[call]));
+            active.expect_refusal(&source, &[], "`super.migrate` in Item does nothing, and Base.migrate would not run");
+        }
+    }
+    let active = Deploy::new(&format_hierarchy(&base, &format_members(2, &["super.migrate(from);"])));
+    let item = format_members(3, &["super.migrate(from);", STEP_3]);
+    active.deploy_source(&format_hierarchy(&format_members(3, &[STEP_3]), &item), &[]);
+    active.deploy_source(&format_hierarchy(&base, &format_members(3, &[STEP_3])), &[]);
+    let source = format_hierarchy(&base, &item);
+    active.deploy_source(&source, &["Item"]).deploy_source(&source, &["--hotfix"]);
+}
+
+#[test]
+fn a_base_class_without_a_version_runs_its_new_statement_through_a_subclass() {
+    let active = Deploy::new(&format_hierarchy(&format_migration(&[STEP_2]), "static version = 2;"));
+    let base = format_migration(&[STEP_2, STEP_3]);
+    active.deploy_source(&format_hierarchy(&base, "static version = 3;"), &[]);
+    active.deploy_source(&format_hierarchy(&base, &format_members(3, &["super.migrate(from);"])), &[]);
+    active.expect_refusal(&format_hierarchy(&base, &format_members(3, &[])), &[], "Base.migrate has a new statement");
+}
+
+#[test]
+fn the_statements_in_a_bundle_of_release_0_4_are_compared() {
+    let active = Deploy::from_application(load_application(include_bytes!("releases/steps-0.4.0.bin")[..].into()), 1);
+    // The command has added the classes of jobs.
+    let source = concat!(include_str!("releases/steps.ts"), "// startJob");
+    active.deploy_source(source, &[]);
+    active.expect_refusal(&source.replace("fromVersion < 4", "fromVersion < 5"), &[], "has a new statement");
+}
