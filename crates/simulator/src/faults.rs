@@ -134,6 +134,7 @@ enum Action {
     RestoreDisk(NodeId, Vec<DataDirectory>),
     RestoreTwoCopies(Vec<(NodeId, Vec<DataDirectory>)>),
     ReturnCurrentDisks,
+    FinishDrain(NodeId),
 }
 
 pub struct FaultInjector {
@@ -187,6 +188,7 @@ impl FaultInjector {
                     self.schedule_end(time + Duration::from_secs(2), Action::ReturnCurrentDisks);
                 }
                 Action::ReturnCurrentDisks => self.return_current_disks(simulation),
+                Action::FinishDrain(node) => submit_directory_request(simulation, DirectoryRequest::DrainNode { node }),
             }
         }
         simulation.run_for(end_time.saturating_sub(simulation.time()))?;
@@ -337,7 +339,10 @@ impl FaultInjector {
             }
             Drain if nodes.len() > 5 && !self.has_drained => {
                 self.has_drained = true;
-                return submit_directory_request(simulation, DirectoryRequest::DrainNode { node });
+                for delay_ms in [250, 500, 1000, 2000, 4000, 8000] {
+                    self.actions.push(time + Duration::from_millis(delay_ms), Action::FinishDrain(node));
+                }
+                return submit_directory_request(simulation, DirectoryRequest::StartDrain { id: 1, nodes: vec![node] });
             }
             Drain => return,
             AddNode if nodes.len() < 12 => {

@@ -141,11 +141,7 @@ impl Leader {
                 return self.add_node(member);
             }
             Command::StartDrain { id, nodes } => return self.start_drain(context, timelines, id, &nodes),
-            Command::DrainNode(node) => {
-                self.drain_nodes(context, &[node])?;
-                let is_draining = self.map.get_state(node) == Some(MemberState::Draining);
-                return Ok(report_progress(if is_draining { self.remove_if_drained(node) } else { 0 }));
-            }
+            Command::DrainNode(node) => return self.finish_drain(context, timelines, node),
             Command::ReportSuspects(suspects) => self.health.handle_report(context.now, &self.map, sender, &suspects),
             Command::Activate => self.activate_node(context, sender),
         }

@@ -16,15 +16,11 @@ use crate::{
     planning::{Balancing, DEFAULT_REPLICA_COUNT, can_have_majority, limit_replica_count, plan_moves},
 };
 
-/// A row with this byte and the big-endian node id as its key marks a node that only `Command::DrainNode` removes.
+/// A row with this byte and the big-endian node id as its key marks a node that `Command::StartDrain` has named.
 const RETAINED_NODE_KEY_PREFIX: u8 = b'h';
 
 fn encode_retained_node_key(node: NodeId) -> Key {
     Key::from(&[RETAINED_NODE_KEY_PREFIX][..]).with_suffix(&node.0.to_be_bytes())
-}
-
-pub(super) fn is_node_retained(timelines: &mut impl Timelines, node: NodeId) -> bool {
-    !timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node)).is_empty()
 }
 
 impl Leader {
@@ -55,7 +51,7 @@ impl Leader {
     }
 
     /// Drains `nodes` in one plan, so that none receives the replicas of another. Returns those that are not removed yet.
-    pub(super) fn drain_nodes(&mut self, context: &Context, nodes: &[NodeId]) -> Result<BTreeSet<NodeId>, Failure> {
+    fn drain_nodes(&mut self, context: &Context, nodes: &[NodeId]) -> Result<BTreeSet<NodeId>, Failure> {
         if let Some(node) = nodes.iter().find(|&&node| node != node.host() || self.map.get_member(node).is_none()) {
             return refuse_request(format!("node={node} is not a member"));
         }
@@ -76,14 +72,28 @@ impl Leader {
         Ok(nodes)
     }
 
-    /// Returns the number of timelines that `node` still hosts.
-    pub(super) fn remove_if_drained(&mut self, node: NodeId) -> u32 {
+    /// Removes `node` if it hosts no timeline. Its record is copied by the operator's command, after `Command::StartDrain`.
+    pub(super) fn finish_drain(
+        &mut self,
+        context: &Context,
+        timelines: &mut impl Timelines,
+        node: NodeId,
+    ) -> Result<Reply, Failure> {
+        let is_member =
+            node == node.host() && self.map.get_state(node).is_some_and(|state| state != MemberState::Removed);
+        if is_member && timelines.read_row(TimelineId::DIRECTORY, &encode_retained_node_key(node)).is_empty() {
+            return refuse_request(format!(
+                "no drain of node={node} has started. The command of a release before 0.3.0 would lose that node's \
+                 record; run `vatline node drain` with the same binary as the nodes"
+            ));
+        }
+        self.drain_nodes(context, &[node])?;
         let hosted_count = self.map.count_hosted_timelines(node);
-        if hosted_count == 0 {
+        if is_member && hosted_count == 0 {
             tracing::info!(%node, "removed a drained node");
             self.map.set_state(node, MemberState::Removed);
         }
-        hosted_count
+        Ok(report_progress(if is_member { hosted_count } else { 0 }))
     }
 
     /// Fails if recovering disks leave a timeline of the draining `nodes` without a destination.

@@ -5,7 +5,6 @@ use vatline_model::{Failure, Key, NodeId, Row, TimelineId, Timelines, admin::dir
 use super::{
     Leader,
     commands::{RECOVERING_MAJORITY_MESSAGE, report_progress},
-    drains::is_node_retained,
 };
 use crate::{
     map::{Assignment, Generation, is_same_set},
@@ -68,11 +67,6 @@ impl Leader {
         }
         if is_plan_due {
             plan_moves(&mut self.map, Balancing::RepairOnly);
-        }
-        for node in self.map.get_nodes_in(&[MemberState::Draining]) {
-            if !is_node_retained(timelines, node) {
-                self.remove_if_drained(node);
-            }
         }
     }
 

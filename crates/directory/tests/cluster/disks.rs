@@ -198,7 +198,7 @@ fn drain_during_the_loss_of_a_timeline_ends_when_the_disks_return() {
     crash_nodes(&mut cluster, &nodes);
     let disks = start_on_empty_disks(&mut cluster, &nodes);
     let node = cluster.get_replicas(TimelineId::DIRECTORY)[2];
-    cluster.ask::<Progress>(DirectoryRequest::DrainNode { node }).unwrap();
+    cluster.drain_node(node).unwrap();
     cluster.run_for(30 * SECOND);
     let status = cluster.get_status();
     for timeline in (0..status.timeline_count).map(TimelineId).filter(|id| !status.lost_timelines.contains(id)) {
@@ -219,8 +219,7 @@ fn drain_fails_while_every_destination_has_a_recovering_majority() {
         cluster.ask::<Progress>(DirectoryRequest::MoveTimeline { timeline, replicas }).unwrap();
         cluster.wait_until_healthy(30 * SECOND);
     };
-    let drain_node =
-        |cluster: &mut Cluster, id| cluster.ask::<Progress>(DirectoryRequest::DrainNode { node: NodeId(id) });
+    let drain_node = |cluster: &mut Cluster, id| cluster.drain_node(NodeId(id));
     let vats = cluster.create_vats(NodeId(1), 1, None);
     move_timeline(&mut cluster, TimelineId::DIRECTORY, [1, 2, 3]);
     move_timeline(&mut cluster, vats[0], [1, 3, 4]);
@@ -246,7 +245,7 @@ fn former_copy_votes_in_a_later_vat_whose_founder_it_has_never_met() {
     cluster.ask::<Progress>(DirectoryRequest::AddNode(build_member(4))).unwrap();
     cluster.start_node(NodeId(4));
     cluster.run_for(5 * SECOND);
-    cluster.ask::<Progress>(DirectoryRequest::DrainNode { node: NodeId(2) }).unwrap();
+    cluster.drain_node(NodeId(2)).unwrap();
     cluster.run_for(5 * SECOND);
     let vats = cluster.create_vats(NodeId(1), 20, None);
 

@@ -334,6 +334,13 @@ impl Cluster {
         self.wait_for_reply(request_id)
     }
 
+    /// Sends the requests of `vatline node drain` once.
+    pub fn drain_node(&mut self, node: NodeId) -> Result<Progress, Failure> {
+        let id = self.ask(DirectoryRequest::AllocateRequestId)?;
+        self.ask::<Progress>(DirectoryRequest::StartDrain { id, nodes: vec![node] })?;
+        self.ask(DirectoryRequest::DrainNode { node })
+    }
+
     pub fn get_status(&mut self) -> ClusterStatus {
         self.ask(DirectoryRequest::GetStatus).unwrap()
     }

@@ -77,7 +77,7 @@ fn invalid_requests_are_refused_with_their_cause() {
         (move_root(&[1, 2, 9]), "node=9 is not a member"),
         (DirectoryRequest::MoveTimeline { timeline: TimelineId(99), replicas: vec![] }, "timeline=99 does not exist"),
         (DirectoryRequest::DrainNode { node: NodeId(9) }, "node=9 is not a member"),
-        (DirectoryRequest::DrainNode { node: NodeId(3) }, "would leave active_node_count=2"),
+        (DirectoryRequest::StartDrain { id: 1, nodes: vec![NodeId(3)] }, "would leave active_node_count=2"),
         (DirectoryRequest::AddNode(build_member(0)), "must be between 1 and"),
         (DirectoryRequest::AddNode(Member { id: NodeId(4), ..build_member(1) }), "belongs to node=1"),
         (DirectoryRequest::AddNode(Member { id: NodeId(1), ..build_member(4) }), "node=1 is or was a member"),
@@ -147,6 +147,9 @@ fn a_drain_ends_while_other_nodes_are_dead() {
             wait_until_dead(&mut cluster, id);
             cluster.run_for(5 * SECOND);
         }
+        let request = DirectoryRequest::StartDrain { id: 1, nodes: vec![NodeId(drained_id)] };
+        let request_id = cluster.send_request(NodeId(2), request);
+        cluster.wait_for_reply::<Progress>(request_id).unwrap();
         cluster.wait_until(60 * SECOND, |cluster| {
             let request_id = cluster.send_request(NodeId(2), DirectoryRequest::DrainNode { node: NodeId(drained_id) });
             cluster.wait_for_reply::<Progress>(request_id).unwrap().is_complete
@@ -162,7 +165,7 @@ fn a_drain_fails_when_its_only_destination_dies_and_resumes_when_that_returns() 
     let mut cluster = start_with_short_repair_delay(4);
     cluster.crash_node(NodeId(3));
     let request = DirectoryRequest::DrainNode { node: NodeId(4) };
-    assert!(!cluster.ask::<Progress>(request.clone()).unwrap().is_complete);
+    assert!(!cluster.drain_node(NodeId(4)).unwrap().is_complete);
     wait_until_dead(&mut cluster, 3);
     assert!(cluster.ask::<Progress>(request.clone()).unwrap_err().message.contains("active_node_count=2"));
     cluster.start_node(NodeId(3));
@@ -230,8 +233,10 @@ fn a_cluster_grows_from_one_node_and_outlives_its_founder() {
     cluster.check_vats(&vats);
 
     cluster.crash_node(NodeId(1));
-    wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(1) });
-    wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node: NodeId(6) });
+    for node in [1, 6].map(NodeId) {
+        wait_for_completion(&mut cluster, DirectoryRequest::StartDrain { id: 1, nodes: vec![node] });
+        wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node });
+    }
     add_node(&mut cluster, 7);
     vats.extend(cluster.create_vats(NodeId(7), 20, None));
     assert_eq!(cluster.get_status().nodes.iter().map(|node| node.member.id.0).collect::<Vec<_>>(), [2, 3, 4, 5, 7]);
@@ -313,6 +318,19 @@ fn a_started_drain_removes_its_node_only_on_request() {
     let status = cluster.get_status().nodes.pop().unwrap();
     assert_eq!((status.member.id, status.state, status.replica_count), (node, MemberState::Draining, 0));
     wait_for_completion(&mut cluster, DirectoryRequest::DrainNode { node });
+    assert_eq!(cluster.get_status().nodes.len(), 3);
+}
+
+/// Release 0.2.0 sends only `DrainNode`, and copies no record.
+#[test]
+fn a_drain_that_was_not_started_is_refused_and_changes_nothing() {
+    let (mut cluster, node) = (Cluster::start(4, 1), NodeId(4));
+    let failure = cluster.ask::<Progress>(DirectoryRequest::DrainNode { node }).unwrap_err();
+    assert!(failure.message.contains("with the same binary as the nodes"), "{failure}");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status().nodes.pop().unwrap().state, MemberState::Active);
+    cluster.wait_until(60 * SECOND, |cluster| cluster.drain_node(node).unwrap().is_complete);
+    assert!(cluster.ask::<Progress>(DirectoryRequest::DrainNode { node }).unwrap().is_complete);
     assert_eq!(cluster.get_status().nodes.len(), 3);
 }
 

@@ -93,7 +93,7 @@ fn a_drain_in_a_lost_zone_avoids_its_other_nodes_until_they_return() {
     ZONE.into_iter().for_each(|node| cluster.crash_node(node));
     cluster.run_for(5 * SECOND);
     cluster.wait_until(30 * SECOND, |cluster| {
-        let progress: Progress = cluster.ask(DirectoryRequest::DrainNode { node: ZONE[0] }).unwrap();
+        let progress = cluster.drain_node(ZONE[0]).unwrap();
         assert!(list_zone_replicas(cluster).is_subset(&zone_replicas));
         progress.is_complete
     });

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use vatline_model::{
     NodeId, TimelineId,
-    admin::{AdminRequest, directory::DirectoryRequest},
+    admin::{
+        AdminRequest,
+        directory::{DirectoryRequest, Progress},
+    },
 };
 use vatline_node::select_shard_index;
 use vatline_simulator::{
@@ -79,9 +82,11 @@ fn lost_host_is_one_failure_and_a_drain_empties_every_shard() {
     assert!(simulation.time() < crash_time + Duration::from_secs(12));
 
     simulation.cluster.start_node(lost_host);
-    simulation
-        .submit_admin(Route::AnyNode, &AdminRequest::Directory(DirectoryRequest::DrainNode { node: drained_host }));
+    let request = DirectoryRequest::StartDrain { id: 1, nodes: vec![drained_host] };
+    simulation.submit_admin(Route::AnyNode, &AdminRequest::Directory(request));
     let placement = wait_for_placement(&mut simulation);
+    let request = AdminRequest::Directory(DirectoryRequest::DrainNode { node: drained_host });
+    assert!(simulation.request_admin::<Progress>(Route::Node(lost_host), &request).unwrap().is_complete);
     assert!(has_replica(&placement, lost_host) && !has_replica(&placement, drained_host));
     simulation.verify().unwrap();
 }
