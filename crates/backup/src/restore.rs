@@ -120,8 +120,9 @@ impl Backup {
         }
         let mut writer = StoreWriter::open(cluster_id, nodes)?;
         let (mut claimed_timelines, mut cut_rows) = (BTreeSet::new(), CutRows::default());
-        self.visit_rows(report_progress, |timeline, rows| {
+        self.visit_rows(report_progress, |timeline, mut rows| {
             cut_rows.add_backup_rows(timeline, &rows);
+            rows.retain(|(key, _)| !is_retirement_row(key));
             claimed_timelines.extend(rows.iter().any(|(key, _)| key.is_in(KeySpace::VatClaim)).then_some(timeline));
             writer.write_rows(map.get_replicas(timeline), timeline, &rows)
         })
@@ -138,7 +139,7 @@ impl Backup {
                     // A backup omits the same rows.
                     let is_map_row =
                         |key: &Key| *timeline == TimelineId::DIRECTORY && *key >= Key::new(KeySpace::Object);
-                    rows.retain(|(key, _)| !key.is_in(KeySpace::Mirror) && !is_map_row(key));
+                    rows.retain(|(key, _)| !key.is_in(KeySpace::Mirror) && !is_map_row(key) && !is_retirement_row(key));
                 }
                 writer.apply_updates(&map, &updates)
             };
@@ -172,6 +173,11 @@ impl Backup {
         }
         Ok(root_row)
     }
+}
+
+/// Such a row restricts earlier code for a deploy. A restored cluster runs no earlier code, and finishes no deploy of the original.
+fn is_retirement_row(key: &Key) -> bool {
+    key.is_in(KeySpace::RetiredClasses)
 }
 
 struct BufferedStore {

@@ -169,3 +169,17 @@ fn an_upload_makes_the_calls_of_its_own_interval_restorable() {
         output.status.success() && list_objects(&archive_path).len() == earlier_objects.len() + 1
     });
 }
+
+#[test]
+fn a_cluster_that_is_recovered_before_a_migration_creates_objects_of_its_class() {
+    let source = Source::start(1);
+    let changed_path = source.cluster.path.join("bank.ts");
+    let members =
+        "static version = 2;\n  protected migrate(fromVersion: number) { this.notes = []; }\n  isFrozen = false;";
+    fs::write(&changed_path, fs::read_to_string(BANK_PATH).unwrap().replacen("isFrozen = false;", members, 1)).unwrap();
+    source.cluster.run(&["deploy", changed_path.to_str().unwrap()]);
+    wait_until(|| source.cluster.run_json(&["status"])["migration_state"] == "stable");
+    source.wait_until_restorable();
+    let recovered = source.recover("--before-deploy=2");
+    assert_eq!(get_balance(&recovered, &recovered.open_account(5)), "5");
+}
