@@ -14,7 +14,7 @@ use vatline_model::{NodeId, TimelineId, Timestamp, admin::rollback::HistoryId};
 use vatline_replication::{ReplicaReport, ReplicaRole};
 
 use super::{
-    format::{Index, Span},
+    format::{BlockRecord, Index, Span},
     rollback::INCARNATION_KEY,
 };
 
@@ -174,7 +174,14 @@ impl Progress {
     }
 
     /// Takes the objects of each `node` in order. Returns false for one of another history.
-    pub fn add_index(&mut self, node: NodeId, index @ Index { header, reports, blocks, .. }: &Index) -> bool {
+    pub fn add_index(&mut self, node: NodeId, index: &Index) -> bool {
+        let is_added = self.add_reports(node, index);
+        index.blocks.iter().filter(|block| is_added && index.is_current(block)).for_each(|block| self.add_block(block));
+        is_added
+    }
+
+    /// Like [`Self::add_index`], without the blocks.
+    pub fn add_reports(&mut self, node: NodeId, Index { header, reports, .. }: &Index) -> bool {
         if header.history != self.history {
             if self.observer != Some(node) {
                 self.invalidate_reports(node);
@@ -206,14 +213,14 @@ impl Progress {
                 timeline.was_reported = true;
             }
         }
-        for block in blocks.iter().filter(|block| index.is_current(block)) {
-            if self.observer.is_none() || self.timelines.contains_key(&block.timeline) {
-                let first_index =
-                    if block.is_first && self.observer.is_none() { 1 } else { block.span.first_entry_index };
-                self.timelines.entry(block.timeline).or_default().add_entries(first_index, block.span.last_entry_index);
-            }
-        }
         true
+    }
+
+    pub fn add_block(&mut self, block: &BlockRecord) {
+        if self.observer.is_none() || self.timelines.contains_key(&block.timeline) {
+            let first_index = if block.is_first && self.observer.is_none() { 1 } else { block.span.first_entry_index };
+            self.timelines.entry(block.timeline).or_default().add_entries(first_index, block.span.last_entry_index);
+        }
     }
 
     pub fn has_entries(&self, timeline: TimelineId, span: &Span) -> bool {

@@ -125,6 +125,8 @@ struct Planner<'a> {
     earlier_histories: Vec<HistoryId>,
     /// Why the last invalid reports of each node were invalid, and the clock after which that has no effect.
     defects: BTreeMap<NodeId, (String, Timestamp)>,
+    /// The blocks that the plan needs and cannot decode, each with that error. The archive lacks them, unless a copy follows.
+    damaged_blocks: Vec<(BlockRecord, String)>,
 }
 
 impl<'a> Planner<'a> {
@@ -145,6 +147,7 @@ impl<'a> Planner<'a> {
             new_timelines: unstarted.map(|(id, timeline)| (*id, (backup_point, timeline.clone()))).collect(),
             earlier_histories: vec![HistoryId::default()],
             defects: BTreeMap::new(),
+            damaged_blocks: Vec::new(),
         }
     }
 
@@ -232,9 +235,7 @@ impl<'a> Planner<'a> {
     /// The inner error is damage, and the outer one can be transient.
     async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<Result<()>> {
         let (header, had_current_reports) = (index.header, self.progress.has_current_reports(id.node));
-        let is_copy = |(block, _): &(&BlockRecord, _)| self.progress.has_entries(block.timeline, &block.span);
-        let copy_offsets = BTreeSet::from_iter(index.locate_blocks().filter(is_copy).map(|(_, range)| range.start));
-        if !self.progress.add_index(id.node, index) {
+        if !self.progress.add_reports(id.node, index) {
             if !self.earlier_histories.contains(&header.history) {
                 let defect = "it continues after an accepted rollback, which needs a later backup";
                 self.defects.insert(id.node, (defect.into(), header.clock));
@@ -263,11 +264,22 @@ impl<'a> Planner<'a> {
         });
         let ranges = Vec::from_iter(blocks.iter().map(|(_, range)| range.clone()));
         let encoded_runs = read_blocks(store, id, &ranges).await?;
-        Ok(blocks.iter().zip(encoded_runs).try_for_each(|((block, range), encoded)| {
-            let run = match split_run(&mut &encoded[..]) {
-                Err(_) if copy_offsets.contains(&range.start) => return Ok(()),
-                result => result?,
-            };
+        let (mut runs, mut damaged_offsets) = (Vec::new(), BTreeSet::new());
+        for ((block, range), encoded) in blocks.into_iter().zip(encoded_runs) {
+            match split_run(&mut &encoded[..]) {
+                Ok(run) => runs.push((block, run)),
+                Err(error) => {
+                    damaged_offsets.insert(range.start);
+                    self.damaged_blocks.push((*block, format!("cannot use {}: {error:#}", id.to_path())));
+                }
+            }
+        }
+        for (block, range) in index.locate_blocks() {
+            if index.is_current(block) && !damaged_offsets.contains(&range.start) {
+                self.progress.add_block(block);
+            }
+        }
+        Ok(runs.into_iter().try_for_each(|(block, run)| {
             if let Some(time) = self.find_split_time(block, interval) {
                 let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
                 self.target_clock = self.target_clock.max(Some(interval.find_required_clock(&run, leader_term, time)));
@@ -279,7 +291,8 @@ impl<'a> Planner<'a> {
     /// Returns the target's time, unless the objects so far have all entries that `timeline` had committed by then.
     fn find_uncovered_time(&self, timeline: TimelineId) -> Option<Timestamp> {
         let RecoveryTarget::Time(time) = self.target else { return None };
-        (self.complete.time.max(self.progress.timelines[&timeline].complete.time) < time).then_some(time)
+        let own_time = self.progress.timelines.get(&timeline).map(|timeline| timeline.complete.time);
+        (self.complete.time.max(own_time.unwrap_or_default()) < time).then_some(time)
     }
 
     /// Returns the target's time if only the entries of `block` tell which of them precede it.
@@ -357,7 +370,9 @@ impl<'a> Planner<'a> {
         let rolled_back = self.progress.timelines.iter().find(|(_, timeline)| timeline.is_rolled_back);
         let timeline = self.limiting_timeline;
         let has_gap = self.progress.timelines.get(&timeline).is_some_and(|timeline| timeline.has_gap);
-        (defect.map(|(defect, _)| defect.clone()))
+        let is_unreplaced = |(block, _): &&(BlockRecord, _)| !self.progress.has_entries(block.timeline, &block.span);
+        (self.damaged_blocks.iter().find(is_unreplaced).map(|(_, damage)| damage.clone()))
+            .or(defect.map(|(defect, _)| defect.clone()))
             .or(rolled_back
                 .map(|(id, _)| format!("it continues after timeline={id} has returned to old data directories")))
             .or(has_gap.then(|| format!("it has a gap in timeline={timeline}")))

@@ -328,6 +328,26 @@ fn damage_in_one_of_two_copies_of_a_run_fails_no_recovery() {
 }
 
 #[test]
+fn a_plan_reads_the_second_copy_of_a_damaged_run_around_its_time() {
+    let mut model = Model::start_with_backup();
+    model.run_for(2000);
+    let vats = model.vats.clone();
+    model.upload_object(2, |_| {});
+    model.vats = vats;
+    model.run_for(3000);
+    let copy_paths = ["log/2/1/0/4", "log/2/1/0/5"].map(|path| model.directory.path().join(CLUSTER_ID).join(path));
+    let targets = [3700, 4000, 4400].map(|time_ms| RecoveryTarget::Time(convert_ms(time_ms)));
+    flip_last_bit(&copy_paths[0]);
+    targets.into_iter().for_each(|target| _ = model.recover(target).unwrap());
+    flip_last_bit(&copy_paths[1]);
+    for target in targets {
+        let error = model.recover(target).unwrap_err();
+        assert!(error.contains("cannot use log/2/1/0/4"), "{error}");
+        model.recover_to_named_time(&error);
+    }
+}
+
+#[test]
 fn the_time_that_a_damaged_block_names_is_restorable_although_a_waiting_call_extends_its_cut() {
     // The entries are of an earlier term, so the headers do not bound the clock of their leader.
     let raise_term =
