@@ -28,14 +28,13 @@ const MAX_ABANDONED_THREAD_COUNT: usize = 16;
 /// Creates an engine on the calling thread.
 pub type CreateEngine = Arc<dyn Fn(Lane) -> Box<dyn Engine> + Send + Sync>;
 
-#[derive(Clone)]
 struct Deploy {
     number: DeployNumber,
     bundle: Bytes,
 }
 
 enum Command {
-    Run(Box<BackgroundJob>, Option<Deploy>),
+    Run(Box<BackgroundJob>, Option<Arc<Deploy>>),
     Resume(Option<Fetched>),
 }
 
@@ -67,7 +66,7 @@ pub struct BackgroundPool {
     stuck_timeout: Duration,
     create_engine: CreateEngine,
     inbox: Inbox,
-    deploy: Option<Deploy>,
+    deploy: Option<Arc<Deploy>>,
     workers: Vec<Worker>,
     abandoned_threads: Vec<JoinHandle<()>>,
     /// Bounded by `max_running_transactions`.
@@ -104,7 +103,7 @@ impl BackgroundPool {
     }
 
     pub fn set_deploy(&mut self, number: DeployNumber, bundle: Bytes) {
-        self.deploy = Some(Deploy { number, bundle });
+        self.deploy = Some(Arc::new(Deploy { number, bundle }));
     }
 
     pub fn start_job(&mut self, job: Box<BackgroundJob>) {
@@ -215,14 +214,24 @@ impl BackgroundPool {
     }
 }
 
+/// Numbers cannot be compared instead, because deploys use them again after an accepted rollback.
+fn update_engine(
+    engine: &mut dyn Engine,
+    installed: &mut Option<Arc<Deploy>>,
+    deploy: Arc<Deploy>,
+) -> Result<(), Failure> {
+    if installed.as_ref().is_none_or(|installed| !Arc::ptr_eq(installed, &deploy)) {
+        engine.install_deploy(deploy.number, &deploy.bundle)?;
+        *installed = Some(deploy);
+    }
+    Ok(())
+}
+
 fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox: &Inbox) {
+    let mut installed = None;
     while let Ok(Command::Run(job, deploy)) = commands.recv() {
         let (id, thread) = (job.id(), thread::current().id());
-        let installation = match deploy {
-            Some(Deploy { number, bundle }) if number != engine.get_deploy() => engine.install_deploy(number, &bundle),
-            _ => Ok(()),
-        };
-        let result = match installation {
+        let result = match deploy.map_or(Ok(()), |deploy| update_engine(engine, &mut installed, deploy)) {
             Ok(()) => job.run(engine, &mut |needs| {
                 inbox.send_input(Input::JobFetch(thread, id, needs));
                 match commands.recv() {
@@ -238,5 +247,40 @@ fn run_worker(engine: &mut dyn Engine, commands: &mpsc::Receiver<Command>, inbox
             }
         };
         inbox.send_input(Input::JobFinished(thread, Box::new(result)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use vatline_model::{Execution, Invocation, Turn};
+
+    use super::*;
+
+    #[derive(Default)]
+    struct RecordingEngine(Vec<(DeployNumber, Bytes)>);
+
+    impl Engine for RecordingEngine {
+        fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
+            self.0.push((deploy, bundle.clone()));
+            Ok(())
+        }
+
+        fn get_deploy(&self) -> DeployNumber {
+            self.0.last().map_or(DeployNumber(0), |(deploy, _)| *deploy)
+        }
+
+        fn execute(&mut self, _: &Invocation, _: &mut dyn Turn) -> Execution {
+            unreachable!("the test runs no job")
+        }
+    }
+
+    #[test]
+    fn a_worker_installs_each_deploy_once_even_if_its_number_is_used_again() {
+        let (mut engine, mut installed, number) = (RecordingEngine::default(), None, DeployNumber(2));
+        let bundles = ["abandoned", "current"].map(Bytes::from);
+        for deploy in bundles.clone().map(|bundle| Arc::new(Deploy { number, bundle })) {
+            (0..2).for_each(|_| update_engine(&mut engine, &mut installed, deploy.clone()).unwrap());
+        }
+        assert_eq!(engine.0, bundles.map(|bundle| (number, bundle)));
     }
 }
