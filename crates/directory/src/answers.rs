@@ -108,7 +108,11 @@ impl Answerer {
                         status =
                             Some(describe_node(context, replicator, hosting, get_transaction_report(), self.record));
                     }
-                    Answer::Status(Box::new(status.clone().expect("the first question set it")))
+                    let status = Box::new(status.clone().expect("the first question set it"));
+                    match replicator.list_diverged_timelines() {
+                        timelines if timelines.is_empty() => Answer::Status(status),
+                        timelines => Answer::DivergedStatus(status, timelines),
+                    }
                 }
                 Question::Leader(timeline) => Answer::Leader {
                     status: replicator.get_leader_status(timeline),

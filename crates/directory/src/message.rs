@@ -160,7 +160,7 @@ pub enum Command {
         timeline: TimelineId,
         replicas: Vec<NodeId>,
     },
-    /// Like `DrainNode` for all `nodes` together, but each stays a member until that command.
+    /// Moves all replicas off `nodes`. Each stays a member until `DrainNode`.
     StartDrain {
         id: u64,
         nodes: Vec<NodeId>,
@@ -293,6 +293,8 @@ pub enum Answer {
         /// `None` if the sender needs [`Question::StartDryRun`].
         report: Option<Box<DryRunReport>>,
     },
+    /// Replaces `Status` if the sender has diverged replicas, which only cluster version 2 detects. The set has their timelines.
+    DivergedStatus(Box<StatusAnswer>, TimelineSet),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

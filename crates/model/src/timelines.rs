@@ -24,6 +24,17 @@ pub enum Degradation {
     StalledCheckpoint,
     /// From cluster version 2 on. The node has not loaded a deploy that its peers run.
     MissingCode,
+    /// From cluster version 2 on. The node cannot upload to the archive, and its peers can.
+    StalledUploads,
+}
+
+/// How a node's uploads to the archive are doing. The default is that of a node without an archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UploadProgress {
+    /// The time since the last successful upload. `None` before the first, and while uploads fail.
+    pub upload_age: Option<Duration>,
+    /// For how long data has waited without a successful upload.
+    pub stall_time: Option<Duration>,
 }
 
 impl fmt::Display for Degradation {
@@ -36,6 +47,7 @@ impl fmt::Display for Degradation {
             Self::StealTime => "steal time",
             Self::StalledCheckpoint => "stalled checkpoint",
             Self::MissingCode => "missing code",
+            Self::StalledUploads => "stalled uploads",
         })
     }
 }

@@ -18,6 +18,7 @@ use vatline_storage::{LogSequence, RowReader, StateStore};
 
 use crate::{
     Config, GroupMember, Membership, ReplicaId,
+    conflicts::Conflicts,
     entry::WriteBatch,
     fence_ceiling::FenceCeiling,
     followers::Followers,
@@ -48,6 +49,7 @@ pub(crate) struct Context {
     pub logger: slog::Logger,
     pub outbox: Outbox,
     pub peers: Peers,
+    pub conflicts: Conflicts,
     /// See [`crate::Replicator::set_failure_domains`].
     pub failure_domains: Option<FxHashMap<NodeId, String>>,
     /// See [`crate::Replicator::set_active_version`].
@@ -147,6 +149,7 @@ impl Context {
             logger: slog::Logger::root(slog::Discard, slog::o!()),
             outbox,
             peers,
+            conflicts: Conflicts::default(),
             failure_domains: None,
             active_version: ClusterVersion::FIRST,
             followers: Followers::default(),

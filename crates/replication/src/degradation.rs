@@ -68,6 +68,10 @@ pub(crate) struct DegradationDetector {
     pub is_serving_cluster: bool,
     /// It can execute nothing. That is a fact and no measurement, so it needs no window and no comparison.
     pub is_code_missing: bool,
+    /// Its uploads to the archive make no progress. Only a leader's upload proves that an active timeline is complete.
+    pub is_upload_stalled: bool,
+    /// Most peers have uploaded since that stall began.
+    pub do_peers_upload: bool,
     /// The median of the peers' scores.
     pub peer_round_trip: Duration,
     /// The median [`Scores::sync_time`] of this node and its peers.
@@ -147,6 +151,12 @@ impl DegradationDetector {
     }
 
     fn find_outlier(&self, sample: Scores, peers: &[HealthReport]) -> Option<Degradation> {
+        // Nothing moves back when the uploads of the peers stall too.
+        if self.is_upload_stalled
+            && (self.do_peers_upload || self.report.degradation == Some(Degradation::StalledUploads))
+        {
+            return Some(Degradation::StalledUploads);
+        }
         // Steal time is relative to the busy time, so load does not explain it.
         let peer_steal_percent = u32::from(compute_median(peers, |scores| scores.processor.steal_percent)?);
         let max_slowdown_percent = MIN_SLOWDOWN_PERCENT / if self.report.degradation.is_some() { 2 } else { 1 };

@@ -467,6 +467,19 @@ impl EntryLog {
         run
     }
 
+    /// Returns the state after the last payload that ends at or before `index`, if later entries are applied and retained. It adds
+    /// the size of the entries that it hashes to `hashed_bytes`.
+    pub fn compute_earlier_state(&self, index: u64, hashed_bytes: &mut usize) -> Option<AppliedState> {
+        let run = (self.first_index - 1..self.applied.index).contains(&index).then(|| self.find_run(index + 1))?;
+        let earlier_points = &self.seek_points[..self.seek_points.partition_point(|state| state.index <= index)];
+        let mut state = earlier_points.last().unwrap_or(&run.base).clone();
+        *hashed_bytes += run.get_end_offset(index) - run.get_end_offset(state.index);
+        for payload in run.payloads_after(state.index).take_while(|payload| payload.last_index <= index) {
+            state.apply_payload(payload);
+        }
+        Some(state)
+    }
+
     /// Returns the position before the first retained entry.
     pub fn get_retained_start(&self) -> ChainPosition {
         self.find_run(self.first_index).base.get_position()

@@ -17,6 +17,7 @@
 mod checkpoint_job;
 mod cluster_clock;
 mod config;
+mod conflicts;
 mod context;
 mod degradation;
 mod entry;

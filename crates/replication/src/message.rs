@@ -1,6 +1,6 @@
 //! The messages between replicators. The order of variants and fields is part of the wire format.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
@@ -15,6 +15,7 @@ use vatline_model::{
 use crate::{
     GroupMember, Incarnation, Membership,
     cluster_clock::ClockSample,
+    conflicts::CommitSummary,
     degradation::HealthReport,
     entry_log::AppliedState,
     identity::{Boot, Witness},
@@ -75,6 +76,25 @@ pub(crate) enum NodeMessage {
     /// The time that two clocks have confirmed to the sender, whose own differs from the recipient's. It precedes a
     /// heartbeat, from cluster version 2 on.
     ConfirmedTime(ClockSample),
+    /// From cluster version 2 on, like all later variants.
+    DigestProbe(DigestProbe),
+    DigestReply {
+        probe: ProbeId,
+        /// The probe must be repeated from this timeline on.
+        first_unchecked: Option<TimelineId>,
+    },
+    /// The time since the sender's last upload to the archive. It follows a heartbeat.
+    UploadAge(Duration),
+}
+
+/// See `replicator/digest_checks.rs`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DigestProbe {
+    pub id: ProbeId,
+    pub history: HistoryId,
+    /// Each with the serial of the sender's replica, in ascending order of timeline.
+    pub summaries: Vec<(TimelineId, u32, CommitSummary)>,
+    pub has_next_page: bool,
 }
 
 /// Any number of `(Route, ReplicaMessage)`, in postcard. A busy node sends hundreds to each peer per flush. They are
@@ -270,6 +290,8 @@ pub(crate) enum ReplicaMessage<'a> {
         last: LogPosition,
         idle_state: IdleState,
     },
+    /// The sender ignores the recipient; see [`crate::conflicts`]. From cluster version 2 on.
+    Conflict,
 }
 
 impl<'a> ReplicaMessage<'a> {

@@ -240,6 +240,7 @@ impl Message {
         let is_routine = |(_, message)| matches!(message, ReplicaMessage::Inquiry { is_leaderless: false, .. });
         match &self.0 {
             NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) | NodeMessage::Durability { .. } => true,
+            NodeMessage::DigestProbe(_) | NodeMessage::DigestReply { .. } | NodeMessage::UploadAge(_) => true,
             NodeMessage::Replicas(bundle) => bundle.messages().all(is_routine),
             _ => false,
         }

@@ -47,6 +47,8 @@ pub(crate) struct Peer {
     pub is_heartbeat_deferred: bool,
     pub round_trip: Option<Duration>,
     pub health: HealthReport,
+    /// When the peer last uploaded to the archive, on this node's monotonic clock.
+    pub last_upload_at: Option<Duration>,
     is_starting: bool,
     reports_unhealthy: bool,
     heartbeat_number: u64,

@@ -37,7 +37,7 @@ use std::{
     path::Path,
     sync::{Arc, Condvar, Mutex, MutexGuard},
     thread::{self, JoinHandle},
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::Result;
@@ -54,7 +54,7 @@ use spool::Spool;
 pub use spool::claim_unlabeled_files;
 use tokio::sync::Notify;
 use vatline_model::{
-    NodeId, Timestamp,
+    NodeId, Timestamp, UploadProgress,
     admin::{
         backup::ArchiveReport,
         record::{ArchiveIdState, ArchiveIdStep},
@@ -117,6 +117,9 @@ struct State {
     is_flush_requested: bool,
     uploaded_header: CaptureHeader,
     restorable_time: Timestamp,
+    last_upload_at: Option<Instant>,
+    /// The first capture or failure since the uploads last made progress.
+    stalled_since: Option<Instant>,
 }
 
 impl Shared {
@@ -167,6 +170,9 @@ impl Shared {
         if !has_inherited_files && mem::take(&mut state.report.is_failing) {
             tracing::info!("uploads to the archive have resumed");
         }
+        if !state.report.is_failing {
+            state.stalled_since = None;
+        }
     }
 
     async fn run_spooling(self: &Arc<Self>) -> ! {
@@ -192,6 +198,7 @@ impl Shared {
             if let Err(error) = upload_series.await {
                 let mut state = self.lock_state();
                 state.is_retrying = true;
+                state.stalled_since.get_or_insert_with(Instant::now);
                 if !mem::replace(&mut state.report.is_failing, true) {
                     tracing::warn!(%location, "cannot upload to the archive; the turns stay in the spool: {error:#}");
                 }
@@ -228,6 +235,8 @@ impl Archiver {
             is_flush_requested: false,
             uploaded_header: CaptureHeader::default(),
             restorable_time: convert_to_timestamp(start_time),
+            last_upload_at: None,
+            stalled_since: Some(Instant::now()),
         };
         let shared = Arc::new(Shared {
             identity: ArchiveIdentity::new(data_directory, &options.location),
@@ -273,7 +282,9 @@ impl Archiver {
         let is_full = mem::take(&mut self.shared.lock_state().needs_full_capture);
         let mut capture = capture(is_full);
         self.shared.rollback_detector.register_capture(&mut capture);
-        self.shared.lock_state().queue.push_back(capture);
+        let mut state = self.shared.lock_state();
+        state.queue.push_back(capture);
+        state.stalled_since.get_or_insert_with(Instant::now);
         self.shared.spool_request.notify_one();
     }
 
@@ -316,6 +327,14 @@ impl Archiver {
     pub fn request_upload(&self) {
         self.shared.lock_state().is_flush_requested = true;
         self.shared.upload_request.notify_one();
+    }
+
+    pub fn get_upload_progress(&self) -> UploadProgress {
+        let state = self.shared.lock_state();
+        UploadProgress {
+            upload_age: state.last_upload_at.filter(|_| !state.report.is_failing).map(|time| time.elapsed()),
+            stall_time: state.stalled_since.map(|time| time.elapsed()),
+        }
     }
 
     pub fn get_report(&self) -> ArchiveReport {

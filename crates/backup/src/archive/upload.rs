@@ -146,7 +146,7 @@ impl<'a> Uploader<'a> {
         self.next_id.sequence += 1;
         let mut state = shared.lock_state();
         state.report.uploaded_bytes_total += object.len() as u64;
-        state.uploaded_header = self.header;
+        (state.uploaded_header, state.last_upload_at) = (self.header, Some(Instant::now().into_std()));
         Ok(())
     }
 

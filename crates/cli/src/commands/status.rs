@@ -20,6 +20,9 @@ use crate::{
 
 /// In a larger cluster, the table lists only the nodes that need attention.
 const MAX_LISTED_NODES: usize = 30;
+const DIVERGED_REPLICA_REMEDY: &str = "Such a replica serves nothing, and keeps its data. To discard it, replace its node \
+    with `vatline node add` and `vatline node drain`, or move the timeline off it with `vatline timeline move`. If the \
+    timeline is unavailable although its nodes run, run `vatline backup --salvage` and restore that";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -86,6 +89,9 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
             rows,
         )?;
     }
+    if let Some(description) = describe_diverged_replicas(&status) {
+        print_line(format!("\n{description}"))?;
+    }
     let loss_description = describe_lost_timelines(&status).or_else(|| describe_untrusted_disks(&status));
     if !status.contended_cells.is_empty() {
         let rows = status.contended_cells.into_iter().map(|cell| {
@@ -130,6 +136,16 @@ pub fn check_first_founding(status: &ClusterStatus, cluster: &ClusterOptions) ->
     let is_deploy_lost = has_directory && status.deploy == DeployNumber(0) && token_path.exists();
     anyhow::ensure!(!is_deploy_lost, super::deploy::describe_second_founding(&token_path));
     Ok(())
+}
+
+fn describe_diverged_replicas(status: &ClusterStatus) -> Option<String> {
+    let format_line = |node: &NodeStatus| {
+        let (id, timelines) = (node.member.id, format_list(&node.diverged_timelines, 12));
+        format!("Node {id} disagrees with other replicas on a committed entry of timeline(s) {timelines}.\n")
+    };
+    let lines: String =
+        status.nodes.iter().filter(|node| !node.diverged_timelines.is_empty()).map(format_line).collect();
+    (!lines.is_empty()).then(|| format!("{lines}{DIVERGED_REPLICA_REMEDY}"))
 }
 
 fn describe_untrusted_disks(status: &ClusterStatus) -> Option<String> {

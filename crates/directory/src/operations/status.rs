@@ -29,9 +29,17 @@ const MAX_CONTENDED_CELLS: usize = 20;
 
 /// `seeds` are the nodes that were asked if this node had no map.
 pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> ClusterStatus {
+    let mut diverged_timelines = BTreeMap::<NodeId, TimelineSet>::new();
     let answers: BTreeMap<NodeId, Box<StatusAnswer>> = answers
         .into_iter()
-        .filter_map(|(node, answer)| if let Answer::Status(status) = answer { Some((node, status)) } else { None })
+        .filter_map(|(node, answer)| match answer {
+            Answer::Status(status) => Some((node, status)),
+            Answer::DivergedStatus(status, timelines) => {
+                *diverged_timelines.entry(node.host()).or_default() |= &timelines;
+                Some((node, status))
+            }
+            _ => None,
+        })
         .collect();
     let is_working = |timeline: TimelineId, node: NodeId| {
         answers.get(&node).is_some_and(|answer| answer.working_timelines.contains(timeline))
@@ -116,6 +124,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
             degradation: answer.and_then(|_| shards.iter().find_map(|shard| shard.degradation)),
             disk: answer.map(|_| untrusted_disk.unwrap_or_default()),
             withheld_timelines: withheld_timelines.into_iter().copied().collect(),
+            diverged_timelines: diverged_timelines.remove(&membership.member.id).unwrap_or_default().iter().collect(),
             deploy: answer.and_then(|_| shards.iter().map(|shard| shard.deploy).min()),
             transactions: answer.and_then(|_| combine_reports(shards.iter().map(|shard| &shard.transactions))),
             record: answer.map(|_| RecordReport::combine(&Vec::from_iter(shards.iter().map(|shard| shard.record)))),

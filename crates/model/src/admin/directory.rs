@@ -76,10 +76,10 @@ pub enum DirectoryRequest {
     AddNode(Member),
     /// Like `AddNode`, but refused if a `StartDrain` with a higher `id` has found that the node is no member.
     AnnounceNode { id: u64, member: Member },
-    /// Starts to move all replicas off `node`, which is removed from the cluster when it has none. Answered with a
+    /// Removes `node` from the cluster if it has no replicas. Refused unless a `StartDrain` has named it. Answered with a
     /// [`Progress`]; repeat the request until that is complete.
     DrainNode { node: NodeId },
-    /// Like `DrainNode` for all `nodes` together, but each stays a member until that request, so that its record is read
+    /// Starts to move all replicas off `nodes`, and is answered likewise. Each stays a member until `DrainNode`, so that its record is read
     /// until it has been copied. After a refusal, only a request with a higher `id` starts the drain.
     StartDrain { id: u64, nodes: Vec<NodeId> },
     /// Answered with a [`Membership`] for each shard, from the receiving node's cache, including removed nodes.
@@ -282,6 +282,9 @@ pub struct NodeStatus {
     /// The timelines in which the node does not vote, because its `disk` is not trusted.
     #[serde(default)]
     pub withheld_timelines: Vec<TimelineId>,
+    /// The timelines in which the node's replica disagrees with too many others on a committed entry, and serves nothing.
+    #[serde(default)]
+    pub diverged_timelines: Vec<TimelineId>,
     /// The remaining fields are `None` if the node is unreachable.
     pub leader_count: Option<u32>,
     /// The release of the node's binary.

@@ -381,7 +381,7 @@ impl Replica {
             let is_current = progress.state == ProgressState::Replicate
                 && progress.matched == last_index
                 && progress.committed_index >= commit_index;
-            if member.id == self.member.id || is_current || !context.is_available(&member) {
+            if member.id == self.member.id || is_current || !self.is_available(context, &member) {
                 continue;
             }
             context.counters.retransmissions_total += u64::from(progress.matched < expected_index);
@@ -412,7 +412,7 @@ impl Replica {
                 || context.queues.snapshot_requests.contains(&(self.timeline, id))
         };
         let is_working = |member: &GroupMember| {
-            member.id == self.member.id || (context.is_available(member) && !awaits_snapshot(member.id))
+            member.id == self.member.id || (self.is_available(context, member) && !awaits_snapshot(member.id))
         };
         let is_blocked = !self.stream.is_active() && !self.membership().is_majority(is_working);
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
@@ -434,7 +434,7 @@ impl Replica {
         if context.is_disk_stalled || !self.has_quorum(context) {
             self.step_down(context);
             for member in
-                self.other_members().filter(|member| context.is_available(member)).copied().collect::<Vec<_>>()
+                self.other_members().filter(|member| self.is_available(context, member)).copied().collect::<Vec<_>>()
             {
                 self.send_message(context, member.id, ReplicaMessage::Resigned { term: self.raft.term });
             }
@@ -442,7 +442,7 @@ impl Replica {
         }
         self.request_change_step(context);
         let Some(member) = self.other_members().find(|member| member.id.node == changed_node).copied() else { return };
-        if context.is_available(&member) {
+        if self.is_available(context, &member) {
             self.probe_follower(context, member.id);
         } else if let Some(progress) = self.get_progress_mut(member.id) {
             // Sending stops until the follower has answered a probe.
@@ -457,7 +457,7 @@ impl Replica {
     pub fn members_lacking<'a>(&'a self, context: &'a Context, index: u64) -> impl Iterator<Item = &'a GroupMember> {
         self.other_members().filter(move |member| match self.leader.as_ref().and(self.get_progress(member.id)) {
             Some(progress) => progress.matched.max(progress.pending_snapshot) < index,
-            None => !context.is_available(member),
+            None => !self.is_available(context, member),
         })
     }
 }

@@ -9,6 +9,7 @@
 
 mod confirmation;
 mod election;
+mod exclusion;
 pub(crate) mod idle_index;
 mod idleness;
 mod leader;
@@ -306,7 +307,7 @@ impl Replica {
                 return self.handle_fence_acceptance(context, sender, term, fence);
             }
             &ReplicaMessage::FenceRejected { term } => return self.step_down_below_term(context, term),
-            ReplicaMessage::Acknowledged { .. } => false,
+            ReplicaMessage::Acknowledged { .. } | ReplicaMessage::Conflict => false,
             &ReplicaMessage::Deactivated { term, last, idle_state } => {
                 return self.handle_deactivation(context, sender, (term, last), idle_state);
             }
@@ -548,7 +549,7 @@ impl Replica {
 
     /// Returns the other voters that are available.
     fn list_available_voters(&self, context: &Context) -> SmallVec<[ReplicaId; 4]> {
-        let voters = self.other_members().filter(|member| member.is_voter && context.is_available(member));
+        let voters = self.other_members().filter(|member| member.is_voter && self.is_available(context, member));
         voters.map(|member| member.id).collect()
     }
 

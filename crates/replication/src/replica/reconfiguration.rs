@@ -115,12 +115,12 @@ impl Replica {
         self.get_change().unannounced_removals.extend(removed);
         self.request_change_step(context);
         let available: SmallVec<[_; 6]> =
-            self.other_members().filter(|member| context.is_available(member)).copied().collect();
+            self.other_members().filter(|member| self.is_available(context, member)).copied().collect();
         available.iter().for_each(|member| self.probe_follower(context, member.id));
     }
 
     pub(super) fn is_caught_up(&self, context: &Context, member: &GroupMember) -> bool {
-        context.is_available(member)
+        self.is_available(context, member)
             && self.get_progress(member.id).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
                     && progress.matched + MAX_LAG_ENTRY_COUNT >= self.raft.raft_log.committed
@@ -217,7 +217,9 @@ impl Replica {
         let knows_commit = |member: &GroupMember| {
             self.get_progress(member.id).is_some_and(|progress| progress.committed_index >= step_index)
         };
-        if self.other_members().all(|member| !member.is_voter || !context.is_available(member) || knows_commit(member))
+        if self
+            .other_members()
+            .all(|member| !member.is_voter || !self.is_available(context, member) || knows_commit(member))
         {
             for id in mem::take(&mut self.get_change().unannounced_removals) {
                 self.send_message(context, id, ReplicaMessage::Removed(self.membership().clone()));
@@ -273,7 +275,7 @@ impl Replica {
             self.propose_batch(context);
         } else if membership.is_at_target() {
             let is_copying =
-                self.other_members().any(|member| context.is_available(member) && self.may_lack_copy(member));
+                self.other_members().any(|member| self.is_available(context, member) && self.may_lack_copy(member));
             let change = self.get_change();
             change.is_unfinished = is_copying || !change.unannounced_removals.is_empty();
         } else if !membership.target.contains(&self.member.id.node)
@@ -301,7 +303,7 @@ impl Replica {
         // No voter is added until each host has one again.
         if let Some(ids) = membership.find_colocated_voters() {
             let surplus = self.other_members().filter(|member| ids.contains(&member.id) && !is_in_target(member));
-            return surplus.min_by_key(|member| context.is_available(member)).map(remove_member);
+            return surplus.min_by_key(|member| self.is_available(context, member)).map(remove_member);
         }
 
         if let Some(next) = self.plan_voter_change(context, membership) {

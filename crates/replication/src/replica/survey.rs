@@ -52,7 +52,7 @@ impl Replica {
             && (!self.reaches_min_log_end(context, latest)
                 || self.surveyed_voters(context).any(|(member, answer)| match answer {
                     Some(answer) => answer > latest,
-                    None => !context.is_available(member),
+                    None => !self.is_available(context, member),
                 }))
     }
 
@@ -74,7 +74,9 @@ impl Replica {
                 let is_running =
                     !context.peers.is_suspected(member.id.node) || context.peers.is_starting(member.id.node);
                 let is_required = survey.follows_rollback && context.peers.accepting_nodes.contains(&member.id.node);
-                member.is_voter && (is_required || (is_running && !context.peers.is_lost(member)))
+                member.is_voter
+                    && (is_required || (is_running && !context.peers.is_lost(member)))
+                    && !self.excludes(context, member.id)
             };
             let get_answer = |id| survey.answers.iter().find(|answer| answer.0 == id).map(|answer| answer.1);
             self.other_members().filter(matters).map(move |member| (member, get_answer(member.id)))

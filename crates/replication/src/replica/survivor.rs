@@ -71,7 +71,8 @@ impl Replica {
     /// Returns true if this replica can win an election, or remain a leader.
     pub(super) fn has_quorum(&self, context: &Context) -> bool {
         let is_serving = self.leader.as_ref().is_some_and(|leader| leader.is_serving);
-        context.has_quorum(self.membership()) || (!is_serving && self.find_lost_partner(context).is_some())
+        self.membership().is_majority(|member| self.is_available(context, member))
+            || (!is_serving && self.find_lost_partner(context).is_some() && !self.excludes(context, self.member.id))
     }
 
     /// Returns true if a commit would have one copy although the timeline should have more.

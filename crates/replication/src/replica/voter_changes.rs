@@ -62,7 +62,7 @@ impl Replica {
     pub(super) fn plan_voter_change(&self, context: &Context, membership: &Membership) -> Option<Membership> {
         // A new leader's map can lack a node that has just joined.
         let is_unknown = |member: &GroupMember| !context.is_domain_known(member.id.node);
-        let mut available = membership.members.iter().filter(|member| context.is_available(member));
+        let mut available = membership.members.iter().filter(|member| self.is_available(context, member));
         if membership.voters().count() > 1 && available.any(is_unknown) {
             return None;
         }
@@ -82,7 +82,7 @@ impl Replica {
         let is_copying = membership
             .members
             .iter()
-            .any(|member| context.is_available(member) && !is_current(member) && !member.is_voter);
+            .any(|member| self.is_available(context, member) && !is_current(member) && !member.is_voter);
         let is_possible = |change: &&VoterChange| {
             change.compute_share(context, membership) <= max_share
                 && (change.removed.iter().all(|member| member.id != self.member.id)
@@ -98,8 +98,8 @@ impl Replica {
         let is_in_target = |member: &GroupMember| membership.target.contains(&member.id.node);
         let has_all_copies = !self.other_members().any(|member| is_in_target(member) && self.may_lack_copy(member));
         let mut surplus: Vec<_> = membership.members.iter().copied().filter(|member| !is_in_target(member)).collect();
-        surplus.retain(|member| member.is_voter && (has_all_copies || !context.is_available(member)));
-        surplus.sort_by_key(|member| (context.is_available(member), member.id == self.member.id));
+        surplus.retain(|member| member.is_voter && (has_all_copies || !self.is_available(context, member)));
+        surplus.sort_by_key(|member| (self.is_available(context, member), member.id == self.member.id));
         let mut learners: Vec<_> = membership.members.iter().copied().filter(|member| !member.is_voter).collect();
         learners.retain(|member| self.is_caught_up(context, member));
 
@@ -126,7 +126,10 @@ impl Replica {
                 changes.extend(list_pairs(&surplus).map(remove));
             }
         }
-        changes.retain(|change| change.removed.is_empty() || context.has_quorum(&change.apply(membership)));
+        changes.retain(|change| {
+            change.removed.is_empty()
+                || change.apply(membership).is_majority(|member| self.is_available(context, member))
+        });
         changes
     }
 
@@ -141,7 +144,7 @@ impl Replica {
             [true, true] => !has_leader(JointRole::Incoming),
             [true, false] => true,
             [false, true] => false,
-            [false, false] => select(JointRole::Incoming).any(|member| !context.is_available(member)),
+            [false, false] => select(JointRole::Incoming).any(|member| !self.is_available(context, member)),
         };
         let removed_role = if is_reverted { JointRole::Incoming } else { JointRole::Outgoing };
         (!has_leader(removed_role)).then(|| {

@@ -6,7 +6,7 @@ use vatline_model::{LeaderStatus, NodeId, TimelineId, TimelineSet};
 
 use super::Replicator;
 use crate::{
-    Membership, ReplicaId, ReplicaStatus,
+    Incarnation, Membership, ReplicaId, ReplicaStatus,
     entry_log::{AppliedState, EntryLog},
     message::LogPosition,
     record::RowSlot,
@@ -34,12 +34,12 @@ impl Replicator {
     }
 
     /// Returns the timelines in which the local replica is active and has not caught up since its start, leads a voter that
-    /// is behind, or is idle and differs from a peer.
+    /// is behind, is idle and differs from a peer, or conflicts with a peer.
     pub fn list_lagging_timelines(&self) -> TimelineSet {
         let active = self.replicas.values().filter(|replica| !replica.is_idle());
         let lagging = active.filter(|replica| replica.is_surveying() || replica.has_lagging_voter());
         let mut timelines = self.context.idle.outdated.clone();
-        timelines.extend(lagging.map(|replica| replica.timeline));
+        timelines.extend(lagging.map(|replica| replica.timeline).chain(self.iter_conflicting_timelines()));
         timelines
     }
 
@@ -49,6 +49,7 @@ impl Replicator {
         timelines -= &self.list_uncompared_timelines();
         let current = self.replicas.values().filter(|replica| replica.has_caught_up());
         timelines.extend(current.map(|replica| replica.timeline));
+        timelines -= &self.list_diverged_timelines();
         timelines
     }
 
@@ -56,6 +57,11 @@ impl Replicator {
     pub fn is_peer_healthy(&self, node: NodeId) -> bool {
         let peers = &self.context.peers;
         peers.get(node).is_some_and(|peer| peer.is_watched) && peers.get_healthy_incarnation(node).is_some()
+    }
+
+    /// Returns the disk of `node` at its last handshake with this process; see [`Self::start_handshake`].
+    pub fn get_peer_incarnation(&self, node: NodeId) -> Option<Incarnation> {
+        Some(self.context.peers.get(node)?.boot?.incarnation)
     }
 
     pub fn count_replicas(&self) -> usize {

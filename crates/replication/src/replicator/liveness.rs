@@ -91,6 +91,12 @@ impl Replicator {
             context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::ConfirmedTime(sample));
         }
         context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::Heartbeat(Box::new(heartbeat)));
+        if context.active_version >= ClusterVersion::SECOND
+            && let Some(age) = self.measurements.upload_progress.upload_age
+        {
+            context.outbox.send_message_after(self.boot_sequence, node, NodeMessage::UploadAge(age));
+        }
+        self.send_digest_messages(node);
     }
 
     /// Returns the peers that exchange heartbeats with this node.
@@ -267,6 +273,7 @@ impl Replicator {
             self.send_inquiries();
             self.send_copy_probes();
             self.tick_comparisons();
+            self.tick_digest_checks();
             self.schedule_activations();
             self.tick_deactivations();
             self.review_pending_return();

@@ -10,6 +10,7 @@ mod checkpoint;
 mod comparison;
 mod creation;
 mod deactivation;
+mod digest_checks;
 mod disk_state;
 mod history;
 mod hosted;
@@ -85,6 +86,7 @@ pub struct Replicator {
     activations: activation::Activations,
     deactivations: deactivation::Deactivations,
     comparisons: comparison::Comparisons,
+    digest_checks: digest_checks::DigestChecks,
     checkpoints: checkpoint::Checkpoints,
     snapshots: snapshot::Snapshots,
     pins: BTreeMap<BackupId, Pin>,
@@ -130,6 +132,7 @@ impl Replicator {
         match message.0 {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
             NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) => {}
+            NodeMessage::UploadAge(age) => peer.last_upload_at = now.monotonic.checked_sub(age),
             _ if !self.context.is_ready => {}
             NodeMessage::Replicas(bundle) => self.inbox.push((sender, bundle)),
             NodeMessage::CreationProbe { probe, timelines } => self.handle_creation_probe(sender, probe, timelines),
@@ -143,6 +146,10 @@ impl Replicator {
             NodeMessage::CopyReply(positions) => self.handle_copy_reply(positions),
             NodeMessage::IdleProbe { probe, positions } => self.handle_idle_probe(sender, probe, positions),
             NodeMessage::IdleReply { probe, differing } => self.handle_idle_reply(sender, probe, differing),
+            NodeMessage::DigestProbe(probe) => self.handle_digest_probe(sender, probe),
+            NodeMessage::DigestReply { probe, first_unchecked } => {
+                self.handle_digest_reply(sender, probe, first_unchecked);
+            }
             NodeMessage::SnapshotChunk(route, chunk) => self.handle_snapshot_chunk(sender, route, *chunk),
             NodeMessage::SnapshotReply { session_id, reply } => self.handle_snapshot_reply(session_id, reply),
         }
@@ -225,23 +232,22 @@ impl Replicator {
             self.load_replica(route.timeline);
             replica = self.replicas.get_mut(&route.timeline);
         }
+        let sender_id = ReplicaId { node: sender, serial: route.sender_serial };
         match (replica.filter(|replica| replica.member.id.serial == route.recipient_serial), message) {
             (Some(replica), ReplicaMessage::Removed(membership)) if membership.has_removed(replica.member.id) => {
                 let successors: Vec<_> = membership.nodes().collect();
                 self.delete_replica(route.timeline, membership, &successors);
             }
+            (Some(_), ReplicaMessage::Conflict) => self.record_conflict(route.timeline, sender_id),
+            (Some(replica), _) if replica.excludes(&self.context, sender_id) => {
+                replica.report_conflict(&mut self.context, sender_id);
+            }
             (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
                 tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");
                 self.distrust_disk(DiskState::Stale(StaleReason::Peer(sender)));
             }
-            (Some(replica), message) => {
-                replica.handle_message(
-                    &mut self.context,
-                    ReplicaId { node: sender, serial: route.sender_serial },
-                    message,
-                );
-            }
-            (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_)) => {}
+            (Some(replica), message) => replica.handle_message(&mut self.context, sender_id, message),
+            (None, ReplicaMessage::Missing { .. } | ReplicaMessage::Removed(_) | ReplicaMessage::Conflict) => {}
             (None, ReplicaMessage::SurveyRequest { boot_id, rollback_position }) => {
                 self.answer_survey_without_replica(sender, route, boot_id, rollback_position);
             }

@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Config,
+    conflicts::Conflicts,
     context::Context,
     fence_ceiling::FenceCeiling,
     identity::BootHistory,
@@ -245,6 +246,8 @@ impl Replicator {
         let min_log_ends = all_values.remove(&Key::from(super::disk_state::MIN_LOG_ENDS_KEY)).unwrap_or_default();
         context.peers.min_log_ends =
             min_log_ends.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        let conflicts = all_values.remove(&Conflicts::get_key()).unwrap_or_default();
+        context.conflicts = conflicts.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         idle.groups.keys().for_each(|membership| context.peers.watch_membership(membership));
         context.idle = idle;
         let mut replicator = Self {
@@ -262,6 +265,7 @@ impl Replicator {
             activations: Default::default(),
             deactivations: Default::default(),
             comparisons: Default::default(),
+            digest_checks: Default::default(),
             tombstones: FxHashMap::default(),
             successors: BTreeMap::new(),
             refuted_replicas: BTreeMap::new(),
@@ -314,6 +318,7 @@ impl Replicator {
                 replica.begin_rollback_survey();
             });
         }
+        replicator.wake_diverged_replicas();
         obsolete_keys.into_iter().for_each(|key| replicator.put_node_value(key, None));
         replicator.liveness.next_tick_time = now.monotonic + replicator.context.config.tick_interval;
         replicator.log_boot();

@@ -2,7 +2,7 @@
 
 use std::{mem, time::Duration};
 
-use vatline_model::{Degradation, NodeId, ProcessorScore};
+use vatline_model::{ClusterVersion, Degradation, NodeId, ProcessorScore, UploadProgress};
 use vatline_storage::LogSequence;
 
 use super::Replicator;
@@ -13,9 +13,13 @@ const MAX_SAMPLED_SYNC_BYTES: usize = 256 << 10;
 const MAX_TRANSFERS_PER_TICK: usize = 256;
 /// Per tick. Successors with large rows start slowly, and a timeline that waited for the others would have no leader meanwhile.
 pub(super) const MAX_TRANSFERRED_SEEK_BYTES: usize = 32 << 20;
+/// An upload of a peer counts if it has ended this long after this node's have stalled. An outage of the archive reaches the
+/// nodes at slightly different times.
+const MIN_UPLOAD_LEAD: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Measurements {
+    pub upload_progress: UploadProgress,
     pub cut_link_count: u32,
     pub processor: ProcessorScore,
     /// The last record and the submission time of the log batch that is being timed.
@@ -79,7 +83,16 @@ impl Replicator {
             peer.needs_record = true;
         }
 
+        let stall_start = measurements.upload_progress.stall_time.map(|time| context.now.saturating_sub(time));
+        let uploading_peers = context.peers.iter().filter(|(node, peer)| {
+            let has_uploaded = stall_start.is_some_and(|start| peer.last_upload_at > Some(start + MIN_UPLOAD_LEAD));
+            has_uploaded && peer.is_watched && !context.peers.is_suspected(*node)
+        });
+        let do_peers_upload = 2 * uploading_peers.count() > reports.len();
+
         let detector = &mut context.peers.own_health;
+        detector.is_upload_stalled = stall_start.is_some_and(|start| context.now > start + MIN_UPLOAD_LEAD);
+        detector.do_peers_upload = do_peers_upload && context.active_version >= ClusterVersion::SECOND;
         let previous = detector.report.degradation;
         detector.record_tick(sample, &reports);
         context.peers.detector.record_message(context.config.node, detector.report.get_condition());
@@ -111,6 +124,12 @@ impl Replicator {
     /// Optional. Without it, steal time degrades no node, and all processors count as equally fast.
     pub fn set_processor_score(&mut self, score: ProcessorScore) {
         self.measurements.processor = score;
+    }
+
+    /// Call it several times per tick while the node has an archive. From cluster version 2 on, a node whose uploads stall
+    /// while those of its peers succeed is degraded.
+    pub fn set_upload_progress(&mut self, progress: UploadProgress) {
+        self.measurements.upload_progress = progress;
     }
 
     /// Degrades the node from the next tick on, for as long as `is_missing`. Requires cluster version 2 if it is true.

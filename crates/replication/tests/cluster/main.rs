@@ -3,6 +3,7 @@
 mod backups;
 mod checkpoints;
 mod confirmations;
+mod conflicts;
 mod deposed_leader;
 mod disk_state;
 mod disks;
@@ -21,6 +22,7 @@ mod shards;
 mod snapshots;
 mod stale_source;
 mod stalled_changes;
+mod stalled_uploads;
 mod steady_state;
 mod third_voter;
 mod workload;

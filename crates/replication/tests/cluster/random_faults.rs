@@ -2,7 +2,7 @@
 
 use rand::{Rng, seq::SliceRandom};
 
-use crate::{harness::Disk, *};
+use crate::{conflicts::list_diverged_replicas, harness::Disk, *};
 
 const NODE_COUNT: u32 = 6;
 const TIMELINE_COUNT: u32 = 4;
@@ -55,6 +55,11 @@ fn create_cluster(seed: u64) -> Cluster {
 /// Returns the number of bytes that were sent, as a fingerprint of the run.
 fn run_seed(seed: u64) -> u64 {
     let mut cluster = create_cluster(seed);
+    run_faults(&mut cluster, seed);
+    cluster.sent_bytes
+}
+
+fn run_faults(cluster: &mut Cluster, seed: u64) {
     // One disk is lost per run, because every timeline must be repaired before it can lose another.
     let (copy_step, disk_loss_step) = (cluster.rng.random_range(0..60), cluster.rng.random_range(0..60));
     let (node, mut old_disk) = (NodeId(cluster.rng.random_range(1..=NODE_COUNT)), None);
@@ -67,7 +72,7 @@ fn run_seed(seed: u64) -> u64 {
             cluster.get_machine(node).is_disk_copied = old_disk.is_some();
             cluster.get_machine(node).disk = old_disk.take().unwrap_or_else(|| Disk::new(seed));
         }
-        inject_fault(&mut cluster, step + 1);
+        inject_fault(cluster, step + 1);
         let duration = ms(1 << cluster.rng.random_range(1..12));
         cluster.run_for(duration);
     }
@@ -77,7 +82,6 @@ fn run_seed(seed: u64) -> u64 {
     cluster.verify_replicas();
     let mut others = cluster.replicators().filter(|(other, _)| *other != node || copy_step > disk_loss_step);
     assert!(others.all(|(_, replicator)| replicator.get_report().old_disk_detections_total == 0));
-    cluster.sent_bytes
 }
 
 /// Does what the directory does after a move. The nodes that knew of a reinstated replica's removal can have forgotten it.
@@ -92,8 +96,7 @@ fn remove_moved_replicas(cluster: &mut Cluster) {
 }
 
 /// Any number of nodes start on current copies, so an accepted rollback must lose nothing.
-fn run_seed_with_acceptances(seed: u64) {
-    let mut cluster = create_cluster(seed);
+fn run_faults_with_acceptances(cluster: &mut Cluster) {
     cluster.wait_for_commits(ms(5_000));
     for step in 0..40 {
         let node = NodeId(cluster.rng.random_range(1..=NODE_COUNT));
@@ -101,7 +104,7 @@ fn run_seed_with_acceptances(seed: u64) {
             cluster.crash_node(node);
             cluster.get_machine(node).is_disk_copied = true;
         }
-        inject_fault(&mut cluster, step + 1);
+        inject_fault(cluster, step + 1);
         let duration = ms(1 << cluster.rng.random_range(1..12));
         cluster.run_for(duration);
         if step % 20 == 19 {
@@ -111,7 +114,7 @@ fn run_seed_with_acceptances(seed: u64) {
             assert_eq!((plan.leaderless_timelines.len(), plan.incomplete_timelines.len()), (0, 0));
             cluster.send_acceptance(&plan.acceptance, &plan.acceptance.nodes);
             cluster.wait_for_commits(ms(20_000));
-            remove_moved_replicas(&mut cluster);
+            remove_moved_replicas(cluster);
             cluster.verify_replicas();
         }
     }
@@ -123,8 +126,22 @@ fn replicas_converge_after_random_faults() {
 }
 
 #[test]
+fn no_replica_diverges_after_random_faults_and_acceptances_at_cluster_version_2() {
+    check_seeds(|seed| {
+        let mut cluster = create_cluster(seed);
+        cluster.finalize_upgrade();
+        if seed % 2 == 0 {
+            run_faults(&mut cluster, seed)
+        } else {
+            run_faults_with_acceptances(&mut cluster)
+        }
+        assert_eq!(list_diverged_replicas(&cluster), []);
+    });
+}
+
+#[test]
 fn acceptance_of_current_copies_loses_nothing_after_random_faults() {
-    check_seeds(run_seed_with_acceptances);
+    check_seeds(|seed| run_faults_with_acceptances(&mut create_cluster(seed)));
 }
 
 pub fn check_seeds(run_seed: fn(u64)) {

@@ -165,7 +165,9 @@ impl Replicator {
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
             let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
-            if replica.has_rows() && has_entry {
+            if replica.excludes(&self.context, sender) {
+                return Err(SnapshotReply::Refused);
+            } else if replica.has_rows() && has_entry {
                 return Err(SnapshotReply::Complete);
             } else if leader_term < old.term {
                 return Err(SnapshotReply::Refused);

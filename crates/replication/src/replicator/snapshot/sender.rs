@@ -136,7 +136,8 @@ impl Replicator {
         let context = &mut self.context;
         let Some(replica) = self.replicas.get_mut(&timeline) else { return };
         let member = replica.membership().find_member(recipient.node).copied();
-        let Some(member) = member.filter(|member| member.id == recipient && context.is_available(member)) else {
+        let Some(member) = member.filter(|member| member.id == recipient && replica.is_available(context, member))
+        else {
             return;
         };
         let (term, index) = (replica.raft.term, replica.log().checkpointed_index);

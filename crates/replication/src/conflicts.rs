@@ -1,0 +1,63 @@
+//! Two replicas **conflict** if they disagree on a committed entry. Each then treats the other as failed, for good.
+//!
+//! Only replicas that agree can therefore form a majority. One that has no such majority is **diverged**: it takes part in
+//! nothing, and keeps its data until the timeline is moved off its node. `replicator/digest_checks.rs` finds the conflicts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use vatline_model::{Key, TimelineId, Timestamp};
+
+use crate::{Membership, ReplicaId, entry_log::AppliedState};
+
+/// What the committed entries of a replica yield, up to its last applied one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CommitSummary {
+    pub index: u64,
+    pub term: u64,
+    clock: Timestamp,
+    /// The lower half of [`AppliedState::digest`].
+    digest: u64,
+}
+
+impl CommitSummary {
+    pub fn new(&AppliedState { index, term, clock, digest, .. }: &AppliedState) -> Self {
+        Self { index, term, clock, digest: digest as u64 }
+    }
+
+    /// Returns true if no log has both. Terms and clocks never decrease along a log.
+    pub fn contradicts(self, other: Self) -> bool {
+        let (earlier, later) = if self.index <= other.index { (self, other) } else { (other, self) };
+        if earlier.index == later.index {
+            earlier != later
+        } else {
+            earlier.term > later.term || earlier.clock > later.clock
+        }
+    }
+}
+
+/// The peers with which each local replica conflicts, by its timeline and serial. It is stored as a node value.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Conflicts(pub BTreeMap<(TimelineId, u32), SmallVec<[ReplicaId; 2]>>);
+
+impl Conflicts {
+    pub fn get_key() -> Key {
+        Key::from(&b"\x7fconflicts"[..])
+    }
+
+    /// Returns true if the local replica `own_id` is diverged. `membership` is its own.
+    pub fn is_diverged(&self, timeline: TimelineId, own_id: ReplicaId, membership: &Membership) -> bool {
+        self.0
+            .get(&(timeline, own_id.serial))
+            .is_some_and(|peers| !membership.is_majority(|member| !peers.contains(&member.id)))
+    }
+
+    /// Returns true if the local replica `own_id` must not work with `peer`.
+    #[inline]
+    pub fn excludes(&self, timeline: TimelineId, own_id: ReplicaId, membership: &Membership, peer: ReplicaId) -> bool {
+        self.0
+            .get(&(timeline, own_id.serial))
+            .is_some_and(|peers| peers.contains(&peer) || self.is_diverged(timeline, own_id, membership))
+    }
+}

@@ -1,0 +1,104 @@
+//! Replicas that disagree on a committed entry, as after an `accept-rollback` of release 0.4.0.
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use vatline_model::Urgency;
+
+use crate::{disk_state::*, random_faults::check_seeds, *};
+
+const OTHER_TIMELINE: TimelineId = TimelineId(1);
+
+fn run_steps(cluster: &mut Cluster, timeline: TimelineId, step_count: u64, steps_per_entry: u64) {
+    for step_index in 1..=step_count {
+        cluster.run_step(cluster.find_leader(timeline).unwrap(), timeline, Urgency::Immediate);
+        if step_index % steps_per_entry == 0 {
+            cluster.run_for(ms(10));
+        }
+    }
+    cluster.run_for(ms(2_000));
+}
+
+/// Returns a cluster in which node 3 is down, and has committed other entries of [`TIMELINE`] than nodes 1 and 2. Its disk is from
+/// a second cluster that was equal until then.
+fn start_forked_cluster(entry_count: u64, forked_entry_count: u64) -> Cluster {
+    let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+    run_steps(&mut fork, TIMELINE, 2 * forked_entry_count, 2);
+    cluster.kill_node(NODE_3);
+    run_steps(&mut cluster, TIMELINE, entry_count, 1);
+    // Node 3 must not have witnessed more writes of its peers than they have.
+    run_steps(&mut cluster, OTHER_TIMELINE, 2 * forked_entry_count + 10, 1);
+    cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
+    cluster
+}
+
+pub fn list_diverged_replicas(cluster: &Cluster) -> Vec<(NodeId, TimelineId)> {
+    let sets = cluster.replicators().map(|(node, replicator)| (node, replicator.list_diverged_timelines()));
+    sets.flat_map(|(node, timelines)| Vec::from_iter(timelines.iter().map(|timeline| (node, timeline)))).collect()
+}
+
+#[track_caller]
+fn wait_for_detection(cluster: &mut Cluster) {
+    cluster.run_until(ms(5_000), |cluster| list_diverged_replicas(cluster) == [(NODE_3, TIMELINE)]);
+}
+
+#[test]
+fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it() {
+    let mut cluster = start_forked_cluster(20, 10);
+    cluster.start_node(NODE_3);
+    commit_steps(&mut cluster);
+    assert_eq!(list_diverged_replicas(&cluster), [], "cluster version 1 has no such messages");
+    cluster.finalize_upgrade();
+    wait_for_detection(&mut cluster);
+    let digest = cluster.describe_replica(NODE_3, TIMELINE).digest;
+    commit_steps(&mut cluster);
+    assert!(!cluster.get_replicator(NODE_3).list_working_timelines().contains(TIMELINE));
+
+    // The conflict outlasts a restart, also without the peer that has shown it.
+    [NODE_1, NODE_2, NODE_3].into_iter().for_each(|node| cluster.crash_node(node));
+    [NODE_2, NODE_3].into_iter().for_each(|node| cluster.start_node(node));
+    assert_eq!(list_diverged_replicas(&cluster), [(NODE_3, TIMELINE)]);
+    assert_leaderless(&mut cluster);
+    assert!(cluster.find_leader(OTHER_TIMELINE).is_some());
+    cluster.start_node(NODE_1);
+    commit_steps(&mut cluster);
+    assert_eq!(cluster.describe_replica(NODE_3, TIMELINE).digest, digest);
+
+    start_move(&mut cluster, 1, &[1, 2, 4]);
+    cluster.wait_until_settled(ms(20_000));
+    start_move(&mut cluster, 2, &[1, 2, 3]);
+    verify_after_power_loss(cluster);
+}
+
+#[test]
+fn two_replicas_that_disagree_form_no_majority() {
+    let mut cluster = start_forked_cluster(20, 10);
+    cluster.finalize_upgrade();
+    cluster.kill_node(NODE_2);
+    cluster.start_node(NODE_3);
+    cluster.run_for(ms(2_000));
+    assert_leaderless(&mut cluster);
+    assert_eq!(list_diverged_replicas(&cluster), [], "two replicas do not show which is the minority");
+    cluster.start_node(NODE_2);
+    wait_for_detection(&mut cluster);
+    commit_steps(&mut cluster);
+}
+
+#[test]
+fn only_the_minority_diverges_whatever_the_lengths_of_the_logs() {
+    check_seeds(|seed| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut cluster = start_forked_cluster(rng.random_range(1..30), rng.random_range(1..30));
+        let is_finalized_first = rng.random();
+        if is_finalized_first {
+            cluster.finalize_upgrade();
+        }
+        cluster.step_probability = [0.0, 0.05][rng.random_range(0..2)];
+        cluster.start_node(NODE_3);
+        cluster.run_for(ms(rng.random_range(0..1_000)));
+        cluster.finalize_upgrade();
+        cluster.run_for(ms(2_000));
+        commit_steps(&mut cluster);
+        commit_steps(&mut cluster);
+        commit_steps(&mut cluster);
+        wait_for_detection(&mut cluster);
+    });
+}

@@ -1,0 +1,23 @@
+# Replicas that disagreed on a committed entry kept serving
+
+**Finder:** an independent tester, a model. **Script:** `open/leads/commit_after_accepted_rollback_is_lost` with release 0.4.0, followed by an upgrade.
+
+**Symptom.** After an `accept-rollback` of 0.4.0, a vat had two histories. Its answers depended on which replica led. The later fix of the command left such clusters as they were.
+
+**Cause.** Raft matches logs by term and index, and both histories used the same ones. Every replica had a digest, and nothing compared them.
+
+**Fix.** From cluster version 2 on, two nodes exchange the index, term, clock and digest of every common timeline whenever one starts or returns (`replicator/digest_checks.rs`).
+The replica that is ahead hashes its retained entries up to the other's index. One that is behind sends its summary again when it has caught up.
+Two replicas that disagree store that, and treat each other as failed (`conflicts.rs`). A replica without an agreeing majority takes part in nothing and keeps its data, and `status` names it. A move or a drain replaces it.
+
+**Rejected.**
+- A digest in each append or vote costs every commit, and the follower has rarely applied the leader's index.
+- Distrusting the whole disk. Different vats can have their minority on different nodes, so two disks of three would be distrusted. It would also overwrite the data.
+- Stopping only a replica that a majority contradicts. Two replicas that disagree would then serve together while the third is down.
+
+**Cost.** About 30 bytes for each common timeline at each start or return of a peer, in the packets of heartbeats. Each message between replicas tests whether a map is empty.
+
+**Limits.** Detection waits for `upgrade finalize`, and takes about a second per 2,048 timelines at most, in which the replica still serves. A replica that a snapshot has replaced before then agrees, and its history is gone.
+
+**Tests.** `conflicts` in the replication crate forks a deterministic cluster and exchanges a disk, with random log lengths on 80 seeds.
+`no_replica_diverges_after_random_faults_and_acceptances_at_cluster_version_2` and the simulator's check of full replication fail if a healthy replica is flagged.
