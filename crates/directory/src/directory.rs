@@ -350,7 +350,8 @@ impl Directory {
     }
 
     /// Returns true if this host and `other_hosts` are a majority of the directory, or of a timeline on this host.
-    pub fn has_timeline_majority(&self, other_hosts: &[NodeId]) -> bool {
+    /// Those among `empty_hosts` count only if no host of the timeline is missing.
+    pub fn has_timeline_majority(&self, other_hosts: &[NodeId], empty_hosts: &[NodeId]) -> bool {
         let (map, own_node) = (&self.context.map, self.context.node_id);
         let hosted =
             map.distinct_assignments().filter(|other| !other.is_abandoned && other.is_on_host(own_node.host()));
@@ -359,7 +360,10 @@ impl Directory {
             let is_checked = assignment.hosts().contains(&own_node) || self.hosting.is_map_verified();
             let is_counted = |host: &&NodeId| (is_checked && **host == own_node.host()) || other_hosts.contains(host);
             let assignment = assignment.without_shards();
-            2 * assignment.hosts().iter().filter(is_counted).count() > assignment.hosts().len()
+            let hosts = assignment.hosts();
+            let is_complete = hosts.iter().all(|host| is_counted(&host));
+            let counted = hosts.iter().filter(is_counted).filter(|host| is_complete || !empty_hosts.contains(host));
+            2 * counted.count() > hosts.len()
         })
     }
 

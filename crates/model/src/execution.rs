@@ -182,6 +182,11 @@ pub trait Engine {
         None
     }
 
+    /// Returns false if `reference` is a facet of the object in `row`. A few facets of release 0.2.0 look like revisions.
+    fn is_own_reference(&self, _row: &Row, reference: &Reference) -> bool {
+        reference.get_revision().is_some()
+    }
+
     /// Returns `None` unless the installed deploy has the class.
     fn get_class_name(&self, _class: ClassId) -> Option<String> {
         None

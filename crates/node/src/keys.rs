@@ -9,6 +9,7 @@ use std::{
 };
 
 use vatline_model::{ObjectId, Reference, Token, client::ResponseBody};
+use vatline_transaction::TokenKeys;
 use vatline_value::{ClusterKey, KeyRing, TokenVerifier};
 
 /// A request that outlasts this many keys is repeated by its client if its result has references.
@@ -17,13 +18,14 @@ const MAX_REMOVED_KEY_COUNT: usize = 64;
 pub(crate) struct KeyTable {
     /// The current key is the first.
     accepted: Vec<ClusterKey>,
-    /// The id of each accepted key. Ids are never reused.
+    /// The id of each accepted key. Ids are never reused. A key gets another when a newer one is removed, because a request
+    /// that has its id can have used that one too.
     ids: Vec<u32>,
     /// The age of each accepted key.
     ages: Vec<usize>,
     last_id: u32,
-    /// For the requests that were running when their key was removed.
-    removed: BTreeMap<u32, ClusterKey>,
+    /// For the requests that were running when their id ended: its key, and then the newer keys of that time.
+    removed: BTreeMap<u32, Vec<Arc<ClusterKey>>>,
     /// A copy of the current key, for the directory.
     signing_key: Arc<Mutex<ClusterKey>>,
     pub earlier_key_request_count: u64,
@@ -49,24 +51,30 @@ impl KeyTable {
 
     pub fn set_keys(&mut self, key_ring: &KeyRing) {
         let keys: Vec<_> = key_ring.iter_accepted_keys().cloned().collect();
-        self.ages = key_ring.list_key_ages();
-        let mut previous: Vec<_> = self.ids.drain(..).zip(self.accepted.drain(..)).collect();
+        let ages = std::mem::replace(&mut self.ages, key_ring.list_key_ages());
+        let mut previous: Vec<_> = ages.into_iter().zip(self.ids.drain(..).zip(self.accepted.drain(..))).collect();
+        previous.sort_by_key(|&(age, _)| age);
+        let (previous_ids, previous_keys): (Vec<_>, Vec<_>) =
+            previous.into_iter().map(|(_, (id, key))| (id, Arc::new(key))).unzip();
+        let kept_count = previous_keys.iter().take_while(|key| keys.contains(key)).count();
         for key in &keys {
             self.last_id += 1;
-            let index = previous.iter().position(|(_, other)| other == key);
-            self.ids.push(index.map_or(self.last_id, |index| previous.remove(index).0));
+            let index = previous_keys[..kept_count].iter().position(|other| **other == *key);
+            self.ids.push(index.map_or(self.last_id, |index| previous_ids[index]));
         }
         while self.removed.len() > MAX_REMOVED_KEY_COUNT {
             self.removed.pop_first();
         }
-        self.removed.extend(previous);
+        for (index, &id) in previous_ids.iter().enumerate().skip(kept_count) {
+            self.removed.insert(id, previous_keys[..=index].iter().rev().cloned().collect());
+        }
         self.signing_key.lock().expect("no holder of the lock panics").clone_from(&keys[0]);
         self.accepted = keys;
     }
 
-    /// Returns the accepted keys by id.
-    pub fn copy_accepted_keys(&self) -> BTreeMap<u32, Arc<ClusterKey>> {
-        self.ids.iter().copied().zip(self.accepted.iter().cloned().map(Arc::new)).collect()
+    pub fn copy_keys(&self) -> TokenKeys {
+        let accepted = self.ids.iter().copied().zip(self.accepted.iter().cloned().map(Arc::new)).collect();
+        TokenKeys { accepted, removed: self.removed.clone() }
     }
 
     /// Returns the result of `authorize`, and the id of the key for the request's result.
@@ -90,7 +98,7 @@ impl KeyTable {
 
     fn find_key(&self, id: u32) -> Option<&ClusterKey> {
         let index = self.ids.iter().position(|&other| other == id);
-        index.map(|index| &self.accepted[index]).or_else(|| self.removed.get(&id))
+        index.map(|index| &self.accepted[index]).or_else(|| Some(&*self.removed.get(&id)?[0]))
     }
 }
 
@@ -131,5 +139,31 @@ mod tests {
         assert_eq!(verify_tokens(&mut table, &[&old_key]), None);
         assert_eq!([first_id, mixed_id, new_id].map(|id| table.find_key(id).unwrap()), [&old_key, &old_key, &new_key]);
         assert_eq!(table.earlier_key_request_count, 1);
+    }
+
+    #[test]
+    fn an_id_ends_with_a_newer_key_that_its_request_has_used() {
+        let [first, second] = [1, 2].map(|byte| Reference {
+            timeline: TimelineId(1),
+            object: ObjectId([byte; 12]),
+            class: ClassId(3),
+            facet: None,
+        });
+        let mut key_ring = KeyRing::new([1; 32]);
+        key_ring.stage_secret([2; 32]);
+        key_ring.activate_staged_keys();
+        let replaced_token = key_ring.current().issue_token(first);
+        key_ring.stage_tokens(&[first], 7);
+        key_ring.activate_staged_keys();
+        let mut table = KeyTable::new(key_ring.current().clone());
+        table.set_keys(&key_ring);
+        let tokens = [replaced_token, ClusterKey::new([1; 32]).issue_token(second)];
+        let (is_valid, id) =
+            table.verify_request(None, |verifier| tokens.iter().all(|token| verifier.verify_token(token).is_ok()));
+        key_ring.retire_tokens(&[first]);
+        table.set_keys(&key_ring);
+        let TokenKeys { accepted, removed } = table.copy_keys();
+        assert!(is_valid && !accepted.contains_key(&id));
+        assert!(removed[&id].iter().any(|key| key.verify_token(&replaced_token).is_ok()));
     }
 }

@@ -105,7 +105,7 @@ impl Node {
             deploy_check_tickets: Vec::new(),
             has_copy_flag,
         };
-        node.transactions.set_token_keys(node.keys.copy_accepted_keys());
+        node.transactions.set_token_keys(node.keys.copy_keys());
         node.deliver_timeline_events(now);
         Ok(node)
     }
@@ -324,8 +324,8 @@ impl Node {
     }
 
     /// See [`Directory::has_timeline_majority`].
-    pub fn has_timeline_majority(&self, other_hosts: &[NodeId]) -> bool {
-        self.directory.has_timeline_majority(other_hosts)
+    pub fn has_timeline_majority(&self, other_hosts: &[NodeId], empty_hosts: &[NodeId]) -> bool {
+        self.directory.has_timeline_majority(other_hosts, empty_hosts)
     }
 
     /// Returns true if this node knows that the cluster accepts tokens only with the operator's credential.
@@ -350,7 +350,7 @@ impl Node {
     /// Replaces the keys of tokens.
     pub fn set_cluster_keys(&mut self, key_ring: &KeyRing) {
         self.keys.set_keys(key_ring);
-        self.transactions.set_token_keys(self.keys.copy_accepted_keys());
+        self.transactions.set_token_keys(self.keys.copy_keys());
     }
 
     /// Sets the function that converts a numbered id for logs and console lines. It must reveal no session.
@@ -366,6 +366,11 @@ impl Node {
     /// Returns the number of requests so far that have had a token of an older key than the current one.
     pub fn count_earlier_token_requests(&self) -> u64 {
         self.keys.earlier_key_request_count
+    }
+
+    /// See [`Transactions::count_replaced_token_commits`].
+    pub fn count_replaced_token_commits(&self) -> usize {
+        self.transactions.count_replaced_token_commits()
     }
 
     /// Reports that all records up to and including `durable_sequence` are on disk.

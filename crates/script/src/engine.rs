@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_bundle::{CURSOR_CLASS_NAME, VISIT_METHOD, compute_class_id};
 use vatline_model::{
     Candidate, ClassId, DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane,
-    MemoryBudget, Row, Turn, admin::directory::Class,
+    MemoryBudget, Reference, Row, Turn, admin::directory::Class,
 };
 
 use crate::{
@@ -161,6 +161,11 @@ impl Engine for ScriptEngine {
     fn unload_candidate(&mut self) {
         let application = self.candidate.take().and_then(LoadedCandidate::into_application);
         application.filter(|_| self.is_loading_detached).into_iter().for_each(unload_application);
+    }
+
+    fn is_own_reference(&self, row: &Row, reference: &Reference) -> bool {
+        let header = row.get_column(HEADER_COLUMN).and_then(Header::decode);
+        header.map(|header| header.revisions).unwrap_or_default().get_facet(reference).is_none()
     }
 
     fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {

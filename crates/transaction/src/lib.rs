@@ -50,12 +50,12 @@ mod timers;
 mod wire;
 mod witness;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
 pub use api::*;
 pub use cells::{Fetched, Needs};
 pub use codec::decode_stored_message;
-pub use executor::{BackgroundJob, JobId, JobResult};
+pub use executor::{BackgroundJob, JobId, JobResult, TokenKeys};
 pub use leader::{CommittedTurns, CutRows, decide_salvaged_attempts, remove_branches_after_gaps};
 pub use live::WatchRequest;
 pub use prepared_turns::{PreparedTurn, decode_prepared_turns};
@@ -67,7 +67,6 @@ use vatline_model::{
     admin::call_times::MethodTimes, admin::transaction::TransactionReport, migration::MigrationCommand,
     prefetch::PREFETCH_GROUP_SIZE,
 };
-use vatline_value::ClusterKey;
 pub use wire::PeerMessage;
 
 use crate::{
@@ -239,11 +238,6 @@ impl Transactions {
     pub fn iter_prepared_starts(&self) -> impl Iterator<Item = (TimelineId, impl Iterator<Item = Timestamp>)> {
         let leaders = self.leaders.values();
         leaders.map(|leader| (leader.timeline, leader.iter_unapplied_attempts().map(|attempt| attempt.start)))
-    }
-
-    /// Sets the accepted keys by [`Requester::key_id`]. The results of live queries get their tokens in this layer.
-    pub fn set_token_keys(&mut self, keys: BTreeMap<u32, Arc<ClusterKey>>) {
-        self.live_queries.set_token_keys(keys);
     }
 
     pub fn handle_peer_disconnect(&mut self, host: &mut Host, node: NodeId) {

@@ -9,7 +9,7 @@ use vatline_model::{
 };
 
 use crate::{
-    Host, Output, Requester, Settings,
+    Host, Output, Requester, Settings, TokenKeys,
     admission::{Backpressure, ChannelMemory, ThreadLoad, UploadMemory},
     call_times::CallTimes,
     clock::Clock,
@@ -48,6 +48,7 @@ pub(crate) struct Services {
     /// The code of the current dry run.
     pub candidate: Option<Candidate>,
     pub seal_id: Option<SealId>,
+    pub token_keys: TokenKeys,
     pub fetch_backlog: FetchBacklog,
     pub read_waiters: ReadWaiters,
     pub read_registry: ReadRegistry,
@@ -79,6 +80,7 @@ impl Services {
             stepping_leaders: VecDeque::new(),
             candidate: None,
             seal_id: None,
+            token_keys: TokenKeys::default(),
             fetch_backlog: FetchBacklog::default(),
             read_waiters: ReadWaiters::default(),
             read_registry: ReadRegistry::default(),

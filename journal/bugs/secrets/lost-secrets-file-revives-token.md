@@ -13,6 +13,6 @@ frame of replication, runs no call or query, and confirms neither its own secret
 
 **Cost.** One more synced file for each version. Such a node counts as down until it reaches a peer with that version.
 
-**Limit.** A node that loses the file before its first start on this release has no record. Nor has one whose data directory is lost or rolled back too, which is then an empty or old disk.
+**Limit.** A node that loses the file before its first start on this release [has no record](secrets-lost-at-upgrade.md). Nor has one whose data directory is lost or rolled back too, which is then an empty or old disk.
 
 **Tests.** The two named `..._that_lost_its_secrets_...` in `end_to_end/rotation/hosts.rs` fail without the fix. They also run each remedy.

@@ -11,7 +11,7 @@ The following were decided by reading, without a run.
 
 | Lead | Result |
 |---|---|
-| A drained node that still runs gets rotated secrets | True, and kept. Its certificate is a full peer's until `rotate certificates`, which `rotation.md` puts first, and `rotate cluster-key` is refused while that is unfinished. Without the secrets, the node would go on knowing only the retired credential. |
+| A drained node that still runs gets rotated secrets | True, and [fixed later](drained-node-fetches-secrets.md). |
 | Two nodes that `rotate certificates --force` excluded serve their vats with old secrets | True, and no fix exists. To them, the rotation is indistinguishable from a partition, during which a vat with a majority must commit. The command refuses without `--force`, and with it names those timelines. |
 | A salvage takes one founder without a replica as proof that a vat never started | It takes it as a replica that has received nothing. The vat is in `salvaged_timelines`, and `restore` needs `--accept-salvage`, as for any other lag. |
 | A salvage uses a very old refuted replica | Only if no node that answers has a later term or index. The vat is listed, and the search starts a minute before that replica's last turn, which is [now readable](../backup/salvage-reports-whole-payment-as-partial.md). |

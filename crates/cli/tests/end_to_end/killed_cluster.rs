@@ -6,7 +6,8 @@ use serde_json::json;
 
 use crate::{
     backup::restore_cluster,
-    harness::{TestCluster, reserve_ports, wait_until},
+    harness::{BINARY, TestCluster, reserve_ports, wait_until},
+    lifecycle::Process,
 };
 
 const FIXTURE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed_cluster/release-0.2.0.tar.xz");
@@ -58,8 +59,8 @@ fn check_cluster(cluster: &TestCluster, fixture: &Path, serial_name: &str) {
     assert_eq!(codes, ["invalid_reference", "invalid_reference", "reference_revoked"]);
 }
 
-#[test]
-fn data_directories_of_the_second_release_open_whole() {
+/// Returns the stopped cluster, and the rest of the fixture.
+fn install_cluster() -> (TestCluster, tempfile::TempDir) {
     let (cluster, fixture) = (TestCluster::new(), unpack_fixture());
     fs::rename(fixture.path().join("cluster"), &cluster.path).unwrap();
     let base_port = reserve_ports(2 * NODE_COUNT);
@@ -75,8 +76,31 @@ fn data_directories_of_the_second_release_open_whole() {
         json!({"id": id, "http_address": format!("127.0.0.1:{port}"), "data_directory": data_directory})
     }));
     fs::write(cluster.path.join("cluster.json"), json!({"nodes": nodes}).to_string()).unwrap();
+    (cluster, fixture)
+}
+
+#[test]
+fn data_directories_of_the_second_release_open_whole() {
+    let (cluster, fixture) = install_cluster();
     crate::disk_state::start_and_accept_rollback(&cluster);
     check_cluster(&cluster, fixture.path(), "data.serial");
+}
+
+#[test]
+fn a_node_of_the_second_release_that_lost_its_secrets_waits_until_it_has_them() {
+    let (cluster, fixture) = install_cluster();
+    let (node_path, saved_path) = (cluster.path.join("nodes/1"), fixture.path().join("secrets-1.json"));
+    let is_waiting_after_start = || {
+        let _process = Process(Command::new(BINARY).args(["node", "--config"]).arg(&node_path).spawn().unwrap());
+        wait_until(|| cluster.send_http(1, "GET", "/health", b"").is_ok_and(|(status, _)| status == 200));
+        cluster.send_http(1, "GET", "/ready", b"").unwrap().1.contains("lacks the cluster's current secrets")
+    };
+    fs::rename(node_path.join("secrets-1.json"), &saved_path).unwrap();
+    // The first start upgrades the data directory.
+    assert_eq!([is_waiting_after_start(), is_waiting_after_start()], [true; 2]);
+    fs::rename(saved_path, node_path.join("secrets-1.json")).unwrap();
+    fs::remove_file(node_path.join("data/secrets-version.json")).unwrap();
+    assert!(!is_waiting_after_start());
 }
 
 #[test]

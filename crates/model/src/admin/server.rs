@@ -41,6 +41,9 @@ pub struct SecretsReport {
     pub has_current_certificate: bool,
     /// The connections that a retired authority may have authenticated, and that the node has yet to close.
     pub outdated_connection_count: usize,
+    /// The calls with a refused token whose commit began before the refusal, and has not ended.
+    #[serde(default)]
+    pub replaced_token_commit_count: usize,
     /// Requests since the start of the process with a token that a rotation was about to refuse.
     pub earlier_token_requests_total: u64,
 }

@@ -23,6 +23,8 @@ impl Revision {
     pub const ANY: Self = Self::from_bits((1 << 20) - 1);
     pub const MAX_REPLACEMENT_COUNT: u64 = Self::ANY.number - 1;
     pub const MAX_NUMBER: u64 = (Self::ANY.number << Self::RANDOM_BIT_COUNT) - 1;
+    /// What an object answers in place of its revision if the target of the request is a facet.
+    pub const FACET_TEXT: &str = "facet";
     const RANDOM_BIT_COUNT: u32 = 24;
 
     #[inline]

@@ -1,12 +1,12 @@
 //! Describes an object to an operator, as it is stored: no application code runs, and nothing is migrated.
 
 use bytes::Bytes;
-use vatline_model::{ClassId, ErrorCode, Key, KeyRange, Reference, Row, Scan, decode_counter};
+use vatline_model::{ClassId, ErrorCode, Key, KeyRange, Reference, Revision, Row, Scan, decode_counter};
 use vatline_value::{Item, Reader, Value, Writer, split_annotation};
 
 use super::{Runner, Step};
 use crate::{
-    layout::{self, Descriptor, HEADER_COLUMN},
+    layout::{self, Descriptor, HEADER_COLUMN, VALUE_COLUMN},
     limits::MAX_STORED_VALUE_BYTES,
 };
 
@@ -29,7 +29,12 @@ impl Runner<'_> {
             if !self.invocation.arguments.is_empty() {
                 return self.inspect_entries(target, &row);
             }
-            writer.write_string(header.revisions.current.to_bits().to_string());
+            let facet_row = header.revisions.get_facet(target).map(|facet| layout::get_facet_row(target, facet));
+            if facet_row.map(|row| self.turn().read_cell(&row, VALUE_COLUMN)).transpose()?.flatten().is_some() {
+                writer.write_string(Revision::FACET_TEXT);
+            } else {
+                writer.write_string(header.revisions.current.to_bits().to_string());
+            }
             return Ok(writer.finish());
         }
         let class = self.application.get_class(ClassId(header.class_id));

@@ -129,6 +129,11 @@ fn revisions_and_low_facet_ids_of_earlier_releases_keep_their_meaning() {
         &[old_root, root.with_revision(Revision::from_bits(6))],
     );
     expect_failure(harness.call_on(low_facet, "getOwn", &[]), ErrorCode::MethodNotAllowed, "getOwn");
+    for (target, is_facet) in [(low_facet, true), (old_root, false), (root, false)] {
+        let reply =
+            decode_execution(harness.execute_encoded(InvocationKind::Inspect, target, "revision", Default::default()));
+        assert_eq!(reply.unwrap().to_json() == Revision::FACET_TEXT, is_facet);
+    }
     harness.call("cancel", &[low_facet.into()]).unwrap();
     assert_validity(&mut harness, holder, &[shared], &[low_facet]);
 

@@ -40,8 +40,8 @@ pub struct Dispatcher<'a, S> {
 impl<S: Shards> Handler for Dispatcher<'_, S> {
     fn handle_peer_frame(&mut self, _now: Instant, host: NodeId, frame: &[u8]) -> Result<(), String> {
         if Gossip::owns_frame(frame) {
-            return self.gossip.handle_frame(host, frame, self.secrets, |round_id, version| {
-                self.shards.broadcast_notice(|| Notice::ProbeAnswer { host, round_id, version });
+            return self.gossip.handle_frame(host, frame, self.secrets, |round_id, answer| {
+                self.shards.broadcast_notice(|| Notice::ProbeAnswer { host, round_id, answer });
             });
         }
         let (sender, shard_index, frame) = match *frame {
@@ -59,7 +59,7 @@ impl<S: Shards> Handler for Dispatcher<'_, S> {
     fn handle_peer_event(&mut self, _now: Instant, host: NodeId, event: PeerEvent) {
         match event {
             PeerEvent::Connected => {
-                self.gossip.handle_connect(host, self.secrets.secrets().version);
+                self.gossip.handle_connect(host, self.secrets);
                 self.shards.broadcast_notice(|| Notice::HostConnected(host));
             }
             PeerEvent::Reset => {

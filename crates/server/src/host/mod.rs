@@ -7,6 +7,7 @@ mod shards;
 mod startup;
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -58,8 +59,12 @@ struct Host {
     transport: Transport,
     secrets: InstalledSecrets,
     gossip: Gossip,
-    /// What the shards have last been told of [`SecretsState::is_behind`].
-    was_behind: bool,
+    /// Those of the first shard's map. It is empty until that shard has sent them.
+    members: BTreeSet<NodeId>,
+    /// A shard has sent [`ShardEvent::ReplicaStored`].
+    has_stored_replica: bool,
+    /// The flags of the [`SecretsState`] that the shards have last been told.
+    secrets_flags: [bool; 3],
     /// The buffer in which a frame gets [`SHARD_FRAME_TAG`].
     addressed_frame: Vec<u8>,
     /// Operator requests that are answered once the transport is no longer borrowed.
@@ -109,10 +114,12 @@ impl Outlet for Host {
             }
             ShardEvent::RejectHello(connection, failure) => self.transport.reject_hello(connection, failure),
             ShardEvent::UpdateAddresses { peer_addresses, new_client_addresses } => {
+                self.members = peer_addresses.iter().map(|(node, _)| node.host()).collect();
                 self.transport.send_new_addresses(new_client_addresses);
                 self.transport.set_peers(peer_addresses.iter().map(|(node, address)| (*node, address.as_str())));
             }
             ShardEvent::Report { ticket, report } => self.handle_shard_report(ticket, *report),
+            ShardEvent::ReplicaStored => self.has_stored_replica = true,
             ShardEvent::HandedOver => self.shutdown.handed_over_count += 1,
         }
     }
@@ -189,15 +196,24 @@ impl Host {
     /// Applies new secrets to the transport and to the shards.
     fn poll_secrets(&mut self, shards: &mut impl Shards) {
         let is_changed = self.secrets.take_change_flag();
-        let current = self.secrets.secrets();
         if is_changed {
+            let current = self.secrets.secrets();
             self.transport.set_secrets(self.secrets.tls().clone(), &current.operator_digests);
             self.transport.set_gateway_keys(&current.key_ring);
             self.gossip.announce_version(current.version);
         }
+        if self.secrets.is_version_uncertain()
+            && self.gossip.has_every_rotation(&self.members)
+            && let Err(error) = self.secrets.end_uncertainty()
+        {
+            tracing::error!("cannot record the version of the secrets: {error}");
+        }
         let is_behind = self.gossip.is_behind();
-        if std::mem::replace(&mut self.was_behind, is_behind) != is_behind || is_changed {
-            let state = SecretsState { secrets: Arc::new(current.clone()), is_lost: self.secrets.is_lost(), is_behind };
+        self.gossip.is_disk_empty &= !self.has_stored_replica || is_behind;
+        let flags @ [is_lost, _, is_disk_empty] = [self.secrets.is_lost(), is_behind, self.gossip.is_disk_empty];
+        if std::mem::replace(&mut self.secrets_flags, flags) != flags || is_changed {
+            let secrets = Arc::new(self.secrets.secrets().clone());
+            let state = SecretsState { secrets, is_lost, is_behind, is_disk_empty };
             shards.broadcast_notice(|| Notice::Secrets(state.clone()));
         }
         while let Some(connection) = self.transport.take_unknown_operator() {

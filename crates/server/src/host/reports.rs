@@ -80,6 +80,8 @@ impl Host {
             Requester::NodeReport(connection, request_id) => (connection, request_id, self.build_node_report(&reports)),
             Requester::SecretsReport(connection, request_id, mut secrets) => {
                 secrets.outdated_connection_count = self.transport.count_outdated_connections();
+                secrets.replaced_token_commit_count =
+                    reports.iter().map(|report| report.replaced_token_commit_count).sum();
                 secrets.earlier_token_requests_total =
                     reports.iter().map(|report| report.earlier_token_request_count).sum();
                 (connection, request_id, json!(secrets))

@@ -1,6 +1,9 @@
 //! Recovers the shards of a host, and then opens its port.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, OnceLock},
+};
 
 use mio::Waker;
 use socket2::Socket;
@@ -98,8 +101,10 @@ impl HostPlan {
         Ok(Host {
             transport,
             secrets,
-            gossip: Gossip::default(),
-            was_behind: false,
+            gossip: Gossip::new(),
+            members: BTreeSet::new(),
+            has_stored_replica: false,
+            secrets_flags: [false; 3],
             addressed_frame: Vec::new(),
             requests: Vec::new(),
             reports,

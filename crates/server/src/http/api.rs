@@ -151,7 +151,7 @@ pub async fn handle_call(
             response.map_err(|error| ApiError::from_client_error(error, || id))
         }
         Err(Error::Unresolved(failure)) if request.is_first_copy => Err(failure.into()),
-        Err(error) => Err(caller.convert_error(error, || Some(get_id()))),
+        Err(error) => Err(caller.convert_error(&gateway.get_secrets(), error, || Some(get_id()))),
     }
 }
 
@@ -163,7 +163,7 @@ pub async fn handle_query(
     let (request, _permit) = read_request(body, &gateway).await?;
     let method = request.method.ok_or_else(|| refuse_request("method is required"))?;
     let client = gateway.get_secrets().client.with_timeout(request.timeout);
-    let convert_error = |error| caller.convert_error(error, || None);
+    let convert_error = |error| caller.convert_error(&gateway.get_secrets(), error, || None);
     let result = client.send_encoded_query(request.target, &method, request.arguments).await.map_err(convert_error)?;
     caller.create_document(None, Some(result)).build_response().await.map_err(convert_error)
 }

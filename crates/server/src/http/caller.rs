@@ -11,7 +11,7 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 use vatline_client::Error;
 
 use super::{ApiError, Gateway, ResultDocument, credential::get_credential};
-use crate::config::AllowedOrigin;
+use crate::{config::AllowedOrigin, credential::CredentialDigest, secrets::HttpSecrets};
 
 /// The longest time for which Chromium caches the answer to a preflight request.
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(7200);
@@ -30,7 +30,9 @@ pub fn build_cors_layer(allowed_origins: Vec<AllowedOrigin>) -> CorsLayer {
 
 #[derive(Clone, Copy)]
 pub struct Caller {
-    can_see_stacks: bool,
+    are_stacks_public: bool,
+    /// It is checked for each error, because a watch or a long call can outlast the credential.
+    credential: Option<CredentialDigest>,
     is_undefined_tagged: bool,
 }
 
@@ -38,9 +40,9 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Infallible;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Infallible> {
-        let is_operator = |credential| gateway.get_secrets().authorize_operator(credential).is_some();
         Ok(Self {
-            can_see_stacks: gateway.are_stacks_public || get_credential(&parts.headers).is_some_and(is_operator),
+            are_stacks_public: gateway.are_stacks_public,
+            credential: get_credential(&parts.headers).map(CredentialDigest::from_credential),
             is_undefined_tagged: parts.uri.query() == Some("undefined=tagged"),
         })
     }
@@ -51,10 +53,16 @@ impl Caller {
         ResultDocument { id, result, is_undefined_tagged: self.is_undefined_tagged }
     }
 
-    /// See [`ApiError::from_client_error`].
-    pub fn convert_error(self, mut error: Error, get_id: impl FnOnce() -> Option<String>) -> ApiError {
+    /// See [`ApiError::from_client_error`]. `secrets` must be the current ones.
+    pub fn convert_error(
+        self,
+        secrets: &HttpSecrets,
+        mut error: Error,
+        get_id: impl FnOnce() -> Option<String>,
+    ) -> ApiError {
         if let Error::Aborted(failure) = &mut error {
-            failure.stack.take_if(|_| !self.can_see_stacks);
+            let is_operator = self.credential.is_some_and(|digest| secrets.is_credential_accepted(digest));
+            failure.stack.take_if(|_| !(self.are_stacks_public || is_operator));
         }
         ApiError::from_client_error(error, get_id)
     }

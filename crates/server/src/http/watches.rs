@@ -122,7 +122,9 @@ fn stream_answers(
         loop {
             match watch.receive_result().await {
                 Ok(result) => return Some((Ok(result), Some((Ok(watch), outage_handle)))),
-                Err(error) if !error.is_retryable() => return Some((Err(caller.convert_error(error, || None)), None)),
+                Err(error) if !error.is_retryable() => {
+                    return Some((Err(caller.convert_error(&watch.secrets.borrow(), error, || None)), None));
+                }
                 Err(_) if watch.has_result => {
                     outage_handle.abort();
                     return None;
@@ -193,7 +195,8 @@ pub async fn handle_watch(
     let (request, _) = read_request(body, &gateway).await?;
     let permit = acquire_permits(&gateway.watch_limits.streams, 1, "connections")?;
     let mut watch = HttpWatch::new(&gateway, request, WatchOptions::default())?;
-    let first_result = watch.receive_result().await.map_err(|error| caller.convert_error(error, || None))?;
+    let first_result =
+        watch.receive_result().await.map_err(|error| caller.convert_error(&gateway.get_secrets(), error, || None))?;
     let later_answers = stream_answers(caller, Ok(watch), AbortHandle::new_pair().0);
     let answers = stream::once(ready(Ok(first_result))).chain(later_answers).map(|answer| (None, answer));
     Ok(build_response(caller, answers, (close_signal, input_signal), permit))

@@ -14,8 +14,10 @@ use vatline_model::{NodeId, Token, admin::server::SecretsReport};
 use vatline_value::KeyRing;
 
 use super::{
-    Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, ownership::read_own_update, parse_secret_json,
-    version_file::VersionFile,
+    Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name,
+    ownership::read_own_update,
+    parse_secret_json,
+    version_file::{VersionFile, VersionRecord},
 };
 use crate::{
     certificates::{Identity, NodeTls, build_https_config},
@@ -62,9 +64,13 @@ impl HttpSecrets {
         self.key_ring.may_refuse_issued_tokens()
     }
 
+    pub fn is_credential_accepted(&self, digest: CredentialDigest) -> bool {
+        self.operator_digests.contains(&digest)
+    }
+
     /// Returns the configuration of a client with `credential`, if that is the operator's.
     pub fn authorize_operator(&self, credential: &str) -> Option<ClientConfig> {
-        let is_operator = self.operator_digests.contains(&CredentialDigest::from_credential(credential));
+        let is_operator = self.is_credential_accepted(CredentialDigest::from_credential(credential));
         is_operator.then(|| ClientConfig { operator_credential: Some(credential.into()), ..self.client_config.clone() })
     }
 }
@@ -77,10 +83,14 @@ pub struct InstalledSecrets {
     secrets: Secrets,
     /// The content of the file at `path`, or `None` before the first rotation.
     stored: Option<SecretsUpdate>,
+    /// Those that `stored` names.
+    removed_nodes: Vec<NodeId>,
     /// `None` until the data directory is open.
     version_file: Option<VersionFile>,
     /// The highest version that the node had stored before this start.
     required_version: u64,
+    /// See [`VersionRecord::is_uncertain`].
+    is_version_uncertain: bool,
     /// The version at the last [`Self::take_change_flag`].
     applied_version: u64,
     identity: Identity,
@@ -97,6 +107,9 @@ impl InstalledSecrets {
         let (node, security) = (config.node_id, &config.security);
         let path = config.known_members_file.with_file_name(format_secrets_file_name(node));
         let stored = read_own_update(&path, config)?;
+        if stored.is_none() {
+            VersionFile::new(config).mark_unrecorded_version(config)?;
+        }
         let secrets = match &stored {
             Some(stored) => stored.secrets.decode_secrets().with_context(|| format!("invalid {}", path.display()))?,
             None => Secrets::from_initial_files(
@@ -121,9 +134,11 @@ impl InstalledSecrets {
             path,
             http_config: config.http.clone(),
             secrets,
+            removed_nodes: stored.as_ref().map_or(Ok(Vec::new()), |stored| stored.secrets.decode_removed_nodes())?,
             stored,
             version_file: None,
             required_version: 0,
+            is_version_uncertain: false,
             applied_version: 0,
             identity,
             tls,
@@ -137,7 +152,18 @@ impl InstalledSecrets {
     /// Compares the secrets with the version in `config.data_directory`, which must be open, and keeps that current.
     pub fn attach_data_directory(&mut self, config: &Config) -> anyhow::Result<()> {
         let version_file = self.version_file.insert(VersionFile::new(config));
-        self.required_version = version_file.read_version();
+        // The file is damaged only beside a secrets file, which then has the version.
+        let record = version_file.read_record().unwrap_or_default();
+        (self.required_version, self.is_version_uncertain) = (record.version, record.is_uncertain);
+        if record.is_uncertain {
+            tracing::warn!(
+                "the data directory does not record whether the node had rotated secrets; it does not vote or run calls \
+                 until half of the nodes, not counting itself, have told it their version. If they cannot, stop it, copy \
+                 any {} from the cluster directory, and delete {}",
+                self.path.display(),
+                version_file.path.display()
+            );
+        }
         if self.secrets.version < self.required_version {
             tracing::warn!(
                 "the secrets have version={}, but {} requires version={}; the node does not vote or run calls until it has \
@@ -148,13 +174,26 @@ impl InstalledSecrets {
                 self.path.display()
             );
         }
-        version_file.raise_version(self.secrets.version)
+        version_file.write_record(VersionRecord { version: self.secrets.version, ..record })
     }
 
-    /// Returns true while the node uses older secrets than it has once stored.
+    /// Returns true while the node uses, or may use, older secrets than it has once stored.
     #[inline]
     pub fn is_lost(&self) -> bool {
-        self.applied_version < self.required_version
+        self.applied_version < self.required_version || self.is_version_uncertain
+    }
+
+    #[inline]
+    pub fn is_version_uncertain(&self) -> bool {
+        self.is_version_uncertain
+    }
+
+    /// Call it when the node is known to have the latest secrets.
+    pub fn end_uncertainty(&mut self) -> std::io::Result<()> {
+        if mem::take(&mut self.is_version_uncertain) {
+            self.start_write(self.stored.clone(), self.secrets.version)?;
+        }
+        Ok(())
     }
 
     pub fn secrets(&self) -> &Secrets {
@@ -165,8 +204,9 @@ impl InstalledSecrets {
         &self.tls
     }
 
-    pub fn get_signed_secrets(&self) -> Option<&SignedSecrets> {
-        self.stored.as_ref().map(|stored| &stored.secrets)
+    /// Returns `None` before the first rotation, and for a `recipient` that has left the cluster.
+    pub fn get_signed_secrets(&self, recipient: NodeId) -> Option<&SignedSecrets> {
+        self.stored.as_ref().filter(|_| !self.removed_nodes.contains(&recipient)).map(|stored| &stored.secrets)
     }
 
     pub fn watch_http_secrets(&self) -> watch::Receiver<Arc<HttpSecrets>> {
@@ -183,13 +223,14 @@ impl InstalledSecrets {
     /// Installs the operator's [`SecretsUpdate`].
     pub fn install_update(&mut self, json: &str) -> anyhow::Result<()> {
         let SecretsUpdate { secrets, identity, .. } = parse_secret_json(json)?;
-        self.install_secrets(secrets, identity)
+        self.install_secrets(secrets, identity)?;
+        Ok(self.end_uncertainty()?)
     }
 
     /// Takes effect at once, and starts to write the file. After an error, nothing has changed.
     pub fn install_secrets(&mut self, signed: SignedSecrets, new_identity: Option<Identity>) -> anyhow::Result<()> {
         signed.verify_signature(&self.secrets.authority_certificates)?;
-        let secrets = signed.decode_secrets()?;
+        let (secrets, removed_nodes) = (signed.decode_secrets()?, signed.decode_removed_nodes()?);
         ensure!(
             secrets.version > self.secrets.version || secrets == self.secrets,
             "secrets with version={} cannot replace the node's version={}",
@@ -208,7 +249,8 @@ impl InstalledSecrets {
         let stored_identity = new_identity.or_else(|| self.stored.as_ref()?.identity.clone());
         let stored =
             SecretsUpdate { cluster_id: Some(self.cluster_id.clone()), secrets: signed, identity: stored_identity };
-        self.start_write(stored.clone(), secrets.version)?;
+        self.start_write(Some(stored.clone()), secrets.version)?;
+        self.removed_nodes = removed_nodes;
         tracing::info!(version = secrets.version, "installed the cluster's secrets");
         self.http.send_replace(Arc::new(http));
         (self.secrets, self.stored, self.identity, self.tls, self.is_changed) =
@@ -232,14 +274,15 @@ impl InstalledSecrets {
         Ok(http)
     }
 
-    fn start_write(&mut self, stored: SecretsUpdate, version: u64) -> std::io::Result<()> {
+    fn start_write(&mut self, stored: Option<SecretsUpdate>, version: u64) -> std::io::Result<()> {
         let version_file = self.version_file.clone();
+        let record = VersionRecord { version, is_uncertain: self.is_version_uncertain };
         let (previous_writer, path) = (self.writer.take(), self.path.clone());
         self.writer = Some(thread::Builder::new().name("secrets".into()).spawn(move || {
             previous_writer.map(JoinHandle::join);
             stored
-                .write_file(&path)
-                .and_then(|()| version_file.map_or(Ok(()), |file| file.raise_version(version)))
+                .map_or(Ok(()), |stored| stored.write_file(&path))
+                .and_then(|()| version_file.map_or(Ok(()), |file| file.write_record(record)))
                 .map_err(|error| format!("{error:#}"))
                 .inspect_err(|error| tracing::error!("{error}"))
         })?);

@@ -9,6 +9,7 @@
 //!   files nor the operator's credential suffice to change the secrets.
 //! - A node confirms that it has missed no version before it serves an operator or finally refuses a secret.
 //! - A node that has lost a version that it had stored does not vote, run calls or confirm secrets until it has it again.
+//! - No node gets a version that was signed after it had left the cluster.
 //! - A node's private key never passes through another node.
 //! - The operator stores a version before any node gets it, so an interrupted rotation can always continue.
 
@@ -28,7 +29,7 @@ use vatline_model::NodeId;
 use vatline_value::KeyRing;
 
 pub(crate) use self::{
-    confirmation::{Confirmations, build_unconfirmed_failure},
+    confirmation::{Confirmations, ProbeAnswer, build_unconfirmed_failure},
     gossip::Gossip,
     installed::{HttpSecrets, InstalledSecrets},
 };
@@ -66,28 +67,38 @@ impl Secrets {
     }
 
     pub fn compute_fingerprint(&self) -> String {
-        blake3::hash(self.encode().as_bytes()).to_string()
+        blake3::hash(self.encode(&[]).as_bytes()).to_string()
     }
 
-    /// Returns the document that the nodes get. Its size is bounded, apart from the secret of each retired key.
-    fn encode(&self) -> String {
-        let mut secrets = self.clone();
-        secrets.key_ring.remove_retired_salts();
-        serde_json::to_string(&secrets).expect("the secrets have no map")
+    /// Returns the document that the nodes get. Its size is bounded, apart from each retired key and each removed node.
+    fn encode(&self, removed_nodes: &[NodeId]) -> String {
+        let mut document = Document { secrets: self.clone(), removed_nodes: removed_nodes.to_vec() };
+        document.secrets.key_ring.remove_retired_salts();
+        serde_json::to_string(&document).expect("the secrets have no map")
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Document {
+    #[serde(flatten)]
+    secrets: Secrets,
+    /// No peer passes the document to these. A node's own map would not do, since it can be behind. Releases up to 0.4.0
+    /// ignore the field, so it is not part of the fingerprint.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removed_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SignedSecrets {
-    /// [`Secrets`] in JSON.
+    /// A [`Document`] in JSON.
     document: String,
     /// In hexadecimal.
     signature: String,
 }
 
 impl SignedSecrets {
-    fn new(secrets: &Secrets, authority: &CertificateAuthority) -> anyhow::Result<Self> {
-        let document = secrets.encode();
+    fn new(secrets: &Secrets, removed_nodes: &[NodeId], authority: &CertificateAuthority) -> anyhow::Result<Self> {
+        let document = secrets.encode(removed_nodes);
         Ok(Self { signature: hex::encode(authority.sign_message(document.as_bytes())?), document })
     }
 
@@ -107,6 +118,10 @@ impl SignedSecrets {
         secrets.key_ring.remove_retired_salts();
         ensure!(!secrets.authority_certificates.is_empty(), "the secrets name no authority");
         Ok(secrets)
+    }
+
+    fn decode_removed_nodes(&self) -> anyhow::Result<Vec<NodeId>> {
+        Ok(parse_secret_json::<Document>(&self.document)?.removed_nodes)
     }
 }
 

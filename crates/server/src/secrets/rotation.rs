@@ -33,24 +33,33 @@ pub struct Rotation {
     /// Identifies the command that stored the version, until that command has succeeded.
     #[serde(default)]
     pub running_command: Option<String>,
+    /// The nodes that have left the cluster, and get no further secrets.
+    #[serde(default)]
+    pub removed_nodes: Vec<NodeId>,
 }
 
 impl Rotation {
+    /// Returns `None` unless a rotation has run in the cluster directory at `path`.
+    pub fn load_stored(path: &Path) -> anyhow::Result<Option<Self>> {
+        let Some(rotation) = read_secret_file(&path.join(ROTATION_FILE))? else { return Ok(None) };
+        Ok(Some(Self { cluster_id: ClusterDirectory::open(path)?.read_cluster_id()?, ..rotation }))
+    }
+
     pub fn load(directory: &ClusterDirectory) -> anyhow::Result<Self> {
-        let cluster_id = directory.read_cluster_id()?;
-        if let Some(rotation) = read_secret_file(&directory.path().join(ROTATION_FILE))? {
-            return Ok(Self { cluster_id, ..rotation });
+        if let Some(rotation) = Self::load_stored(directory.path())? {
+            return Ok(rotation);
         }
         let read_file = |name: &str| read_text_file(&directory.path().join(name));
         let operator_credential = read_file(OPERATOR_CREDENTIAL_FILE)?.trim().to_owned();
         let digest = CredentialDigest::from_credential(&operator_credential);
         Ok(Self {
-            cluster_id,
+            cluster_id: directory.read_cluster_id()?,
             secrets: Secrets::from_initial_files(directory.read_key_ring()?, &read_file("ca.pem")?, digest),
             authority_keys: vec![read_file("ca.key")?],
             cross_certificates: Vec::new(),
             operator_credential,
             running_command: None,
+            removed_nodes: Vec::new(),
         })
     }
 
@@ -100,7 +109,7 @@ impl Rotation {
     /// Updates the directory of each listed node, and returns the JSON of the update to send to it.
     pub fn write_node_files(&self, directory: &ClusterDirectory) -> anyhow::Result<BTreeMap<NodeId, String>> {
         let (secrets, mut updates) = (self.sign_secrets()?, BTreeMap::new());
-        for node in directory.read_manifest()?.nodes {
+        for node in directory.read_manifest()?.nodes.iter().filter(|node| !self.removed_nodes.contains(&node.id)) {
             let node_directory = directory.get_node_directory(node.id);
             DirBuilder::new().recursive(true).mode(0o700).create(&node_directory)?;
             let path = node_directory.join(format_secrets_file_name(node.id));
@@ -116,6 +125,12 @@ impl Rotation {
             updates.insert(node.id, serde_json::to_string(&update)?);
         }
         Ok(updates)
+    }
+
+    /// Returns the JSON of an update for any node, which keeps its certificate.
+    pub fn encode_update(&self) -> anyhow::Result<String> {
+        let cluster_id = Some(self.cluster_id.clone());
+        Ok(serde_json::to_string(&SecretsUpdate { cluster_id, secrets: self.sign_secrets()?, identity: None })?)
     }
 
     /// Writes the files that commands and clients read. The nodes must have this version.
@@ -155,7 +170,7 @@ impl Rotation {
     }
 
     fn sign_secrets(&self) -> anyhow::Result<SignedSecrets> {
-        SignedSecrets::new(&self.secrets, &self.get_oldest_authority())
+        SignedSecrets::new(&self.secrets, &self.removed_nodes, &self.get_oldest_authority())
     }
 
     /// Returns the authority that every node trusts.

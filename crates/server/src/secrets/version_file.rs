@@ -6,14 +6,24 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
+use vatline_storage::{DataDirectory, DataDirectoryOptions};
 
 use super::read_secret_file;
 use crate::{config::Config, files::replace_json_file};
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct VersionRecord {
+    pub version: u64,
+    /// The node may have stored a higher version, of which it has lost every trace.
+    #[serde(default)]
+    pub is_uncertain: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 struct Document {
     cluster_id: String,
-    version: u64,
+    #[serde(flatten)]
+    record: VersionRecord,
 }
 
 #[derive(Clone)]
@@ -27,20 +37,32 @@ impl VersionFile {
         Self { path: config.data_directory.join("secrets-version.json"), cluster_id: config.cluster_id.clone() }
     }
 
-    /// Returns 0 if the file is absent, damaged or of another cluster.
-    pub fn read_version(&self) -> u64 {
-        let document = read_secret_file::<Document>(&self.path).unwrap_or_else(|error| {
-            tracing::error!("cannot check whether the secrets were rolled back: {error:#}");
-            None
-        });
-        document.filter(|document| document.cluster_id == self.cluster_id).map_or(0, |document| document.version)
+    /// Call it for a node without a secrets file, before its data directory is upgraded.
+    ///
+    /// Release 0.2.0 rotated secrets without this file. Release 0.1.0 had the same format, but no rotation and no record.
+    pub fn mark_unrecorded_version(&self, config: &Config) -> anyhow::Result<()> {
+        let options = DataDirectoryOptions::new(&config.cluster_id, config.node_id);
+        let is_second_release = DataDirectory::has_unlabeled_format(&config.data_directory, &options)
+            && config.data_directory.join("record").exists();
+        if is_second_release || self.read_record().is_err() {
+            return self.write_record(VersionRecord { version: 0, is_uncertain: true });
+        }
+        Ok(())
     }
 
-    /// Durably records `version`, unless the file has that or a higher one.
-    pub fn raise_version(&self, version: u64) -> anyhow::Result<()> {
-        if version <= self.read_version() {
+    /// Returns version 0 if the file is absent or of another cluster.
+    pub fn read_record(&self) -> anyhow::Result<VersionRecord> {
+        let document = read_secret_file::<Document>(&self.path)?;
+        Ok(document.filter(|document| document.cluster_id == self.cluster_id).map(|own| own.record).unwrap_or_default())
+    }
+
+    /// Durably stores `record`, but never lowers the version.
+    pub fn write_record(&self, mut record: VersionRecord) -> anyhow::Result<()> {
+        let previous = self.read_record().inspect_err(|error| tracing::error!("replacing a file: {error:#}")).ok();
+        record.version = record.version.max(previous.unwrap_or_default().version);
+        if previous == Some(record) {
             return Ok(());
         }
-        replace_json_file(&self.path, &Document { cluster_id: self.cluster_id.clone(), version })
+        replace_json_file(&self.path, &Document { cluster_id: self.cluster_id.clone(), record })
     }
 }

@@ -25,7 +25,7 @@ use crate::{
     admin_request::parse_admin_request,
     credential::{CredentialDigest, generate_random_bytes},
     sealed_id::unseal_request,
-    secrets::{Confirmations, SalvagePermit, build_unconfirmed_failure},
+    secrets::{Confirmations, ProbeAnswer, SalvagePermit, build_unconfirmed_failure},
 };
 
 /// Starts the requests that the shard parses whatever their length, because they have timelines or files.
@@ -199,14 +199,15 @@ impl Shard {
             self.send_body(outlet, connection, request_id, body);
         }
         while self.access.confirmations.count_waiters() > 0 {
-            let (Self { node, access, secrets, .. }, now) = (&mut *self, Instant::now());
+            let (Self { id, node, access, secrets, .. }, now) = (&mut *self, Instant::now());
             if let Some(round_id) = access.confirmations.poll_probe(now) {
                 outlet.send_event(ShardEvent::SendProbes { hosts: node.list_quorum_peers(), round_id });
             }
-            let has_majority = |hosts: &[_]| node.has_timeline_majority(hosts);
+            let has_majority = |hosts: &[_], empty_hosts: &[_]| node.has_timeline_majority(hosts, empty_hosts);
             let is_disk_checked = node.replicator().is_ready() && !secrets.is_lost;
+            let own_answer = ProbeAnswer { version: secrets.secrets.version, is_disk_empty: secrets.is_disk_empty };
             let results =
-                access.confirmations.take_results(now, secrets.secrets.version, is_disk_checked, has_majority);
+                access.confirmations.take_results(now, (id.host(), own_answer), is_disk_checked, has_majority);
             if results.is_empty() {
                 return;
             }

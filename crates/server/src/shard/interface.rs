@@ -14,7 +14,10 @@ use vatline_model::{
 };
 use vatline_node::NodeReport;
 
-use crate::{credential::CredentialDigest, secrets::Secrets};
+use crate::{
+    credential::CredentialDigest,
+    secrets::{ProbeAnswer, Secrets},
+};
 
 /// Takes the output of a shard.
 pub trait Outlet {
@@ -49,7 +52,7 @@ pub enum Notice {
     ProbeAnswer {
         host: NodeId,
         round_id: u64,
-        version: u64,
+        answer: ProbeAnswer,
     },
     /// Asks whether the node has every rotation that has succeeded so far. It fetches those that it has missed.
     ConfirmSecrets(oneshot::Sender<bool>),
@@ -66,10 +69,12 @@ pub enum Notice {
 #[derive(Clone)]
 pub struct SecretsState {
     pub secrets: Arc<Secrets>,
-    /// The host has once stored later secrets. It is then cut off from peers and calls.
+    /// The host has, or may have, once stored later secrets. It is then cut off from peers and calls.
     pub is_lost: bool,
     /// A peer has announced later secrets.
     pub is_behind: bool,
+    /// See [`ProbeAnswer::is_disk_empty`].
+    pub is_disk_empty: bool,
 }
 
 /// From a shard to the host.
@@ -88,6 +93,8 @@ pub enum ShardEvent {
         ticket: u64,
         report: Box<ShardReport>,
     },
+    /// The shard's disk holds a replica. It is sent once.
+    ReplicaStored,
     /// The shard has no leadership left that another node can take.
     HandedOver,
 }
@@ -99,4 +106,5 @@ pub struct ShardReport {
     /// Without the fields of the process and of the transport.
     pub server: ServerReport,
     pub earlier_token_request_count: u64,
+    pub replaced_token_commit_count: usize,
 }

@@ -80,6 +80,8 @@ pub struct Shard {
     data_directory: PathBuf,
     /// What this process has last passed to [`DataDirectory::set_unreplicated`].
     has_sole_replica: Option<bool>,
+    /// The shard has sent [`ShardEvent::ReplicaStored`].
+    has_reported_replica: bool,
     is_archive_update_due: bool,
     /// The shard is left from a higher count.
     is_surplus: bool,
@@ -118,8 +120,8 @@ impl Shard {
             Notice::HostConnected(host) => self.node.handle_peer_connect(now, host),
             Notice::HostReset(host) => self.node.handle_peer_disconnect(now, host),
             Notice::Secrets(state) => self.update_secrets(state),
-            Notice::ProbeAnswer { host, round_id, version } => {
-                self.access.confirmations.handle_answer(host, round_id, version);
+            Notice::ProbeAnswer { host, round_id, answer } => {
+                self.access.confirmations.handle_answer(host, round_id, answer);
             }
             Notice::ConfirmSecrets(sender) => {
                 self.access.confirmations.add_waiter(Instant::now(), Waiter::Channel(sender))
@@ -155,6 +157,10 @@ impl Shard {
         self.answer_server_requests(outlet);
         self.run_node(pacer, outlet);
         self.store_startup_state()?;
+        if !self.has_reported_replica && self.node.has_stored_replica() {
+            self.has_reported_replica = true;
+            outlet.send_event(ShardEvent::ReplicaStored);
+        }
         if self.is_surplus {
             self.prepare_removal();
         }

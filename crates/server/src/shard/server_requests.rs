@@ -72,6 +72,7 @@ impl Shard {
             archive: self.disk.archive.get_archiver().map(|archiver| archiver.get_report()),
             record: self.record.get_report(&self.disk.archive),
             earlier_token_request_count: node.count_earlier_token_requests(),
+            replaced_token_commit_count: node.count_replaced_token_commits(),
             server: ServerReport {
                 is_ready: unready_reason.is_none(),
                 unready_reason,

@@ -3,7 +3,9 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use vatline_model::{Candidate, ClassId, ConsoleLine, DeployNumber, Engine, Execution, Failure, Invocation, Row, Turn};
+use vatline_model::{
+    Candidate, ClassId, ConsoleLine, DeployNumber, Engine, Execution, Failure, Invocation, Reference, Row, Turn,
+};
 
 #[derive(Default)]
 pub(super) struct ExecutionMeter {
@@ -46,6 +48,10 @@ impl Engine for MeteredEngine {
 
     fn unload_candidate(&mut self) {
         self.inner.unload_candidate();
+    }
+
+    fn is_own_reference(&self, row: &Row, reference: &Reference) -> bool {
+        self.inner.is_own_reference(row, reference)
     }
 
     fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {

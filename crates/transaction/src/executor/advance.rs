@@ -58,6 +58,9 @@ impl Executor {
                 );
             }
         }
+        if transaction.has_replaced_token(&context.services.token_keys) {
+            return self.interrupt(context, transaction);
+        }
         let Some(mut transaction) = self.continue_ordering(context, transaction) else { return };
         if !transaction.reads.listed_upgrades.is_empty() && transaction.forced_failure.take().is_some() {
             let arguments = std::mem::take(&mut transaction.reads.listed_upgrades);
@@ -261,6 +264,9 @@ impl Executor {
         verdict: Verdict,
         freshness: Freshness,
     ) {
+        if transaction.has_replaced_token(&context.services.token_keys) {
+            return self.interrupt(context, transaction);
+        }
         if let (Some(Origin::Scan), Err(failure)) = (transaction.get_origin(), &verdict) {
             return self.fail_scan_task(context, transaction, &workspace, freshness, failure.clone());
         }
@@ -336,6 +342,9 @@ impl Executor {
         footprints: Footprints,
         inputs: Vec<(RowAddress, Row)>,
     ) {
+        if transaction.has_replaced_token(&context.services.token_keys) {
+            return self.interrupt(context, transaction);
+        }
         // Every participant is checked, so that their probes run in parallel.
         let mut unhealthy_timeline = None;
         for &timeline in footprints.keys() {

@@ -23,6 +23,7 @@ mod phase_times;
 mod query_order;
 mod reads;
 mod repeats;
+mod replaced_tokens;
 mod requests;
 mod reservations;
 mod retries;
@@ -46,6 +47,7 @@ use std::{
 };
 
 pub use background::{BackgroundJob, JobId, JobResult};
+pub use replaced_tokens::TokenKeys;
 pub(crate) use requests::{Target, describe_unavailable};
 use rustc_hash::FxHashMap;
 pub(crate) use scan_tasks::ScanTask;

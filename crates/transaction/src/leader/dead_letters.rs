@@ -112,8 +112,9 @@ impl Leader {
         };
         host.timelines.write_row(self.timeline, key, Row::default());
         (self.dead_letter_count, self.dead_letter_clock) = (None, Some(services.clock.get_latest()));
-        // The operator vouches for a message to a reference that has been replaced.
-        if message.target.get_revision().is_some() {
+        // The operator vouches for a message to a reference that has been replaced, but a facet keeps its limits.
+        let object_row = host.timelines.read_row(self.timeline, &Key::from_object(message.target.object));
+        if host.engine.is_own_reference(&object_row, &message.target) {
             message.target = message.target.with_revision(vatline_model::Revision::ANY);
         }
         self.enqueue_messages(services, host, (!is_discarded).then_some(message).into_iter(), 0);

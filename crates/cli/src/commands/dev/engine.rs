@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatline_compiler::Bundle;
 use vatline_model::{
-    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Row, Turn,
+    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Reference, Row,
+    Turn,
 };
 use vatline_script::{ConsoleLevel, ConsoleLine, ConsoleSink, ScriptEngine};
 
@@ -57,6 +58,10 @@ impl Engine for DevelopmentEngine {
 
     fn unload_candidate(&mut self) {
         self.engine.unload_candidate();
+    }
+
+    fn is_own_reference(&self, row: &Row, reference: &Reference) -> bool {
+        self.engine.is_own_reference(row, reference)
     }
 
     fn classify_object(&self, row: &Row) -> Option<(ClassId, u32)> {

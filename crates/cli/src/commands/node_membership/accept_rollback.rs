@@ -23,6 +23,7 @@ use vatline_replication::{DiskDescription, RollbackPlan};
 use crate::{
     commands::{
         backup::{describe_run, warn_of_partial_transactions},
+        rotate::reinstall_secrets,
         status::format_withheld_votes,
     },
     options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
@@ -76,6 +77,9 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
             // The search can take minutes.
             plan = plan_rollback(&client, &status, &timelines).await?;
         }
+        let hosts = Vec::from_iter(status.nodes.iter().filter(|node| node.is_reachable).map(|node| node.member.id));
+        (reinstall_secrets(&cluster, &client, &hosts).await)
+            .context("the rollback is not accepted, because it could undo a rotation; repeat the command")?;
         eprintln!(
             "Accepting these disks for timelines {}. Any acknowledged commit that no running node has is lost.",
             format_timelines(&timelines)

@@ -21,7 +21,7 @@ use vatline_server::{ClusterDirectory, Rotation, Secrets};
 use super::{RotationOptions, coverage::list_uncovered_timelines};
 use crate::{
     commands::deploy::write_root_token,
-    options::{ClusterOptions, ask_directory, ask_nodes},
+    options::{ClusterOptions, ask_directory, ask_nodes, explain_error},
     output::format_list,
 };
 
@@ -29,6 +29,47 @@ use crate::{
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns a node that has not stored its secrets or replaced its connections yet.
+fn find_busy_node(reports: &BTreeMap<NodeId, SecretsReport>) -> anyhow::Result<Option<NodeId>> {
+    for (node, report) in reports {
+        if let Some(Err(cause)) = &report.write_result {
+            bail!("node={node} cannot store the secrets: {cause}");
+        }
+    }
+    let is_busy = |report: &SecretsReport| report.write_result.is_none() || report.outdated_connection_count > 0;
+    Ok(reports.iter().find(|(_, report)| is_busy(report)).map(|(&node, _)| node))
+}
+
+async fn wait_for_next_poll(start_time: Instant, busy_node: NodeId) -> anyhow::Result<()> {
+    ensure!(start_time.elapsed() < COMPLETION_TIMEOUT, "node={busy_node} is not done after {COMPLETION_TIMEOUT:?}");
+    tokio::time::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+    Ok(())
+}
+
+/// Returns when each of `nodes` has stored the secrets of the cluster directory, or later ones. Copies of the nodes'
+/// directories can have brought earlier ones back.
+pub async fn reinstall_secrets(cluster: &ClusterOptions, client: &Client, nodes: &[NodeId]) -> anyhow::Result<()> {
+    let Some(rotation) = Rotation::load_stored(&cluster.directory)? else { return Ok(()) };
+    let (update, start_time) = (rotation.encode_update()?, Instant::now());
+    loop {
+        let requests = nodes.iter().map(|&node| (node, AdminRequest::Server(ServerRequest::GetSecretsReport)));
+        let mut reports = BTreeMap::new();
+        for (node, reply) in ask_nodes::<SecretsReport>(client, requests).await {
+            let report = reply.map_err(explain_error).with_context(|| format!("node={node} does not answer"))?;
+            reports.insert(node, report);
+        }
+        let outdated_reports = reports.iter().filter(|(_, report)| report.version < rotation.secrets.version);
+        let outdated_nodes: Vec<_> = outdated_reports.map(|(&node, _)| node).collect();
+        let build_request =
+            |&node| (node, AdminRequest::Server(ServerRequest::InstallSecrets { update: update.clone() }));
+        for (node, reply) in ask_nodes::<SecretsReport>(client, outdated_nodes.iter().map(build_request)).await {
+            reply.map_err(explain_error).with_context(|| format!("node={node} has not installed the secrets"))?;
+        }
+        let Some(node) = outdated_nodes.first().copied().or(find_busy_node(&reports)?) else { return Ok(()) };
+        wait_for_next_poll(start_time, node).await?;
+    }
+}
 
 pub struct Publisher {
     cluster: ClusterOptions,
@@ -55,13 +96,14 @@ impl Publisher {
         let RotationOptions { cluster, is_forced } = options;
         let directory = ClusterDirectory::open(&cluster.directory)?;
         let _lock = directory.lock_manifest()?;
-        let (rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
+        let (mut rotation, client) = (Rotation::load(&directory)?, cluster.create_operator_client()?);
         let (listed_nodes, mut nodes) = (directory.read_manifest()?.nodes, Vec::new());
         let members: Vec<Membership> = ask_directory(&client, DirectoryRequest::ListMembers).await?;
+        rotation.removed_nodes.clear();
         for Membership { member, state } in members.iter().filter(|listed| listed.member.id.shard_index() == 0) {
             let node = member.id;
             match state {
-                MemberState::Removed => {}
+                MemberState::Removed => rotation.removed_nodes.push(node),
                 _ if listed_nodes.iter().any(|listed| listed.id == node) => nodes.push(node),
                 // A `node add` that timed out can take effect later. Such a node has never run, and has no replica.
                 MemberState::Joining => eprintln!(
@@ -126,7 +168,8 @@ impl Publisher {
         .await
     }
 
-    /// Returns when every reachable node has stored the effect of `change`, and refuses what it removes.
+    /// Returns when every reachable node has stored the effect of `change`, refuses what it removes, and has ended
+    /// the commits that needed it.
     pub async fn try_change_secrets(
         &mut self,
         change: impl FnOnce(&mut Rotation) -> anyhow::Result<()>,
@@ -143,19 +186,23 @@ impl Publisher {
     async fn publish_version(&mut self) -> anyhow::Result<()> {
         let updates = self.rotation.write_node_files(&self.directory)?;
         let start_time = Instant::now();
-        let is_busy = |report: &SecretsReport| report.write_result.is_none() || report.outdated_connection_count > 0;
         loop {
             // Each poll repeats the update, because a node loses it if it restarts before its write has ended.
             let build_request = |node| ServerRequest::InstallSecrets { update: updates[&node].clone() };
             let reports = self.fetch_reports(build_request).await?;
-            for (node, report) in &reports {
-                if let Some(Err(cause)) = &report.write_result {
-                    bail!("node={node} cannot store the secrets: {cause}");
+            let committing_node = reports.iter().find(|(_, report)| report.replaced_token_commit_count > 0);
+            match (find_busy_node(&reports)?, committing_node) {
+                (Some(node), _) => wait_for_next_poll(start_time, node).await?,
+                (None, Some((&node, _))) => {
+                    if let Err(error) = wait_for_next_poll(start_time, node).await {
+                        let error = error.context("a call with an old token waits for a timeline without a majority");
+                        ensure!(self.is_forced, "{error:#}\nRepeat the command when that is back, or with --force.");
+                        self.coverage_error.get_or_insert(error);
+                        break;
+                    }
                 }
+                (None, None) => break,
             }
-            let Some((node, _)) = reports.iter().find(|(_, report)| is_busy(report)) else { break };
-            ensure!(start_time.elapsed() < COMPLETION_TIMEOUT, "node={node} is not done after {COMPLETION_TIMEOUT:?}");
-            tokio::time::sleep((start_time.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
         }
         self.check_coverage().await?;
 

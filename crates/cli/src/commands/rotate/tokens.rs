@@ -48,9 +48,8 @@ pub async fn replace_tokens(arguments: ReplacementArguments) -> anyhow::Result<(
         let mut keys = publisher.secrets().key_ring.iter_all_keys();
         let is_known = keys.any(|key| key.verify_token(token).is_ok() || key.get_salt(&token.reference).is_some());
         ensure!(is_known, "this cluster has not issued token {position}; nothing was replaced");
-        let is_facet = token.reference.get_facet().is_some();
         ensure!(
-            !(revokes_stored && is_facet),
+            !(revokes_stored && is_facet(&publisher, token.reference).await?),
             "--revoke-stored needs an object's own token, and token {position} is a facet"
         );
     }
@@ -105,7 +104,7 @@ async fn resolve_revisions(
     tokens: &mut [Token],
 ) -> anyhow::Result<()> {
     for ((position, target), token) in (1..).zip(targets).zip(tokens) {
-        let result = fetch_live_reference(publisher, token.reference).await;
+        let result = fetch_live_reference(publisher, token.reference).await.map(|live| live.unwrap_or(token.reference));
         let reference =
             match result.with_context(|| format!("cannot tell whether replaceRef has revoked token {position}")) {
                 Err(error) if options.is_forced => {
@@ -127,15 +126,24 @@ async fn resolve_revisions(
     Ok(())
 }
 
-/// Returns the current own reference of the object. That of a destroyed object and a facet are returned as they are.
-async fn fetch_live_reference(publisher: &Publisher, target: Reference) -> anyhow::Result<Reference> {
+/// Only the object can tell a few facets of release 0.2.0 from its own references.
+async fn is_facet(publisher: &Publisher, reference: Reference) -> anyhow::Result<bool> {
+    if reference.facet.is_none_or(|facet| facet.has_nonce()) {
+        return Ok(false);
+    }
+    Ok(fetch_live_reference(publisher, reference).await?.is_none())
+}
+
+/// Returns the current own reference of the object, or `None` for a facet. That of a destroyed object is returned as it is.
+async fn fetch_live_reference(publisher: &Publisher, target: Reference) -> anyhow::Result<Option<Reference>> {
     if target.get_facet().is_some() {
-        return Ok(target);
+        return Ok(None);
     }
     let request = AdminRequest::Transaction(TransactionRequest::GetRevision { target });
     match publisher.client.send_admin_request::<String>(Destination::Leader(target.timeline), &request).await {
-        Err(error) if error.code() == ErrorCode::ObjectDestroyed => Ok(target),
-        reply => Ok(target.with_revision(Revision::from_bits(reply.map_err(explain_error)?.parse()?))),
+        Err(error) if error.code() == ErrorCode::ObjectDestroyed => Ok(Some(target)),
+        Ok(reply) if reply == Revision::FACET_TEXT => Ok(None),
+        reply => Ok(Some(target.with_revision(Revision::from_bits(reply.map_err(explain_error)?.parse()?)))),
     }
 }
 

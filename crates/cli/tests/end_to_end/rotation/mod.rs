@@ -6,6 +6,7 @@ mod hosts;
 mod interruptions;
 mod load;
 mod missed;
+mod refusals;
 
 use std::{
     fs,
