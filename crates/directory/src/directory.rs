@@ -444,7 +444,7 @@ impl Directory {
         );
         self.operations.tick(context, exchanges, replicator);
         if let Some(announcer) = &mut self.profile_announcer {
-            announcer.tick(context, exchanges, self.hosting.is_map_verified());
+            announcer.tick(context, exchanges, replicator, self.hosting.is_map_verified());
         }
         self.unknown_vats.tick(context, exchanges);
         self.vat_listings.tick(context, exchanges);

@@ -5,9 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{NodeId, admin::directory::MemberState};
+use vatline_replication::Replicator;
 
 use crate::{
-    context::Context,
+    context::{BUSY_TICK, Context},
     exchanges::{CALL_TIMEOUT, Exchanges},
     map::{ClusterMap, ShardCounts},
     message::{Command, ExchangeId},
@@ -68,13 +69,30 @@ impl ProfileAnnouncer {
         Self { profile, is_confirmed: false, call: None }
     }
 
-    pub fn tick(&mut self, context: &Context, exchanges: &mut Exchanges, is_map_verified: bool) {
+    pub fn tick(
+        &mut self,
+        context: &mut Context,
+        exchanges: &mut Exchanges,
+        replicator: &mut Replicator,
+        is_map_verified: bool,
+    ) {
         self.is_confirmed |= exchanges.poll_call(context, &mut self.call).is_some_and(|result| result.is_ok());
         let Some(stored) = read_profile(&context.map, context.node_id).filter(|_| self.call.is_none()) else { return };
         // A shard gets timelines only after its registration, so that its disk covers them.
-        let mut added_indexes = stored.shard_counts.running..self.profile.shard_counts.running;
-        let is_registered =
-            added_indexes.all(|index| context.map.get_disks(context.node_id.with_shard(index)).is_some());
+        // The map keeps the disk of a deleted shard, so the registration must be that of the running one.
+        let (ShardCounts { active, running }, counts) = (stored.shard_counts, self.profile.shard_counts);
+        let (host, mut is_registered) = (context.node_id, true);
+        for shard in (active..counts.active).chain(running..counts.running).map(|index| host.with_shard(index)) {
+            let Some(disks) = context.map.get_disks(shard) else {
+                is_registered = false;
+                continue;
+            };
+            if replicator.get_peer_incarnation(shard).is_none_or(|incarnation| !disks.is_current(incarnation)) {
+                is_registered = false;
+                replicator.start_handshake(shard);
+                context.wake_after(BUSY_TICK);
+            }
+        }
         // The founding map of an empty disk has one shard per node, and announcing that count would move the replicas.
         if !is_registered && !is_map_verified {
             return;

@@ -6,14 +6,14 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Progress},
+        directory::{ClusterStatus, DirectoryRequest, Progress},
     },
 };
 use vatline_node::select_shard_index;
 use vatline_simulator::{
     Simulation,
     clients::Route,
-    cluster::{ClusterOptions, Crash},
+    cluster::{ClusterOptions, Crash, DataDirectory},
 };
 
 fn start_hosts(host_count: u32, shard_count: u8) -> Simulation {
@@ -68,6 +68,34 @@ fn change_of_the_count_moves_replicas_only_within_its_host() {
         }
         simulation.verify().unwrap();
     }
+}
+
+/// The map keeps the registration of a deleted shard, and a new vat would name that disk as a founder.
+#[test]
+fn recreated_shard_gets_no_vat_before_its_new_disk_is_registered() {
+    let (mut simulation, host) = (start_hosts(3, 2), NodeId(1));
+    let get_active_count = |simulation: &mut Simulation| {
+        let request = AdminRequest::Directory(DirectoryRequest::GetStatus);
+        simulation.request_admin::<ClusterStatus>(Route::Node(NodeId(2)), &request).unwrap().nodes[0].active_shard_count
+    };
+    simulation.cluster.crash_node(host, Crash::Process);
+    simulation.cluster.set_shard_count(host, 1);
+    simulation.cluster.start_node(host);
+    wait_for_placement(&mut simulation);
+
+    simulation.cluster.crash_node(host, Crash::Process);
+    simulation.cluster.set_shard_count(host, 2);
+    let shard = simulation.cluster.get_machine(host.with_shard(1));
+    (shard.data_directory, shard.sync_delay) = (DataDirectory::new(1), Duration::from_secs(10));
+    simulation.cluster.start_node(host);
+    simulation.run_for(Duration::from_secs(2)).unwrap();
+    assert_eq!(get_active_count(&mut simulation), 1);
+
+    simulation.cluster.get_machine(host.with_shard(1)).sync_delay = Duration::ZERO;
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    assert!(wait_for_placement(&mut simulation).iter().flatten().any(|&shard| shard == host.with_shard(1)));
+    assert_eq!(get_active_count(&mut simulation), 2);
+    simulation.verify().unwrap();
 }
 
 /// As four failures, its shards would be a mass failure, which is repaired only after 30 s.
