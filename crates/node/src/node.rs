@@ -544,6 +544,11 @@ impl Node {
         self.replicator.prepare_capture(self.transactions.advance_clock(now, Timestamp::default()));
     }
 
+    /// See [`Replicator::set_upload_progress`].
+    pub fn set_upload_progress(&mut self, progress: vatline_model::UploadProgress) {
+        self.replicator.set_upload_progress(progress);
+    }
+
     /// See [`Replicator::capture_archive`].
     pub fn capture_archive(&mut self, now: Now, cursor: &mut ArchiveCursor, is_full: bool) -> ArchiveCapture {
         self.replicator.capture_archive(now, cursor, is_full, |clock| self.transactions.advance_clock(now, clock))

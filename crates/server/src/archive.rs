@@ -197,6 +197,8 @@ impl CaptureSchedule {
         }
         self.next_check_time = now.monotonic + CAPTURE_CHECK_INTERVAL;
         let state = archive.lock_state();
+        let configured = state.running.as_ref().filter(|running| running.phase == Phase::Configured);
+        node.set_upload_progress(configured.map(|running| running.archiver.get_upload_progress()).unwrap_or_default());
         let Some(RunningArchive { archiver, phase, .. }) = &state.running else { return };
         let due_time = archiver.get_capture_interval().map(|interval| self.last_capture_time + interval);
         let is_due_within =

@@ -171,6 +171,28 @@ fn an_upload_makes_the_calls_of_its_own_interval_restorable() {
 }
 
 #[test]
+fn one_node_that_cannot_upload_does_not_stop_the_restorable_point() {
+    let source = Source::start(3);
+    let cluster = &source.cluster;
+    cluster.run(&["cluster", "stop"]);
+    let config_path = cluster.path.join("nodes/3/node.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config.replace("../../archive", "unmounted")).unwrap();
+    cluster.run(&["cluster", "start"]);
+    let accounts: Vec<_> = (0..6).map(|_| cluster.open_account(16)).collect();
+    // The calls keep the vats active, so that each needs the uploads of its leader.
+    wait_until(|| {
+        accounts.iter().for_each(|account| _ = cluster.run(&["call", account, "deposit", "0"]));
+        let status = cluster.run_json(&["status"]);
+        status["nodes"][2]["degradation"] == "stalled_uploads" && status["nodes"][2]["leader_count"] == 0
+    });
+    source.deposit("2");
+    source.wait_until_restorable();
+    (1..=3).for_each(|node| cluster.signal_node(node, Signal::KILL));
+    assert_eq!(get_balance(&source.recover("--until=latest"), &source.account), "3");
+}
+
+#[test]
 fn a_cluster_that_is_recovered_before_a_migration_creates_objects_of_its_class() {
     let source = Source::start(1);
     let changed_path = source.cluster.path.join("bank.ts");
