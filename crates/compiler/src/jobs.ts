@@ -5,9 +5,13 @@
 //
 // Each step that needs another vat is a timer. Unlike a message, a timer that needs an unavailable vat is tried again later, and
 // does not block its channel.
+//
+// The engine reports a step that has failed to `addFailedSteps`, and stores its dead letter as a message to `retryStep`. It reports
+// a discarded dead letter of a visit to `discardVisit`. See `job_notices.rs` of the crate `script`, which lists the steps.
 
 import { Persistent, cancelTimer, destroy, facet, getRef, getRefStatus, send, sendLater, type Ref } from "vatline";
 import { authorizeJob, countObjects, createInVat, listObjects, listVats, resolveObject } from "vatline:jobs";
+import * as engine from "vatline:jobs";
 
 type JobStatus = "running" | "cancelling" | "cancelled" | "finished";
 type JobCall = { className: string; method: string; args: unknown[] };
@@ -15,6 +19,8 @@ type JobCall = { className: string; method: string; args: unknown[] };
 const MAX_CURSOR_COUNT = 32;
 /** The application's own messages within a vat wait for at most this many visits. */
 const MAX_BATCH_SIZE = 64;
+/** Each cursor has a copy of the call. With a larger one, a transaction creates only one cursor. */
+const MAX_SMALL_CALL_BYTES = 32 * 1024;
 const DIRECTORY_POLL_INTERVAL_MS = 20;
 /** 100 years. */
 const RESERVATION_DELAY_MS = 3_155_760_000_000;
@@ -41,6 +47,10 @@ class VatlineJob extends Persistent {
   private reservationTimer?: string;
   /** The deploy whose signature the reservation protects. An engine of release 0.4.0 does not report it. */
   private reservedDeploy?: number;
+  /** The steps of the job and of its cursors that have left a dead letter, and that no retry has completed. */
+  private failedStepCount?: number;
+  /** That of the latest failed step. */
+  private error?: string;
 
   constructor(
     private call: JobCall,
@@ -58,7 +68,8 @@ class VatlineJob extends Persistent {
   }
 
   getProgress() {
-    const { status, succeededCount, failedCount, awaitedVatCount } = this;
+    const { status, succeededCount, failedCount, awaitedVatCount, failedStepCount = 0, error } = this;
+    if (failedStepCount > 0 && (status === "running" || status === "finished")) return { status: "failed", succeededCount, failedCount, error };
     return { status, succeededCount, failedCount, ...(awaitedVatCount && status === "running" ? { awaitedVatCount } : {}) };
   }
 
@@ -84,6 +95,8 @@ class VatlineJob extends Persistent {
     if (!this.isSelected(vats)) return;
     this.reserveMethod();
     await this.countVats(vats);
+    // An engine of release 0.4.0 lacks this function.
+    if (engine.measureValue?.(this.call) <= MAX_SMALL_CALL_BYTES) for (const vat of this.takeReadyVats()) await this.createCursor(vat);
     await this.endSelection(vats);
   }
 
@@ -102,15 +115,10 @@ class VatlineJob extends Persistent {
     await this.advanceJob();
   }
 
-  /** A cursor has a copy of the arguments, so a transaction creates only one. */
   async openVat(vat: number): Promise<void> {
-    if (this.status === "running") {
-      const batchSize = Math.min(Math.ceil(this.maxPerSecond / 10), MAX_BATCH_SIZE);
-      await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize, this.reservedDeploy], vat);
-    } else {
-      this.cursorCount -= 1;
-      await this.advanceJob();
-    }
+    if (this.status === "running") return this.createCursor(vat);
+    this.cursorCount -= 1;
+    await this.advanceJob();
   }
 
   /** `size` is that of the cursor's next batch, or 0 at the end of its vat. */
@@ -138,6 +146,17 @@ class VatlineJob extends Persistent {
     this.failedCount += failedCount;
   }
 
+  async addFailedSteps(count: number, error?: string): Promise<void> {
+    this.failedStepCount = (this.failedStepCount ?? 0) + count || undefined;
+    this.error = this.failedStepCount === undefined ? undefined : (error ?? this.error);
+    await this.advanceJob();
+  }
+
+  async retryStep(method: string, args: unknown[]): Promise<void> {
+    await runStep(this, method, args);
+    await this.addFailedSteps(-1);
+  }
+
   /** The engine turns a timer to this method into a reservation. See `reservations.rs` of the crate `bundle`. */
   reserveVatlineMethod(_className: string, _method: string): void {}
 
@@ -154,6 +173,19 @@ class VatlineJob extends Persistent {
     (this.readyVats ??= []).push(...liveVats.filter((_, index) => objectCounts[index] > 0));
   }
 
+  /** Returns as many of `readyVats` as the limit of cursors allows, and counts their cursors. */
+  private takeReadyVats(): number[] {
+    const vats = this.readyVats?.splice(0, MAX_CURSOR_COUNT - this.cursorCount) ?? [];
+    if (this.readyVats?.length === 0) this.readyVats = undefined;
+    this.cursorCount += vats.length;
+    return vats;
+  }
+
+  private async createCursor(vat: number): Promise<void> {
+    const batchSize = Math.min(Math.ceil(this.maxPerSecond / 10), MAX_BATCH_SIZE);
+    await createInVat(VatlineJobCursor, [getRef(this), this.call, batchSize, this.reservedDeploy], vat);
+  }
+
   private endSelection(vats: number[]): Promise<void> {
     this.nextVat = vats.length > 0 ? vats.at(-1)! + 1 : undefined;
     this.isOpeningVats = false;
@@ -164,7 +196,8 @@ class VatlineJob extends Persistent {
     if (this.status === "running") {
       this.continueJob();
       if (this.cursorCount > 0 || this.nextVat !== undefined || this.awaitedVatCount) return;
-    } else if (this.status !== "cancelling" || this.cursorCount > 0) {
+    } else if (this.status !== "cancelling" || this.cursorCount > (this.failedStepCount ?? 0)) {
+      // A cursor whose step has failed does not delay the end of a cancellation.
       return;
     }
     this.status = this.status === "running" ? "finished" : "cancelled";
@@ -179,11 +212,7 @@ class VatlineJob extends Persistent {
   }
 
   private continueJob(): void {
-    for (const vat of this.readyVats?.splice(0, MAX_CURSOR_COUNT - this.cursorCount) ?? []) {
-      this.cursorCount += 1;
-      this.setTimer(1).openVat(vat);
-    }
-    if (this.readyVats?.length === 0) this.readyVats = undefined;
+    for (const vat of this.takeReadyVats()) this.setTimer(1).openVat(vat);
     if (this.nextVat !== undefined && !this.isOpeningVats && this.cursorCount < MAX_CURSOR_COUNT) {
       this.isOpeningVats = true;
       this.setTimer(1).selectVats();
@@ -251,10 +280,24 @@ class VatlineJobCursor extends Persistent {
     if (batchNumber === this.batchNumber) {
       this.succeededCount += 1;
     } else {
-      this.deadLetterCount -= 1;
       send(this.job).addResults(1, -1);
-      if (this.isClosed) await this.closeCursor();
+      await this.discardVisit();
     }
+  }
+
+  /** The cursor is the target of its dead letters, so it outlasts them. */
+  async discardVisit(): Promise<void> {
+    this.deadLetterCount -= 1;
+    if (this.isClosed) await this.closeCursor();
+  }
+
+  addFailedSteps(count: number, error?: string): void {
+    send(this.job).addFailedSteps(count, error);
+  }
+
+  async retryStep(method: string, args: unknown[]): Promise<void> {
+    await runStep(this, method, args);
+    this.addFailedSteps(-1);
   }
 
   /** It follows the batch's visits in their channel, so those that have not succeeded are dead letters. */
@@ -285,6 +328,10 @@ class VatlineJobCursor extends Persistent {
   private sendToSelf() {
     return send(getRef<VatlineJobCursor>(this));
   }
+}
+
+function runStep(owner: VatlineJob | VatlineJobCursor, method: string, args: unknown[]): unknown {
+  return (owner as unknown as Record<string, (...args: unknown[]) => unknown>)[method]!(...args);
 }
 
 function setReservationTimer(owner: VatlineJob | VatlineJobCursor, { className, method }: JobCall): string {

@@ -205,6 +205,16 @@ pub trait Engine {
         Ok(())
     }
 
+    /// Returns a message to send in the transaction that stores `message` as a dead letter. It may change what is stored.
+    fn report_dead_letter(&self, _message: &mut Message, _failure: &Failure) -> Option<Message> {
+        None
+    }
+
+    /// Returns a message to send in the transaction that discards the dead letter `message`.
+    fn report_discard(&self, _message: &Message) -> Option<Message> {
+        None
+    }
+
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution;
 
     /// Takes the console output of the latest execution, if that has returned or failed.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use vatline_bundle::{CURSOR_CLASS_NAME, VISIT_METHOD, compute_class_id};
 use vatline_model::{
     Candidate, ClassId, DeployNumber, Engine, ErrorCode, Execution, Failure, Invocation, InvocationKind, Lane,
-    MemoryBudget, Reference, Row, Turn, admin::directory::Class,
+    MemoryBudget, Message, Reference, Row, Turn, admin::directory::Class,
 };
 
 use crate::{
@@ -200,6 +200,14 @@ impl Engine for ScriptEngine {
             let message = format!("deploy={deploy} sent this message, and a later one {misreading}; restore the method, and retry the message");
             Err(Failure::new(ErrorCode::InvalidArgument, message))
         })
+    }
+
+    fn report_dead_letter(&self, message: &mut Message, failure: &Failure) -> Option<Message> {
+        self.application.as_ref()?.report_dead_letter(message, failure)
+    }
+
+    fn report_discard(&self, message: &Message) -> Option<Message> {
+        self.application.as_ref()?.report_discard(message)
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {

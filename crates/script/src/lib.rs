@@ -20,6 +20,7 @@ mod candidate;
 mod collation;
 mod engine;
 mod execution;
+mod job_notices;
 pub mod layout;
 mod limits;
 mod load_time;

@@ -36,6 +36,7 @@ define_natives! {
     CreateInVat = "createInVat",
     ListObjects = "listObjects",
     ListVats = "listVats",
+    MeasureValue = "measureValue",
     ResolveObject = "resolveObject",
     TryCall = "tryCall",
     GetRefStatus = "getRefStatus",

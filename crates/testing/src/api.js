@@ -213,7 +213,7 @@ function createCluster(rootToken, timeMs) {
     async waitForJob(job) {
       for (let waitedMs = 0; waitedMs < 86_400_000; ) {
         const progress = await job.getProgress();
-        if (progress.status === "finished" || progress.status === "cancelled") return progress;
+        if (["finished", "cancelled", "failed"].includes(progress.status)) return progress;
         const stepMs = Math.max(20, Math.ceil(waitedMs / 4));
         await this.advanceTime(stepMs);
         waitedMs += stepMs;

@@ -8,7 +8,7 @@ use vatline_model::{
 
 use crate::{
     Host,
-    cells::{Digest, Footprint, RowSource, Workspace, WorkspaceTurn, Write},
+    cells::{Digest, Footprint, RowSource, Schedule, Sending, Workspace, WorkspaceTurn, Write},
     channel::ChannelId,
     codec::{decode_cell, encode_cell},
     leader::StoredDeadLetter,
@@ -95,6 +95,7 @@ impl Claim {
     /// Adds the writes that record `verdict`. If it is a failure, they replace the execution's own.
     pub fn record_verdict(
         &self,
+        engine: &dyn Engine,
         workspace: &mut Workspace,
         invocation: &Invocation,
         idempotency_key: &str,
@@ -123,7 +124,12 @@ impl Claim {
                 workspace.write_cell(&address, &[], put(encode_cell(&position)));
                 if let Err(failure) = verdict {
                     let Invocation { target, method, arguments, wall_time_ms, .. } = invocation.clone();
-                    let message = Message { target, method, arguments, deploy };
+                    let mut message = Message { target, method, arguments, deploy };
+                    if let Some(message) = engine.report_dead_letter(&mut message, failure) {
+                        // Unlike a message, a timer needs no lock on its channel.
+                        let schedule = Schedule::Timer { due_ms: wall_time_ms };
+                        workspace.get_footprint(root).sends.push(Sending { message, schedule, is_from_call: false });
+                    }
                     let letter = StoredDeadLetter { source, message, failure: failure.clone(), wall_time_ms };
                     let address = RowAddress { timeline: root, key: StoredDeadLetter::get_key(source, position) };
                     workspace.create_row(&address);

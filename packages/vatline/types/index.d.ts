@@ -107,10 +107,15 @@ export function sendLater<Target>(target: Ref<Target>, delayMs: number): TimerSe
 export function cancelTimer(id: string): Promise<boolean>;
 
 export interface JobProgress {
-  status: "running" | "cancelling" | "cancelled" | "finished";
+  /** `failed` lasts while a step of the job itself is a dead letter. */
+  status: "running" | "failed" | "cancelling" | "cancelled" | "finished";
   succeededCount: number;
   /** The calls that have left a dead letter, and that no retry has completed. */
   failedCount: number;
+  /** The number of vats that a running job has not reached, because some of them are unavailable. */
+  awaitedVatCount?: number;
+  /** The cause of the status `failed`. */
+  error?: string;
 }
 
 export interface Job extends Persistent {

@@ -67,11 +67,15 @@ struct Progress {
     status: String,
     succeeded_count: u64,
     failed_count: u64,
+    awaited_vat_count: Option<u64>,
+    error: Option<String>,
 }
 
 impl std::fmt::Display for Progress {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}: {} succeeded, {} failed", self.status, self.succeeded_count, self.failed_count)
+        write!(formatter, "{}: {} succeeded, {} failed", self.status, self.succeeded_count, self.failed_count)?;
+        self.awaited_vat_count.iter().try_for_each(|count| write!(formatter, ", waiting for {count} vat(s)"))?;
+        self.error.iter().try_for_each(|error| write!(formatter, "; {error}"))
     }
 }
 
@@ -120,17 +124,24 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         client.call(job, "cancelJob", &[]).await.map_err(explain_error)?;
     }
     let progress = read_progress(&client, job, options.should_wait).await?;
-    let Progress { status, succeeded_count, failed_count } = &progress;
+    let Progress { status, succeeded_count, failed_count, awaited_vat_count, error } = &progress;
     if options.cluster.is_json {
-        print_json(&json!({
+        let mut report = json!({
             "job": format_token(&job), "status": status, "succeeded_count": succeeded_count, "failed_count": failed_count,
-        }))?;
+        });
+        awaited_vat_count.iter().for_each(|count| report["awaited_vat_count"] = json!(count));
+        error.iter().for_each(|error| report["error"] = json!(error));
+        print_json(&report)?;
     } else if matches!(command, Command::Run { .. }) {
         eprintln!("{progress}");
     } else {
         print_line(&progress)?;
     }
     if options.should_wait && !is_cancellation {
+        ensure!(
+            status != "failed",
+            "a step of the job has failed: retry the dead letters of `vatline dead-letters list --filter=retryStep`, or cancel the job"
+        );
         ensure!(status == "finished", "the job was cancelled");
         ensure!(*failed_count == 0, "the job has failed_count={failed_count}: see `vatline dead-letters list`");
     }
@@ -148,7 +159,7 @@ async fn read_progress(client: &Client, job: Token, should_wait: bool) -> anyhow
             }
             result => {
                 let progress: Progress = serde_json::from_value(result.map_err(explain_error)?.to_json())?;
-                if !should_wait || matches!(progress.status.as_str(), "finished" | "cancelled") {
+                if !should_wait || matches!(progress.status.as_str(), "finished" | "cancelled" | "failed") {
                     return Ok(progress);
                 }
                 progress.to_string()

@@ -67,3 +67,36 @@ fn the_token_of_a_job_allows_no_internal_method() {
     }
     assert_eq!(cluster.run(&["job", "status", &job]), "finished: 3 succeeded, 0 failed");
 }
+
+#[test]
+fn a_job_learns_of_a_discarded_visit_and_of_a_failed_step() {
+    // The 64 messages of a batch each have the name of the method, and together exceed the limit of writes.
+    let (cluster, long_name) = (TestCluster::start(1), "m".repeat(400_000));
+    let source = format!(
+        "import {{ Persistent, create, startJob }} from 'vatline';
+        export class Item extends Persistent {{ {long_name}() {{}} fail() {{ throw new Error('on purpose'); }} }}
+        export default class Root extends Persistent {{
+          async createItems(count: number) {{ for (let index = 0; index < count; index++) await create(Item, []); }}
+          startLongJob() {{ return startJob(this, Item, 'm'.repeat(400_000) as never, [] as never); }}
+        }}"
+    );
+    let path = cluster.temporary_directory.path().join("app.ts");
+    std::fs::write(&path, source).unwrap();
+    cluster.run(&["deploy", path.to_str().unwrap()]);
+
+    cluster.run(&["call", "root", "createItems", "1"]);
+    cluster.assert_failure(&["job", "run", "Item", "fail", "--wait"], "failed_count=1");
+    let listing = cluster.run(&["dead-letters", "list"]);
+    let columns = Vec::from_iter(listing.lines().nth(1).unwrap().split_whitespace());
+    let cursor = columns.iter().find(|column| column.starts_with("1/")).unwrap();
+    cluster.run(&["dead-letters", "discard", columns[0], columns[1]]);
+    wait_until(|| cluster.run(&["record", cursor]).contains("discardVisit"));
+
+    cluster.run(&["call", "root", "createItems", "200"]);
+    let job = cluster.run(&["call", "root", "startLongJob"]);
+    cluster.assert_failure(&["job", "status", &job, "--wait"], "a step of the job has failed");
+    let progress = cluster.run_json(&["job", "status", &job]);
+    assert!(progress["error"].as_str().unwrap().starts_with("runBatch: limit_exceeded"), "{progress}");
+    assert!(cluster.run(&["dead-letters", "list", "--filter=retryStep"]).contains("runBatch"));
+    assert_eq!(cluster.run_json(&["job", "cancel", &job, "--wait"])["status"], "cancelled");
+}

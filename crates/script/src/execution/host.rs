@@ -58,6 +58,7 @@ impl Host for Runner<'_> {
                 Ok(self.new_integer(self.application.deploy.0.into()))
             }
             Native::ListVats => self.list_vats(first, second),
+            Native::MeasureValue => self.measure_value(first),
             Native::ResolveObject => self.resolve_object(first),
             Native::TryCall => self.add_sender(self.require_target(first, "tryCall")?, Delivery::TriedCall),
             Native::IsHostObject => Ok(context.new_boolean(first.get_host_handle().is_some())),

@@ -9,6 +9,7 @@ use vatline_model::{
     ClassId, ErrorCode, Key, KeyRange, KeySpace, MAX_SCAN_BYTES, NotFetched, ObjectId, Reference, Revision, Row, Scan,
     TimelineId, decode_counter,
 };
+use vatline_value::MAX_VALUE_BYTES;
 
 use super::{
     Runner, Step,
@@ -123,6 +124,12 @@ impl Runner<'_> {
         let limit = self.require_integer(limit, "limit")? as usize;
         let Some(vats) = self.turn().poll_vats(job, first_vat, limit) else { return Ok(self.context.new_undefined()) };
         self.context.new_array(vats.iter().map(|vat| self.new_integer(vat.0.into())))
+    }
+
+    /// Implements `measureValue(value)`, which returns the number of bytes of its encoding.
+    pub(super) fn measure_value(&self, value: &Value) -> JsResult<Value> {
+        let encoded = self.encode_value(value, MAX_VALUE_BYTES, &|| "measureValue: value".into())?;
+        Ok(self.new_integer(encoded.len() as i64))
     }
 
     /// Implements `createInVat(Class, args, vat)`.

@@ -2,4 +2,4 @@
 
 import { host } from "vatline:host";
 
-export const { authorizeJob, countObjects, createInVat, listObjects, listVats, resolveObject } = host;
+export const { authorizeJob, countObjects, createInVat, listObjects, listVats, measureValue, resolveObject } = host;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use vatline_bundle::DeployMode;
-use vatline_model::{KeySpace, Message, Reference, TimelineId};
+use vatline_model::{Engine, ErrorCode, Failure, KeySpace, Message, Reference, TimelineId};
 use vatline_value::Value;
 
 use crate::{backfills::build_application, cluster::Cluster, harness::*};
@@ -137,10 +137,78 @@ fn a_cancellation_does_not_wait_for_an_unavailable_vat() {
 }
 
 #[test]
+fn a_job_with_small_arguments_needs_no_timer_for_each_vat() {
+    let mut fixture = Fixture::new(40, 1000);
+    assert!(fixture.deliver_except(|message| matches!(&*message.method, "checkVat" | "openVat")).is_empty());
+    fixture.expect_one_visit_each();
+}
+
+#[test]
 fn a_job_with_the_largest_arguments_finishes() {
     let mut fixture = Fixture::new(33, (4 << 20) - 100);
     fixture.deliver_all(Vec::new());
     fixture.expect_one_visit_each();
+}
+
+/// Returns the dead letter of `message`, and sends its notice, as the transaction layer does.
+fn fail_message(fixture: &mut Fixture, mut message: Message) -> Message {
+    let harness = &mut fixture.cluster.harness;
+    let notice = harness.engine.report_dead_letter(&mut message, &Failure::new(ErrorCode::LimitExceeded, "no memory"));
+    harness.store.messages.extend(notice.map(|notice| (notice, 0)));
+    message
+}
+
+#[test]
+fn a_job_is_failed_until_the_retry_of_its_step_succeeds() {
+    for (step_index, is_cancelled) in (0..).flat_map(|index| [(index, false), (index, true)]) {
+        let (mut fixture, mut index, mut dead_letter) = (Fixture::new(2, 0), 0, None);
+        // The first count of the vats fails too, so that each is checked alone.
+        while let Some(message) = fixture.take_message() {
+            let is_step = !matches!(&*message.method, "openVats" | "visitObject" | "closeCursor");
+            if is_step && index == step_index {
+                dead_letter = Some((message.method.clone(), fail_message(&mut fixture, message)));
+            } else if message.method == "openVats" {
+                fail_message(&mut fixture, message);
+            } else {
+                fixture.cluster.deliver_message(message).unwrap();
+            }
+            index += usize::from(is_step);
+        }
+        let Some((method, dead_letter)) = dead_letter else {
+            assert!(step_index > 15);
+            return fixture.expect_one_visit_each();
+        };
+        let dead_letter = fail_message(&mut fixture, dead_letter);
+        fixture.deliver_all(Vec::new());
+        let progress = fixture.get_progress();
+        assert_eq!(progress["status"], "failed", "{method}");
+        assert_eq!(progress["error"], format!("{method}: limit_exceeded: no memory"));
+        if is_cancelled {
+            fixture.cluster.harness.call_on(fixture.job, "cancelJob", &[]).unwrap();
+            assert_eq!(fixture.get_progress()["status"], "cancelled", "{method}");
+        } else {
+            fixture.deliver_all(vec![dead_letter]);
+            fixture.expect_one_visit_each();
+        }
+    }
+}
+
+#[test]
+fn a_cursor_is_destroyed_after_the_discard_of_its_last_dead_letter() {
+    for next_method in ["finishBatch", "closeCursor", ""] {
+        let mut fixture = Fixture::new(1, 0);
+        let mut withheld =
+            fixture.deliver_except(|message| message.method == "visitObject" || message.method == next_method);
+        let notice = fixture.cluster.harness.engine.report_discard(&withheld.remove(0)).unwrap();
+        assert_eq!(fixture.cluster.harness.count_rows(KeySpace::Object), 4);
+        withheld.insert(0, notice);
+        fixture.deliver_all(withheld);
+        assert_eq!(
+            fixture.get_progress(),
+            serde_json::json!({"status": "finished", "succeededCount": 0, "failedCount": 1})
+        );
+        assert_eq!(fixture.cluster.harness.count_rows(KeySpace::Object), 3);
+    }
 }
 
 #[test]

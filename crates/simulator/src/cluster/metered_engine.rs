@@ -4,7 +4,8 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use vatline_model::{
-    Candidate, ClassId, ConsoleLine, DeployNumber, Engine, Execution, Failure, Invocation, Reference, Row, Turn,
+    Candidate, ClassId, ConsoleLine, DeployNumber, Engine, Execution, Failure, Invocation, Message, Reference, Row,
+    Turn,
 };
 
 #[derive(Default)]
@@ -23,6 +24,14 @@ pub(super) struct MeteredEngine {
 
 #[deny(clippy::missing_trait_methods, reason = "a default method would hide that of the inner engine")]
 impl Engine for MeteredEngine {
+    fn report_dead_letter(&self, message: &mut Message, failure: &Failure) -> Option<Message> {
+        self.inner.report_dead_letter(message, failure)
+    }
+
+    fn report_discard(&self, message: &Message) -> Option<Message> {
+        self.inner.report_discard(message)
+    }
+
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {
         for sum in [&self.meter.busy_time, &self.meter.uncharged_time] {
             sum.update(|time| time + self.meter.time_per_execution.get());

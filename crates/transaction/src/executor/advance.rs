@@ -291,7 +291,13 @@ impl Executor {
             return self.finish(context, transaction, body, Durability::Durable);
         };
         let root = transaction.get_root();
-        call.claim.record_verdict(&mut workspace, &transaction.invocation, &call.idempotency_key, &verdict);
+        call.claim.record_verdict(
+            context.host.engine,
+            &mut workspace,
+            &transaction.invocation,
+            &call.idempotency_key,
+            &verdict,
+        );
         let Some(leader) = context.leaders.get_mut(&root).filter(|leader| leader.epoch == transaction.epoch) else {
             return self.interrupt(context, transaction);
         };

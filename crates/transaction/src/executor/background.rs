@@ -186,7 +186,7 @@ impl BackgroundJob {
         let mut workspace = std::mem::take(&mut result.workspace);
         result.workspace.console_lines = std::mem::take(&mut workspace.console_lines);
         result.large_result = self.claim.map(|claim| {
-            claim.record_verdict(&mut workspace, &self.invocation, &self.idempotency_key, &verdict);
+            claim.record_verdict(engine, &mut workspace, &self.invocation, &self.idempotency_key, &verdict);
             let written_bytes = if verdict.is_ok() { workspace.get_written_byte_count() } else { 0 };
             LargeResult { verdict, written_bytes, footprints: workspace.into_footprints() }
         });

@@ -117,7 +117,8 @@ impl Leader {
         if host.engine.is_own_reference(&object_row, &message.target) {
             message.target = message.target.with_revision(vatline_model::Revision::ANY);
         }
-        self.enqueue_messages(services, host, (!is_discarded).then_some(message).into_iter(), 0);
+        let message = if is_discarded { host.engine.report_discard(&message) } else { Some(message) };
+        self.enqueue_messages(services, host, message.into_iter(), 0);
         true
     }
 }

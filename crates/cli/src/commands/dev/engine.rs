@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use vatline_compiler::Bundle;
 use vatline_model::{
-    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Reference, Row,
-    Turn,
+    Candidate, ClassId, DeployNumber, Engine, Execution, Failure, Invocation, InvocationKind, Lane, Message, Reference,
+    Row, Turn,
 };
 use vatline_script::{ConsoleLevel, ConsoleLine, ConsoleSink, ScriptEngine};
 
@@ -82,6 +82,14 @@ impl Engine for DevelopmentEngine {
 
     fn check_message(&self, invocation: &Invocation, deploy: DeployNumber) -> Result<(), Failure> {
         self.engine.check_message(invocation, deploy)
+    }
+
+    fn report_dead_letter(&self, message: &mut Message, failure: &Failure) -> Option<Message> {
+        self.engine.report_dead_letter(message, failure)
+    }
+
+    fn report_discard(&self, message: &Message) -> Option<Message> {
+        self.engine.report_discard(message)
     }
 
     fn execute(&mut self, invocation: &Invocation, turn: &mut dyn Turn) -> Execution {

@@ -87,7 +87,7 @@ impl FormingBatch {
                 return Err(Refusal::Unready.into());
             }
         };
-        claim.record_verdict(&mut workspace, invocation, &submission.idempotency_key, &verdict);
+        claim.record_verdict(host.engine, &mut workspace, invocation, &submission.idempotency_key, &verdict);
         claim.label_lines(services, &invocation.target, &submission.idempotency_key, &mut workspace.console_lines);
         let console_lines = std::mem::take(&mut workspace.console_lines);
         let written_bytes = workspace.get_written_byte_count();
