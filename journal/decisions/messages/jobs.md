@@ -28,6 +28,6 @@ An `import "vatline/jobs"` would spare other applications two classes. It would 
 
 ## Not built
 
-- A list of the jobs, and the deletion of finished ones. Each stays as one small object, as does a cursor whose dead letter is discarded.
+- A list of the jobs, and the deletion of finished ones. Each stays as one small object.
 - A deploy does not check the method of a running job. If it removes that, the remaining calls become dead letters.
 - Since jobs do not use the backfill's scan, its end rule is unchanged: a class count that is too high still keeps a backfill from ending. A job ends regardless.
