@@ -63,6 +63,9 @@ pub enum Guard {
     /// A stored type that the compiler cannot evaluate, such as one that a library infers, by the hash of its source. It
     /// accepts every value, and a deploy finds it compatible only with itself.
     Opaque(u64),
+    /// A template literal type with a placeholder such as `${number}`, by its text. It accepts every string. Only
+    /// [`crate::FieldShape::alternatives`] can have one, because release 0.4.0 cannot decode it.
+    StringPattern(String),
 }
 
 impl Guard {
@@ -120,6 +123,7 @@ fn describe_nested_guard(guards: &[Guard], id: GuardId, depth: usize) -> String 
         Guard::BooleanLiteral(value) => value.to_string(),
         Guard::NumberLiteral(value) => value.to_string(),
         Guard::StringLiteral(value) => format!("{value:?}"),
+        Guard::StringPattern(pattern) => format!("`{pattern}`"),
         Guard::BigIntLiteral(digits) => format!("{digits}n"),
         Guard::Opaque(hash) => format!("(a type whose source has hash {hash:016x})"),
         Guard::Union(members) if members.is_empty() => "never".into(),

@@ -1,8 +1,9 @@
 //! A compiled application: what the compiler produces, the directory stores and the engine loads.
 //!
 //! The encoding is `VATB`, a 32-bit little-endian format version, and the [`Bundle`] in CBOR. The names of fields and
-//! variants are part of the format, and their order is not. To add a field, give it `#[serde(default)]` and raise
-//! [`FORMAT_VERSION`]: the same decoder then reads the earlier bundles, and an earlier release refuses the new ones.
+//! variants are part of the format, and their order is not. To add a field, give it `#[serde(default)]`: the same
+//! decoder then reads the earlier bundles. An earlier release ignores the field, and drops it when it plans a deploy, so the
+//! default must mean that nothing was recorded. Raise [`FORMAT_VERSION`] only if that release cannot run the bundle.
 //! Formats 1 to 3 have another encoding, which [`legacy`] decodes.
 //!
 //! # Invariants

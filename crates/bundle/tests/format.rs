@@ -78,7 +78,14 @@ fn create_fields() -> Vec<FieldShape> {
         (FieldOrigin::None, Content::List(any())),
     ];
     fields
-        .map(|(origin, content)| FieldShape { name: "#Root.total".into(), origin, content, is_asserted: false })
+        .map(|(origin, content)| FieldShape {
+            name: "#Root.total".into(),
+            origin,
+            content,
+            is_asserted: false,
+            alternatives: None,
+            is_built_in: false,
+        })
         .into()
 }
 
@@ -163,7 +170,13 @@ fn create_format_3_bundle() -> Bundle {
     let computed =
         legacy::Initializer::Computed { hash: [1; 8], dependency_hash: [2; 8], used_fields: ["fee".into()].into() };
     bundle.schema = Schema {
-        declarations: vec![Declaration { fields, declares_version: true, has_migration: true, parameter_enum_members }],
+        declarations: vec![Declaration {
+            fields,
+            member_names: None,
+            declares_version: true,
+            has_migration: true,
+            parameter_enum_members,
+        }],
         precision: Precision::TypesOnly,
         messages: MessageHistory { has_senders: true, signatures: vec![signature] },
         legacy: Some(legacy::Schema {
@@ -222,6 +235,7 @@ fn format_4_decodes() {
         initialized_fields: ["new".into()].into(),
         steps: vec![("Root".into(), 1)],
         removed_fields: ["old".into()].into(),
+        new_properties: [].into(),
         checked_fields: [("new".into(), FieldCheck::AllowsUndeclared), ("total".into(), FieldCheck::Exact)].into(),
     };
     let legacy = LegacyConversion { generations: vec![GenerationId(0)], checked_fields: ["total".into()].into() };
@@ -233,6 +247,7 @@ fn format_4_decodes() {
             retyped_collections,
             stale_paths,
             may_have_stale_fields: false,
+            name_history: NameHistory::default(),
         };
         bundle.schema.generations.insert(class_name.into(), generations);
     }

@@ -1,5 +1,7 @@
 //! Describes the bounds of the `Counter` in a field, so that a deploy notices each change of them.
 
+mod assignments;
+
 use std::collections::BTreeSet;
 
 use oxc::{
@@ -9,6 +11,7 @@ use oxc::{
 };
 use vatline_bundle::Bound;
 
+pub(crate) use self::assignments::list_counters;
 use crate::{
     classes::PersistentClass,
     graph::{Definition, Graph},

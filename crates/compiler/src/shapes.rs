@@ -1,6 +1,6 @@
 //! Describes what the objects of a class store, so that a deploy can compare it with what earlier code stored.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     ast::ast::*,
@@ -14,7 +14,7 @@ use crate::{
         ClassTable, PersistentClass, get_class_name, get_member_name, get_property_name, is_stored_field,
         list_initializers,
     },
-    counter_bounds::BoundDescriber,
+    counter_bounds::{BoundDescriber, list_counters},
     diagnostics::Report,
     graph::Graph,
     guards::{GuardBuilder, Variable},
@@ -106,21 +106,51 @@ fn describe_class<'a>(
     for &(module_index, owner) in &class.lineage {
         let mut describer =
             FieldDescriber { graph, table, class, module_index, owner, assignments: &[], construction, report };
-        for (name, content) in describer.describe_ambient_fields() {
+        let is_built_in = describer.is_built_in();
+        for (name, content, alternatives) in describer.describe_ambient_fields() {
             if !is_method(&name) && fields.iter().all(|field| field.name != name) {
                 let is_required = construction.may_set_field(&name)
                     && matches!(&content, Content::Value(value) if !value.accepts_undefined(ValueType::ROOT));
                 let origin = if is_required { FieldOrigin::Constructor } else { FieldOrigin::None };
-                fields.push(FieldShape { name, origin, content, is_asserted: is_required });
+                let alternatives = Some(alternatives);
+                fields.push(FieldShape { name, origin, content, is_asserted: is_required, alternatives, is_built_in });
             }
         }
     }
+    fields.iter_mut().for_each(|field| complete_alternatives(graph, class, field));
     Declaration {
         fields,
+        member_names: Some(list_member_names(class)),
         declares_version: declares_version(class.declaration),
         has_migration: has_migration(class),
         parameter_enum_members: describe_parameter_enums(graph, table, class, report),
     }
+}
+
+/// Gives the alternatives of `field` the bounds of its counters, and omits them if they only repeat its content.
+fn complete_alternatives<'a>(graph: &Graph<'a>, class: &PersistentClass<'a>, field: &mut FieldShape) {
+    let Some(alternatives) = &mut field.alternatives else { return };
+    // The value shows the content of a field whose type is `any`.
+    if !alternatives.iter().any(|other| other.has_same_kind(&field.content)) && !field.content.is_plain() {
+        alternatives.push(field.content.clone());
+    }
+    if let Some(index) = alternatives.iter().position(Content::is_counter) {
+        let counters = list_counters(graph, class, &field.name);
+        if !counters.is_empty() {
+            alternatives.retain(|other| !other.is_counter());
+            alternatives.splice(index..index, counters);
+        }
+    }
+    if *alternatives == std::slice::from_ref(&field.content) {
+        alternatives.clear();
+    }
+}
+
+/// Returns [`Declaration::member_names`].
+fn list_member_names(class: &PersistentClass) -> BTreeSet<String> {
+    let methods = class.lineage.iter().flat_map(|(_, owner)| list_methods(owner));
+    let methods = methods.filter(|method| !method.r#static && method.kind != MethodDefinitionKind::Constructor);
+    methods.filter_map(|method| Some(method.key.static_name()?.into())).collect()
 }
 
 /// The names in each constructor and initializer of a class and its ancestors, and in the code that those reach.
@@ -221,23 +251,50 @@ impl<'a> FieldDescriber<'a, '_> {
     }
 
     /// Describes the fields that have `declare`, and the properties of the interfaces that merge with the class.
-    fn describe_ambient_fields(&mut self) -> Vec<(String, Content)> {
+    /// Each has its name, its content and its alternatives.
+    fn describe_ambient_fields(&mut self) -> Vec<(String, Content, Vec<Content>)> {
         let owner = self.owner;
         let fields = list_fields(owner).filter(|field| field.declare && !field.r#static).filter_map(|field| {
             let name = get_member_name(get_class_name(owner), &field.key)?;
-            Some((name, self.describe_content(Variable::from_field(field), &[])))
+            let variable = Variable::from_field(field);
+            Some((name, self.describe_content(variable, &[]), self.describe_alternatives(variable, &[])))
         });
         let mut fields: Vec<_> = fields.collect();
         let mut builder = GuardBuilder::new(self.graph, self.table, self.report);
         builder.enter_class(self.class);
-        fields.extend(builder.describe_merged_properties(owner));
+        let properties = builder.describe_merged_properties(owner);
+        let mut exact_properties = self.evaluate_exactly(|builder| builder.describe_merged_properties(owner));
+        for (name, mut contents) in properties {
+            let alternatives = exact_properties.extract_if(.., |(other, _)| *other == name).next();
+            let content = contents.remove(0);
+            let alternatives = alternatives.map_or_else(|| vec![content.clone()], |(_, contents)| contents);
+            fields.push((name, content, alternatives));
+        }
         fields
+    }
+
+    fn is_built_in(&self) -> bool {
+        self.graph.modules[self.module_index].file.name.starts_with("vatline:")
+    }
+
+    fn describe_alternatives(&self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> Vec<Content> {
+        self.evaluate_exactly(|builder| builder.describe_field_alternatives(self.owner, variable, assigned_values))
+    }
+
+    /// Discards errors, because the evaluation of the field's content reports them.
+    fn evaluate_exactly<T>(&self, evaluate: impl FnOnce(&mut GuardBuilder<'a, '_>) -> T) -> T {
+        let mut report = Report::default();
+        let mut builder = GuardBuilder::new(self.graph, self.table, &mut report);
+        builder.is_exact = true;
+        builder.enter_class(self.class);
+        evaluate(&mut builder)
     }
 
     /// Gives the inherited `field` the type with which a `declare` repeats it.
     fn narrow_field(&mut self, field: &mut FieldShape, variable: Variable<'a>) {
         if variable.annotation.is_some() && !matches!(field.content, Content::Counter { .. }) {
             field.content = self.describe_content(variable, &[]);
+            field.alternatives = Some(self.describe_alternatives(variable, &[]));
         }
     }
 
@@ -267,7 +324,8 @@ impl<'a> FieldDescriber<'a, '_> {
             (false, true) => FieldOrigin::None,
             (false, false) => FieldOrigin::Constructor,
         };
-        FieldShape { name, origin, content, is_asserted }
+        let alternatives = Some(self.describe_alternatives(syntax.variable, &assigned_values));
+        FieldShape { name, origin, content, is_asserted, alternatives, is_built_in: self.is_built_in() }
     }
 
     fn describe_content(&mut self, variable: Variable<'a>, assigned_values: &[&'a Expression<'a>]) -> Content {

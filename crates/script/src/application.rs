@@ -168,6 +168,8 @@ pub enum ClassMember {
     Field(Rc<FieldName>),
     /// A property of the prototype chain.
     Inherited,
+    /// A method or an accessor that is newer than some objects, which can have an undeclared field with its name.
+    Added(Rc<FieldName>),
 }
 
 pub struct FieldName {
@@ -391,6 +393,13 @@ fn index_class(
     for key in helpers.list_inherited_keys.apply(std::slice::from_ref(&prototype))?.elements()? {
         members.insert(key?.to_atom()?.as_atom().get_id(), ClassMember::Inherited);
     }
+    let upgrades = ClassUpgrades::load(context, helpers, bundle, class_index, deploy, static_version)?;
+    for name in declaration.member_names.iter().flatten().filter(|name| upgrades.may_have_shadowing_field(name)) {
+        let field = FieldName::new_undeclared(context.new_atom(name)?, name.as_bytes().into());
+        if let Some(member) = members.get_mut(&field.atom.as_atom().get_id()) {
+            *member = ClassMember::Added(Rc::new(FieldName { is_hidden: true, ..field }));
+        }
+    }
     let mut methods = FxHashMap::default();
     for signature in &class.methods {
         let key = context.new_atom(&signature.name)?;
@@ -422,7 +431,7 @@ fn index_class(
         id: class.id,
         name: class.name.clone(),
         static_version,
-        upgrades: ClassUpgrades::load(context, helpers, bundle, class_index, deploy, static_version)?,
+        upgrades,
         initializers: list_initializers(helpers, bundle, class, &prototype)?,
         update_indexes: Some(prototype.get_named("_updateIndexes")?).filter(|update| is_indexed && update.is_object()),
         is_part_of_job: bundle.modules[class.module_index as usize].name == bundle::JOBS_MODULE_NAME,

@@ -212,7 +212,7 @@ impl Details {
                 }
                 StoredContent::List(element) => Content::List(self.convert_type(element)),
             };
-            FieldShape { name, origin, content, is_asserted: false }
+            FieldShape { name, origin, content, is_asserted: false, alternatives: None, is_built_in: false }
         };
         fields.into_iter().map(convert_field).collect()
     }

@@ -83,6 +83,8 @@ fn derive_declaration(class: &Class, lineage: &[ClassBody]) -> Declaration {
             continue;
         }
         fields.push(FieldShape {
+            alternatives: None,
+            is_built_in: false,
             name: name.to_owned(),
             origin: if initializer.is_some() { FieldOrigin::Initializer } else { FieldOrigin::None },
             content: Content::Value(ValueType::new_unknown()),

@@ -9,6 +9,8 @@ use crate::{Bundle, ClassGenerations, FieldShape, Generation, GenerationId, Sche
 pub(super) struct ClassView<'a> {
     pub name: &'a str,
     pub fields: &'a [FieldShape],
+    /// See [`crate::Declaration::member_names`].
+    pub member_names: Option<&'a BTreeSet<String>>,
     /// Its ancestors, the base class first, and then the class itself.
     pub lineage: Vec<VersionOwner<'a>>,
 }
@@ -50,7 +52,8 @@ pub(super) fn list_classes<'a>(
             has_migration,
         });
         let fields = declaration.map_or(&[][..], |declaration| &declaration.fields);
-        classes.insert(name, ClassView { name, fields, lineage });
+        let member_names = declaration.and_then(|declaration| declaration.member_names.as_ref());
+        classes.insert(name, ClassView { name, fields, member_names, lineage });
     }
     classes
 }
@@ -83,6 +86,7 @@ impl<'a> ClassView<'a> {
             retyped_collections: BTreeSet::new(),
             stale_paths: BTreeSet::new(),
             may_have_stale_fields: false,
+            name_history: Default::default(),
         }
     }
 
@@ -104,6 +108,7 @@ impl<'a> ClassView<'a> {
             retyped_collections: retyped.into_iter().flatten().map(|field| field.name).collect(),
             stale_paths: legacy.list_stale_paths(self.name, self.fields),
             may_have_stale_fields: true,
+            name_history: Default::default(),
         }
     }
 }

@@ -4,19 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{DeployMode, Planner, classes::ClassView, format_acceptance};
 use crate::{
-    Enumeration, Precision, Schema,
+    Enumeration, Precision, Schema, is_tuple_name,
     schema::field_enums::{list_changed_enum_members, split_member_name},
 };
 
 impl Planner<'_> {
-    /// `kept_classes` has the active and the new declaration of each class that both deploys have.
+    /// `kept_classes` has the active and the new declaration of each class that both deploys have. Returns the
+    /// [`Schema::removed_enum_members`] of `candidate`.
     pub(super) fn compare_enumerations(
         &mut self,
         active: &Schema,
         candidate: &Schema,
         kept_classes: &[(&ClassView, &ClassView)],
-    ) {
-        let mut changes = BTreeMap::new();
+    ) -> Vec<Enumeration> {
+        let (mut changes, mut removed_members) = (BTreeMap::new(), Vec::new());
+        for removed in &active.removed_enum_members {
+            let successor = find_successor(removed, active, candidate);
+            if let Some(change) = successor.and_then(|successor| removed.find_changed_member(successor)) {
+                changes.insert(&*removed.name, format!("{change} after an earlier deploy removed that member"));
+            }
+            add_removed_members(&mut removed_members, removed, successor);
+        }
+        for enumeration in active.enumerations.iter().filter(|enumeration| !is_tuple_name(&enumeration.name)) {
+            add_removed_members(&mut removed_members, enumeration, find_successor(enumeration, active, candidate));
+        }
         for (active_class, class) in kept_classes {
             for stored in active_class.fields {
                 let field = class.get_field(&stored.name).into_iter();
@@ -42,6 +53,7 @@ impl Planner<'_> {
         if active.precision != Precision::Complete {
             self.require_confirmation(active, candidate);
         }
+        removed_members
     }
 
     fn compare_source_enumerations(&mut self, source: &[Enumeration], candidate: &[Enumeration]) {
@@ -78,5 +90,33 @@ impl Planner<'_> {
                 Vec::from_iter(names.iter().copied().map(format_acceptance)).join(" ")
             ));
         }
+    }
+}
+
+/// Returns the declaration of `candidate` that continues `earlier`, which has members that `active` declares or has removed.
+/// One with another name must have a member of the active declaration.
+fn find_successor<'a>(earlier: &Enumeration, active: &Schema, candidate: &'a Schema) -> Option<&'a Enumeration> {
+    let mut declarations = active.enumerations.iter();
+    let declaration = declarations.find(|other| other.name == earlier.name && other.scope == earlier.scope);
+    let has_common_member = |other: &Enumeration| {
+        declaration.is_some_and(|own| own.members.iter().any(|(name, value)| other.members.get(name) == Some(value)))
+    };
+    let successors = earlier.list_successors(&active.enumerations, &candidate.enumerations);
+    let successors = successors.into_iter().filter(|other| other.name == earlier.name || has_common_member(other));
+    successors.max_by_key(|other| declaration.is_some_and(|own| own.is_part_of(other)))
+}
+
+/// Adds the members of `earlier` whose names and values `successor` lacks to `removed_members`, under the name of `successor`.
+fn add_removed_members(removed_members: &mut Vec<Enumeration>, earlier: &Enumeration, successor: Option<&Enumeration>) {
+    let mut members = earlier.members.clone();
+    members.retain(|name, value| {
+        successor
+            .is_none_or(|kept| !kept.members.contains_key(name) && kept.members.values().all(|other| other != value))
+    });
+    let Enumeration { name, scope, .. } = successor.unwrap_or(earlier);
+    match removed_members.iter_mut().find(|other| other.name == *name && other.scope == *scope) {
+        Some(removed) => removed.members.extend(members),
+        None if members.is_empty() => {}
+        None => removed_members.push(Enumeration { name: name.clone(), scope: scope.clone(), members }),
     }
 }

@@ -7,7 +7,7 @@ use vatline_model::ClassId;
 use super::classes::ClassView;
 use crate::{
     Content, FieldCheck, FieldOrigin, FieldShape, ValueType,
-    schema::assignability::{Strictness, can_read_field},
+    schema::assignability::{Strictness, can_read_field, describe_new_properties, is_initialized},
 };
 
 #[derive(Clone, Copy)]
@@ -25,8 +25,11 @@ pub(super) struct FieldDifferences {
     pub initialized_fields: BTreeSet<String>,
     pub removed_fields: BTreeSet<String>,
     pub checked_fields: BTreeMap<String, FieldCheck>,
+    pub new_properties: BTreeMap<String, Vec<Content>>,
     /// The new optional fields for which an object may have the value of a removed field.
     possibly_stale_fields: Vec<String>,
+    /// The other new optional fields, for which it may have an undeclared value.
+    possibly_undeclared_fields: Vec<String>,
     /// Those that need a higher version.
     pub changes: Vec<Change>,
 }
@@ -49,9 +52,11 @@ impl FieldDifferences {
         }
         for field in class.fields {
             let earlier = stored.fields.iter().find(|earlier| earlier.name == field.name);
-            let is_initialized = field.origin == FieldOrigin::Initializer
-                && earlier.is_none_or(|earlier| earlier.origin == FieldOrigin::None && !field.names_undefined());
-            let may_be_stale = stored.may_have_stale_fields && earlier.is_none();
+            let is_initialized =
+                earlier.map_or(field.origin == FieldOrigin::Initializer, |earlier| is_initialized(earlier, field));
+            // Code can store an undeclared field under any name but a private one.
+            let may_be_undeclared = !field.name.starts_with('#') && !field.is_built_in;
+            let may_be_stale = (stored.may_have_stale_fields || may_be_undeclared) && earlier.is_none();
             let change = match (earlier, stored.is_approximate) {
                 (Some(earlier), true) if !may_have_same_type(earlier, field, classes) => {
                     Some(describe_type_change(earlier, field))
@@ -64,16 +69,34 @@ impl FieldDifferences {
             } else if change.is_some() || is_initialized || stored.is_approximate || may_be_stale {
                 differences.checked_fields.insert(field.name.clone(), FieldCheck::AllowsUndeclared);
             }
+            let widened = earlier.filter(|_| change.is_none() && !stored.is_approximate && !field.is_built_in);
+            let contents = widened.and_then(|earlier| describe_new_properties(earlier, field, classes));
+            differences.new_properties.extend(contents.map(|contents| (field.name.clone(), contents)));
             differences.initialized_fields.extend(is_initialized.then(|| field.name.clone()));
-            differences
-                .possibly_stale_fields
-                .extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
+            let optional_fields = match stored.may_have_stale_fields {
+                true => &mut differences.possibly_stale_fields,
+                false => &mut differences.possibly_undeclared_fields,
+            };
+            optional_fields.extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
             differences.changes.extend(change.map(|(predicate, action)| Change {
                 description: format!("{} {predicate}", class.describe_field(&field.name)),
                 action: action.into(),
             }));
         }
         differences
+    }
+
+    /// Returns whether an upgrade must check the stored objects.
+    pub fn needs_check(&self) -> bool {
+        !self.checked_fields.is_empty() || !self.new_properties.is_empty()
+    }
+
+    /// Replaces the search for a stored value of a new property by a check of its type, in each field that `request` accepts.
+    pub fn accept_new_properties(mut self, class: &ClassView, request: &super::DeployRequest) -> Self {
+        let accepted =
+            self.new_properties.extract_if(.., |name, _| request.accepts_change(&class.describe_field(name)));
+        self.checked_fields.extend(accepted.map(|(name, _)| (name, FieldCheck::AllowsUndeclared)));
+        self
     }
 
     /// Describes each difference that keeps the code of `class` from using a stored object as it is.
@@ -88,6 +111,26 @@ impl FieldDifferences {
                 )
             }))
             .collect()
+    }
+
+    /// Describes each unconfirmed new optional field or property, for objects that no upgrade will check. The upgrade that
+    /// they have had has verified that they lack its `removed_fields`.
+    pub fn list_unchecked_additions(
+        &self,
+        class: &ClassView,
+        request: &super::DeployRequest,
+        removed_fields: &BTreeSet<String>,
+    ) -> Vec<String> {
+        let names = self.possibly_undeclared_fields.iter().filter(|name| !removed_fields.contains(*name));
+        let paths = names.chain(self.new_properties.keys()).map(|name| class.describe_field(name));
+        let describe_addition = |path: String| {
+            format!(
+                "{path} is new or gains a property, and a hotfix or a revert cannot check every object for an undeclared \
+                 value with that name; add it after the backfill, or confirm with `{}` that no object has one",
+                super::format_acceptance(&path)
+            )
+        };
+        paths.filter(|path| !request.accepts_change(path)).map(describe_addition).collect()
     }
 }
 
@@ -115,7 +158,7 @@ fn describe_type_change(earlier: &FieldShape, field: &FieldShape) -> (String, &'
         Content::Map { .. } | Content::List(_) => "convert its entries",
         Content::Value(_) => "convert it",
     };
-    (format!("changes from {} to {}", earlier.content, field.content), action)
+    (format!("changes from {} to {}", earlier.describe_type(), field.describe_type()), action)
 }
 
 /// Returns whether `approximate` can describe the same source as `field`: one type is a part of the other.
@@ -142,6 +185,6 @@ pub(super) fn list_retyped_collections(
                     || !can_read_field(earlier, field, classes, Strictness::Lossless)
             })
     };
-    let collections = class.fields.iter().filter(|field| field.content.is_collection());
+    let collections = class.fields.iter().filter(|field| field.has_collection());
     collections.filter(is_retyped).map(|field| field.name.clone()).collect()
 }

@@ -3,10 +3,12 @@
 //! A plan reads the declarations of these two deploys, and of their code only the text of `migrate`. It needs no counts: a
 //! refusal that depends on stored objects or messages is part of the plan, and the directory searches for those.
 
+mod acceptances;
 mod classes;
 mod enumerations;
 mod fields;
 mod migrate_methods;
+mod name_history;
 mod recovery;
 mod reverts;
 mod steps;
@@ -19,7 +21,7 @@ pub use vatline_model::admin::deploy::DeployMode;
 use vatline_model::{ClassId, DeployNumber, admin::directory::Application};
 
 use self::classes::{ClassView, list_classes};
-pub use self::recovery::request_conversion;
+pub use self::{acceptances::describe_unneeded_acceptance, recovery::request_conversion};
 use crate::{
     Backfill, Bundle, ClassGenerations, DecodeError, FieldOrigin, GenerationId, MessageHistory, Precision, Schema,
     UnreadableMessages, legacy,
@@ -118,7 +120,7 @@ impl DeployPlan {
         let classes = list_classes(request.candidate, candidate.as_ref());
         let kept_classes: Vec<_> =
             classes.iter().filter_map(|(name, class)| Some((active_classes.get(name)?, class))).collect();
-        planner.compare_enumerations(active_schema, candidate_schema, &kept_classes);
+        let removed_enum_members = planner.compare_enumerations(active_schema, candidate_schema, &kept_classes);
         let mut generations = planner.plan_generations(active_schema, &active_classes, &classes);
         planner.add_requested_sources(candidate_schema, &classes, &mut generations);
         let legacy = planner.retain_legacy_schema(active_schema, &kept_classes);
@@ -141,6 +143,7 @@ impl DeployPlan {
         if let Some(mut bundle) = candidate {
             bundle.schema =
                 Schema { generations, source_enumerations, removed_classes, messages, legacy, ..bundle.schema };
+            bundle.schema.removed_enum_members = removed_enum_members;
             bundle.schema.requested_sources.clear();
             (application.bundle, backfills) = (bundle.encode(), bundle.list_backfills());
         }
@@ -177,7 +180,9 @@ impl Planner<'_> {
                 self.plan_removal(name, &generations);
                 continue;
             };
-            let next_generations = self.plan_transition(active, generations.clone(), class);
+            let mut next_generations = self.plan_transition(active, generations.clone(), class);
+            next_generations.name_history =
+                self.extend_name_history((active, &generations), (class, &next_generations));
             self.refusals.extend(reverts::list_unmatched_steps(class, active_classes, &generations, &next_generations));
             planned.insert(name.to_owned(), next_generations);
         }
@@ -234,7 +239,7 @@ fn resolve_mode(request: &DeployRequest, active: Option<&Bundle>) -> Result<Depl
 }
 
 /// Returns the option that confirms a change of `name`, quoted for a shell.
-pub(crate) fn format_acceptance(name: &str) -> String {
+pub fn format_acceptance(name: &str) -> String {
     let is_plain = name.chars().all(|character| character.is_alphanumeric() || "._".contains(character));
     let quote = if is_plain { "" } else { "'" };
     format!("--accept-change {quote}{name}{quote}")

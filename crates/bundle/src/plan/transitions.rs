@@ -42,8 +42,14 @@ impl Planner<'_> {
         generations: ClassGenerations,
         class: &ClassView,
     ) -> ClassGenerations {
-        let ClassGenerations { target, source, mut retyped_collections, stale_paths, may_have_stale_fields } =
-            generations;
+        let ClassGenerations {
+            target,
+            source,
+            mut retyped_collections,
+            stale_paths,
+            may_have_stale_fields,
+            name_history,
+        } = generations;
         let transition = self.compare_classes(active, &target, class, may_have_stale_fields);
         self.refuse_stale_paths(&transition, &stale_paths);
         // The names of removed collections stay as long as a revert can restore them.
@@ -66,7 +72,7 @@ impl Planner<'_> {
             retyped_collections.extend(list_retyped_collections(fields, &retyped_collections, class, &self.class_ids));
         }
         let target = Generation { id, versions: transition.versions.versions };
-        ClassGenerations { target, source, retyped_collections, stale_paths, may_have_stale_fields }
+        ClassGenerations { target, source, retyped_collections, stale_paths, may_have_stale_fields, name_history }
     }
 
     fn compare_classes<'a>(
@@ -118,7 +124,7 @@ impl Planner<'_> {
         if !conflicts.is_empty() {
             self.require_no_objects(class.name, stored.id, conflicts);
             (new_id, None)
-        } else if versions.raised.is_empty() && fields.checked_fields.is_empty() {
+        } else if versions.raised.is_empty() && !fields.needs_check() {
             (stored.id, None)
         } else {
             (new_id, Some(self.plan_conversion(stored, *stored_fields, class)))
@@ -141,6 +147,11 @@ impl Planner<'_> {
         for difference in raised.chain(fields.describe_all(class)) {
             self.add_refusal(format!("{difference}; {remedy}"));
         }
+        let removed_fields = match &source {
+            Some(Source::Generation(conversion)) => conversion.removed_fields.clone(),
+            _ => BTreeSet::new(),
+        };
+        self.refusals.extend(fields.list_unchecked_additions(class, &self.request, &removed_fields));
         let next_source = source.clone().map(|source| match source {
             Source::Generation(source) => self.plan_conversion(
                 &versions.continue_inherited_versions(active, &source.generation),
@@ -176,12 +187,13 @@ impl Planner<'_> {
         for finding in self.step_checker.check_upgrade(active, class, versions) {
             self.add_refusal(finding);
         }
-        let mut differences = FieldDifferences::new(
+        let fields = FieldDifferences::new(
             source.get_stored_fields(stored_fields.may_have_stale_fields),
             class,
             &self.class_ids,
-        )
-        .describe_all(class);
+        );
+        self.refusals.extend(fields.list_unchecked_additions(class, &self.request, &BTreeSet::new()));
+        let mut differences = fields.describe_all(class);
         differences.extend(source.fields.iter().filter_map(|stored| {
             let member = list_changed_enum_members(&stored.content, &class.get_field(&stored.name)?.content).pop()?;
             Some(format!("{member} changes its meaning in {}", class.describe_field(&stored.name)))
@@ -201,8 +213,8 @@ impl Planner<'_> {
         stored_fields: StoredFields,
         class: &ClassView,
     ) -> Source {
-        let FieldDifferences { initialized_fields, removed_fields, checked_fields, .. } =
-            FieldDifferences::new(stored_fields, class, &self.class_ids);
+        let FieldDifferences { initialized_fields, removed_fields, checked_fields, new_properties, .. } =
+            FieldDifferences::new(stored_fields, class, &self.class_ids).accept_new_properties(class, &self.request);
         let steps = class.lineage.iter().filter(|owner| owner.has_migration).filter_map(|owner| {
             let from_version = generation.get_version(owner.name).filter(|&version| version < owner.own_version)?;
             Some((owner.name.to_owned(), from_version))
@@ -215,6 +227,7 @@ impl Planner<'_> {
             steps: steps.collect(),
             removed_fields,
             checked_fields,
+            new_properties,
         })
     }
 

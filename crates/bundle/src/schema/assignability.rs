@@ -27,17 +27,96 @@ pub(crate) fn can_read_field(
     classes: &[ClassId],
     strictness: Strictness,
 ) -> bool {
-    let is_assignable = |stored, expected| is_assignable(stored, expected, classes, strictness);
-    match (&stored.content, &expected.content) {
-        (Content::Value(stored_type), Content::Value(expected_type)) => {
-            // Without an initializer `undefined` is not stored, so a new initializer replaces it.
-            let is_initialized =
-                stored.origin != FieldOrigin::Initializer && expected.origin == FieldOrigin::Initializer;
-            let mut comparison = Comparison::new(stored_type, expected_type, classes, strictness);
-            stored_type.iter_members(ValueType::ROOT).all(|(id, guard)| {
-                (is_initialized && *guard == Guard::Undefined) || comparison.is_assignable(id, ValueType::ROOT)
-            })
+    let [stored_contents, expected_contents] = list_comparable_contents(stored, expected);
+    let can_read =
+        |(content, other)| can_read_content(content, other, is_initialized(stored, expected), classes, strictness);
+    // Each counter belongs to one assignment, and its objects keep its bounds.
+    let [counters, expected_counters] =
+        [stored_contents, expected_contents].map(|all| Vec::from_iter(all.iter().filter(|other| other.is_counter())));
+    (counters.is_empty()
+        || expected_counters.is_empty()
+        || (counters.len() == expected_counters.len() && counters.into_iter().zip(expected_counters).all(can_read)))
+        && stored_contents.iter().all(|content| expected_contents.iter().any(|other| can_read((content, other))))
+}
+
+/// Returns the alternatives of both fields if both have them, and otherwise the content that every release records.
+pub(crate) fn list_comparable_contents<'a>(stored: &'a FieldShape, expected: &'a FieldShape) -> [&'a [Content]; 2] {
+    let has_alternatives = stored.alternatives.is_some() && expected.alternatives.is_some();
+    [stored, expected]
+        .map(|field| if has_alternatives { field.list_contents() } else { std::slice::from_ref(&field.content) })
+}
+
+/// Returns whether an upgrade runs the new initializer of `expected` where the `stored` field is `undefined`.
+pub(crate) fn is_initialized(stored: &FieldShape, expected: &FieldShape) -> bool {
+    let is_undefined = |content: &Content| matches!(content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined));
+    let may_be_undefined = match stored.origin {
+        FieldOrigin::None => true,
+        FieldOrigin::Constructor => stored.list_contents().iter().any(is_undefined),
+        FieldOrigin::Initializer => false,
+    };
+    may_be_undefined && expected.origin == FieldOrigin::Initializer && !expected.names_undefined()
+}
+
+/// Returns the entry of [`crate::Conversion::new_properties`] for two fields that pass [`can_read_field`], or `None` if
+/// `expected` has no new optional property.
+pub(crate) fn describe_new_properties(
+    stored: &FieldShape,
+    expected: &FieldShape,
+    classes: &[ClassId],
+) -> Option<Vec<Content>> {
+    let [stored_contents, expected_contents] = list_comparable_contents(stored, expected);
+    let mut contents = stored_contents.to_vec();
+    for content in contents.iter_mut().filter(|content| !expected_contents.contains(content)) {
+        let is_successor = |other: &&Content| {
+            content.has_same_kind(other)
+                && can_read_content(content, other, is_initialized(stored, expected), classes, Strictness::Lossless)
+        };
+        match (expected_contents.iter().find(is_successor), content) {
+            (Some(Content::Value(expected)), Content::Value(stored))
+            | (Some(Content::List(expected)), Content::List(stored))
+            | (Some(Content::Map { value: expected, .. }), Content::Map { value: stored, .. }) => {
+                add_absent_properties(stored, expected, classes)
+            }
+            _ => {}
         }
+    }
+    (contents != stored_contents).then_some(contents)
+}
+
+/// Adds each optional property that only `expected` has to its object type in `stored`, with the type `undefined`.
+fn add_absent_properties(stored: &mut ValueType, expected: &ValueType, classes: &[ClassId]) {
+    let mut comparison = Comparison::new(stored, expected, classes, Strictness::Lossless);
+    let strict =
+        Comparison { allows_new_properties: false, ..Comparison::new(stored, expected, classes, Strictness::Lossless) };
+    comparison.strict_comparison = Some(Box::new(strict));
+    for (id, _) in stored.iter_members(ValueType::ROOT) {
+        comparison.is_assignable(id, ValueType::ROOT);
+    }
+    let (new_properties, undefined) = (comparison.new_properties, GuardId(stored.guards.len() as u32));
+    stored.guards.extend((!new_properties.is_empty()).then_some(Guard::Undefined));
+    for (id, name) in BTreeSet::from_iter(new_properties) {
+        if let Guard::Object { properties, .. } = &mut stored.guards[id.0 as usize] {
+            properties.push((name, undefined));
+        }
+    }
+}
+
+fn can_read_content(
+    stored: &Content,
+    expected: &Content,
+    is_initialized: bool,
+    classes: &[ClassId],
+    strictness: Strictness,
+) -> bool {
+    let is_assignable = |stored, expected| is_assignable(stored, expected, classes, strictness);
+    let is_replaced = |guard: &Guard| is_initialized && *guard == Guard::Undefined;
+    match (stored, expected) {
+        (Content::Value(stored_type), Content::Value(expected_type)) => {
+            let mut comparison = Comparison::new(stored_type, expected_type, classes, strictness);
+            let mut members = stored_type.iter_members(ValueType::ROOT);
+            members.all(|(id, guard)| is_replaced(guard) || comparison.is_assignable(id, ValueType::ROOT))
+        }
+        (Content::Value(stored_type), _) if is_replaced(&stored_type.guards[0]) => true,
         (Content::Counter { min, max }, Content::Counter { min: expected_min, max: expected_max }) => {
             [[min, expected_min], [max, expected_max]].iter().all(|bounds| {
                 let may_be_equal = matches!(
@@ -101,6 +180,12 @@ struct Comparison<'a> {
     /// The pairs that are assignable if the pairs in progress are, which ends the comparison of recursive types.
     assumed_pairs: Vec<(GuardId, GuardId)>,
     refuted_pairs: BTreeSet<(GuardId, GuardId)>,
+    /// Whether an object type can gain an optional property, on the assumption that no stored value has one of that name.
+    allows_new_properties: bool,
+    /// The stored object types and the names for which the assumed pairs need that assumption.
+    new_properties: Vec<(GuardId, String)>,
+    /// Finds the pairs that need no such assumption, although an earlier member of a union would make one.
+    strict_comparison: Option<Box<Comparison<'a>>>,
     depth: usize,
 }
 
@@ -115,6 +200,9 @@ impl<'a> Comparison<'a> {
             strictness,
             assumed_pairs: Vec::new(),
             refuted_pairs: BTreeSet::new(),
+            allows_new_properties: true,
+            new_properties: Vec::new(),
+            strict_comparison: None,
             depth: 0,
         }
     }
@@ -127,13 +215,17 @@ impl<'a> Comparison<'a> {
         if self.depth > MAX_DEPTH || self.assumed_pairs.contains(&pair) {
             return true;
         }
-        let assumed_count = self.assumed_pairs.len();
+        if self.strict_comparison.as_mut().is_some_and(|strict| strict.is_assignable(stored, expected)) {
+            return true;
+        }
+        let (assumed_count, property_count) = (self.assumed_pairs.len(), self.new_properties.len());
         self.assumed_pairs.push(pair);
         self.depth += 1;
         let is_assignable = self.compare_guards(stored, expected);
         self.depth -= 1;
         if !is_assignable {
             self.assumed_pairs.truncate(assumed_count);
+            self.new_properties.truncate(property_count);
             self.refuted_pairs.insert(pair);
         }
         is_assignable
@@ -150,7 +242,7 @@ impl<'a> Comparison<'a> {
             (Boolean, _) => expects(&Boolean) || (expects(&BooleanLiteral(true)) && expects(&BooleanLiteral(false))),
             (literal @ BooleanLiteral(_), _) => expects(literal) || expects(&Boolean),
             (literal @ NumberLiteral(_), _) => expects(literal) || expects(&Number),
-            (literal @ StringLiteral(_), _) => expects(literal) || expects(&String),
+            (literal @ (StringLiteral(_) | StringPattern(_)), _) => expects(literal) || expects(&String),
             (literal @ BigIntLiteral(_), _) => expects(literal) || expects(&BigInt),
             (primitive @ (Undefined | Null | Number | BigInt | String | Bytes | Date | Opaque(_)), _) => {
                 expects(primitive)
@@ -163,7 +255,7 @@ impl<'a> Comparison<'a> {
                 self.compare_tuples((elements, *rest), (others, *other_rest))
             }
             (Object { properties, rest }, Object { properties: others, rest: other_rest }) => {
-                self.compare_objects((properties, *rest), (others, *other_rest))
+                self.compare_objects(stored, (properties, *rest), (others, *other_rest))
             }
             (Map { key, value }, Map { key: other_key, value: other_value }) => {
                 self.is_assignable(*key, *other_key) && self.is_assignable(*value, *other_value)
@@ -203,14 +295,21 @@ impl<'a> Comparison<'a> {
 
     fn compare_objects(
         &mut self,
+        stored_id: GuardId,
         (stored, stored_rest): (&Properties, Option<GuardId>),
         (expected, expected_rest): (&Properties, Option<GuardId>),
     ) -> bool {
         let find = |properties: &Properties, name: &str| {
             properties.iter().find(|property| property.0 == name).map(|property| property.1)
         };
-        // An object type allows further properties, but the code that has it does not store them.
+        // An object type allows further properties. An upgrade verifies that none has the name of a new one.
         let stored_rest = stored_rest.filter(|rest| stored.is_empty() || *self.stored.get_guard(*rest) != Guard::Any);
+        for (name, _) in expected.iter().filter(|(name, _)| stored_rest.is_none() && find(stored, name).is_none()) {
+            if !self.allows_new_properties {
+                return false;
+            }
+            self.new_properties.push((stored_id, name.clone()));
+        }
         let removed: Vec<_> = stored.iter().filter(|(name, _)| find(expected, name).is_none()).collect();
         let may_be_renamed = !removed.is_empty() && expected.iter().any(|(name, _)| find(stored, name).is_none());
         let mut other_properties = removed.iter().map(|property| property.1).chain(stored_rest);

@@ -34,23 +34,30 @@ impl Enumeration {
     ///
     /// A declaration that is missing afterwards may have become any that is new.
     pub(crate) fn find_change(&self, before: &[Self], after: &[Self]) -> Option<String> {
+        let successors = self.list_successors(before, after);
+        if successors.iter().any(|successor| self.is_part_of(successor)) {
+            return None;
+        }
+        successors.into_iter().find_map(|successor| self.find_changed_member(successor))
+    }
+
+    /// Returns the declarations `after` a deploy that can have replaced this one.
+    pub(crate) fn list_successors<'a>(&self, before: &[Self], after: &'a [Self]) -> Vec<&'a Self> {
         let is_same = |first: &Self, second: &Self| first.name == second.name && first.scope == second.scope;
         let is_new = |other: &Self| !before.iter().any(|earlier| is_same(earlier, other));
         let successor_filters: [&dyn Fn(&Self) -> bool; 3] =
             [&|other| is_same(self, other), &|other| other.name == self.name && is_new(other), &|other| {
                 is_tuple_name(&other.name) == is_tuple_name(&self.name) && is_new(other)
             }];
-        let is_successor = successor_filters.into_iter().find(|filter| after.iter().any(filter))?;
-        let mut successors = after.iter().filter(|other| is_successor(other));
-        let has_all_members =
-            |other: &Self| self.members.iter().all(|(name, value)| other.members.get(name) == Some(value));
-        if successors.clone().any(has_all_members) {
-            return None;
-        }
-        successors.find_map(|successor| self.find_changed_member(successor))
+        let is_successor = successor_filters.into_iter().find(|filter| after.iter().any(filter));
+        after.iter().filter(|other| is_successor.is_some_and(|filter| filter(other))).collect()
     }
 
-    fn find_changed_member(&self, successor: &Self) -> Option<String> {
+    pub(crate) fn is_part_of(&self, other: &Self) -> bool {
+        self.members.iter().all(|(name, value)| other.members.get(name) == Some(value))
+    }
+
+    pub(crate) fn find_changed_member(&self, successor: &Self) -> Option<String> {
         let noun = if is_tuple_name(&self.name) { "index" } else { "value" };
         self.members.iter().find_map(|(name, value)| match successor.members.get(name) {
             Some(new_value) => (new_value != value).then(|| format!("changes the {noun} of {}.{name}", self.name)),

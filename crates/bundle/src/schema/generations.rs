@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use vatline_model::ClassId;
 
-use super::FieldShape;
+use super::{Content, FieldShape};
 use crate::{Bundle, compute_class_id};
 
 /// The number of the deploy that started a generation, or 0 for the first generation of a class.
@@ -39,6 +39,27 @@ pub struct ClassGenerations {
     /// not record which classes it had. So an upgrade checks each new field for a stored value, even an optional one.
     #[serde(default)]
     pub may_have_stale_fields: bool,
+    #[serde(default)]
+    pub name_history: NameHistory,
+}
+
+/// The names whose meaning in stored objects can differ from their declarations. Release 0.4.0 recorded none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct NameHistory {
+    /// The fields, and the nested properties as `field.property`, that earlier deploys removed.
+    pub removed_paths: BTreeSet<String>,
+    /// The removed fields that return in the source's conversion without an `--accept-change`. Its `migrate` must use them.
+    pub returning_fields: BTreeSet<String>,
+    /// For each of the `retyped_collections`, the properties that it has lost. No entry may have one without a declaration.
+    pub removed_properties: BTreeMap<String, BTreeSet<String>>,
+    /// The methods and accessors that deploys have added. An object can have an undeclared field with such a name.
+    pub added_members: BTreeSet<String>,
+    /// The fields whose previous type has [`super::Precision::Approximate`], unless an `--accept-change` names them. The
+    /// dry run refuses an undeclared property in them, which the deploy may have renamed.
+    pub unconfirmed_fields: BTreeSet<String>,
+    /// Like `unconfirmed_fields`, but the previous deploy did not record them at all, so the field itself may be renamed.
+    pub unrecorded_fields: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +84,10 @@ pub struct Conversion {
     pub removed_fields: BTreeSet<String>,
     /// These must match their declarations afterwards.
     pub checked_fields: BTreeMap<String, FieldCheck>,
+    /// For each field that gains an optional property, its stored contents, in which those properties are `undefined`. A
+    /// guard allows undeclared properties, so a caller can have stored any value under such a name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub new_properties: BTreeMap<String, Vec<Content>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,12 +6,14 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{ClassId, DeployNumber, Message};
+use vatline_model::{ClassId, DeployNumber, Message, admin::directory::MAX_BUNDLE_BYTES};
 
 use super::{
     Content, Precision, ValueType,
     assignability::{Strictness, is_assignable},
+    compaction::{FORGOTTEN_MISREADING, MAX_HISTORY_BYTES},
     field_enums::list_changed_enum_members,
+    pattern_labels::DerivedLabels,
     reservations::{IncompatibleChange, list_reservations},
 };
 use crate::{Bundle, Class, DeployRequest, Guard, GuardId, Method, plan::format_acceptance};
@@ -85,6 +87,8 @@ impl MessageHistory {
         // Formats 1 and 2 do not show what their predecessors did.
         history.has_senders |= (is_approximate && previous > DeployNumber(1))
             || active.modules.iter().any(|module| module.code.contains("send"));
+        let [active_labels, candidate_labels] = [active, candidate]
+            .map(|bundle| if is_approximate { DerivedLabels::parse_bundle(bundle) } else { DerivedLabels::default() });
         for class in active.classes.iter().filter(|_| history.has_senders) {
             for method in &class.methods {
                 let mut signature = Signature::new(active, class, method);
@@ -93,6 +97,12 @@ impl MessageHistory {
                     next.as_ref().filter(|next| is_approximate && signature.may_have_same_types(next, &classes))
                 {
                     signature.arguments.clone_from(&next.arguments);
+                    let labels = candidate
+                        .get_class(class.id)
+                        .map(|next_class| candidate_labels.find_labels(candidate, next_class, &method.name));
+                    let members = &mut signature.arguments.enum_members;
+                    members.retain(|name, _| labels.as_ref().is_none_or(|labels| !labels.contains_key(name)));
+                    members.extend(active_labels.find_labels(active, class, &method.name));
                 }
                 if next.as_ref() != Some(&signature) {
                     let mut filters = history.signatures.iter().map(|earlier| &earlier.messages);
@@ -118,6 +128,8 @@ impl MessageHistory {
             unreadable_messages.push(UnreadableMessages { filter: messages.clone(), conflict });
         }
         unreadable_messages.extend(list_reservations(active, candidate, request, &changes));
+        let free_bytes = MAX_BUNDLE_BYTES.saturating_sub(request.candidate.bundle.len());
+        history.compact_signatures(candidate, MAX_HISTORY_BYTES.min(free_bytes / 2));
         (history, unreadable_messages)
     }
 
@@ -129,6 +141,10 @@ impl MessageHistory {
         request: &DeployRequest,
     ) -> Vec<IncompatibleChange> {
         let close_signature = |earlier: &mut EarlierSignature| {
+            if earlier.is_forgotten() {
+                earlier.misreading = Some(FORGOTTEN_MISREADING.into());
+                return None;
+            }
             // A removed class has no objects, so its messages could not be delivered in any case.
             let class = bundle.get_class(earlier.messages.class)?;
             let name = format!("{}.{}", class.name, earlier.messages.method);
@@ -232,7 +248,9 @@ impl Signature {
 
     /// Returns whether this signature, which has [`Precision::Approximate`], can describe the same source as `exact`.
     fn may_have_same_types(&self, exact: &Self, classes: &[ClassId]) -> bool {
+        let [approximate_type, exact_type] = [self, exact].map(|signature| Content::Value(signature.arguments.clone()));
         self.parameter_names.len() == exact.parameter_names.len()
+            && approximate_type.list_property_names().is_subset(&exact_type.list_property_names())
             && (self.is_assignable(exact, classes, Strictness::UncheckedMatches)
                 || exact.is_assignable(self, classes, Strictness::UncheckedMatches))
     }

@@ -6,10 +6,12 @@
 
 mod added_subclasses;
 pub(crate) mod assignability;
+mod compaction;
 mod enumerations;
 pub(crate) mod field_enums;
 mod generations;
 mod messages;
+mod pattern_labels;
 mod reservations;
 
 use std::{
@@ -19,7 +21,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{enumerations::*, generations::*, messages::*, reservations::*};
+pub use self::{
+    enumerations::*, generations::*, messages::*, pattern_labels::describe_pattern_labels, reservations::*,
+};
 use crate::{Guard, GuardId, describe_guard, legacy};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +39,9 @@ pub struct Schema {
     pub generations: BTreeMap<String, ClassGenerations>,
     /// The `enumerations` with which the objects of the source generations were written.
     pub source_enumerations: Vec<Enumeration>,
+    /// The members of `enumerations` that earlier deploys removed, and whose names and values no member has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_enum_members: Vec<Enumeration>,
     /// Each has the name of its class. Only a candidate has any: its plan moves them to `generations`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub requested_sources: Vec<(String, RequestedSource)>,
@@ -64,6 +71,9 @@ pub type EnumNames = BTreeMap<GuardId, BTreeSet<String>>;
 pub struct Declaration {
     /// Including the inherited ones, and those that only an assignment in a constructor creates.
     pub fields: Vec<FieldShape>,
+    /// The names of its methods and accessors, including the inherited ones. `None` up to release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_names: Option<BTreeSet<String>>,
     /// Whether the class itself has a `static version`.
     pub declares_version: bool,
     /// Whether a `migrate` runs when the version of this class rises. See [`find_migration_owner`].
@@ -79,6 +89,14 @@ pub struct FieldShape {
     pub content: Content,
     /// The field starts without a part of its type, as in `{} as Totals`, so the code must expect that.
     pub is_asserted: bool,
+    /// All that the field can hold: each collection, a `Counter` for each pair of bounds that a constructor gives it, and
+    /// one type for its plain values. `content` has only one of those, and lacks parts of some types. It is empty if `content`
+    /// is complete, and `None` up to release 0.4.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alternatives: Option<Vec<Content>>,
+    /// Whether a class of a `vatline:` module declares it. Those store nothing that they do not declare.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_built_in: bool,
 }
 
 /// Where a field's first value comes from.
@@ -167,38 +185,79 @@ impl Content {
         matches!(self, Self::Map { .. } | Self::List(_))
     }
 
+    pub fn is_counter(&self) -> bool {
+        matches!(self, Self::Counter { .. })
+    }
+
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Self::Value(_))
+    }
+
+    pub fn has_same_kind(&self, other: &Self) -> bool {
+        std::mem::discriminant(self) == std::mem::discriminant(other)
+    }
+
     /// Returns the names of the properties of all object types in it.
     pub(crate) fn list_property_names(&self) -> BTreeSet<&str> {
+        self.iter_property_names().collect()
+    }
+
+    fn iter_property_names(&self) -> impl Iterator<Item = &str> {
         let guards = self.list_types().into_iter().flat_map(|value_type| &value_type.guards);
         let properties = guards.flat_map(|guard| match guard {
             Guard::Object { properties, .. } => &properties[..],
             _ => &[],
         });
-        properties.map(|(name, _)| name.as_str()).collect()
+        properties.map(|(name, _)| name.as_str())
     }
 }
 
 impl FieldShape {
+    /// Returns all that it can hold, as far as its compiler has recorded that.
+    pub fn list_contents(&self) -> &[Content] {
+        let alternatives = self.alternatives.as_deref().filter(|alternatives| !alternatives.is_empty());
+        alternatives.unwrap_or(std::slice::from_ref(&self.content))
+    }
+
+    /// Returns [`Self::list_contents`] in TypeScript syntax.
+    pub fn describe_type(&self) -> String {
+        Vec::from_iter(self.list_contents().iter().map(Content::to_string)).join(" | ")
+    }
+
+    pub fn has_collection(&self) -> bool {
+        self.list_contents().iter().any(Content::is_collection)
+    }
+
+    /// Returns the number of its object types that have each property.
+    pub(crate) fn count_property_names(&self) -> BTreeMap<&str, usize> {
+        let mut counts = BTreeMap::new();
+        let names = self.list_contents().iter().flat_map(Content::iter_property_names);
+        names.for_each(|name| *counts.entry(name).or_default() += 1);
+        counts
+    }
     pub fn names_undefined(&self) -> bool {
         matches!(&self.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
     }
 
     /// Returns whether it has the same kind of content as `other`, or an unchecked one.
     pub(crate) fn may_hold_kind_of(&self, other: &Self) -> bool {
-        std::mem::discriminant(&self.content) == std::mem::discriminant(&other.content)
+        self.list_contents().iter().any(|content| {
+            other.list_contents().iter().any(|other| content.has_same_kind(other) && other.is_collection())
+        }) || self.content.has_same_kind(&other.content)
             || matches!(&self.content, Content::Value(value) if value.is_unchecked())
     }
 
     /// Returns its name, and `name.property` for each property at any depth.
     pub(crate) fn list_paths(&self) -> Vec<String> {
-        let properties = self.content.list_property_names().into_iter();
+        let properties = self.count_property_names().into_keys();
         properties.map(|property| format!("{}.{property}", self.name)).chain([self.name.clone()]).collect()
     }
 }
 
 impl Declaration {
     pub(crate) fn has_valid_indexes(&self) -> bool {
-        self.fields.iter().flat_map(|field| field.content.list_types()).all(ValueType::has_valid_indexes)
+        let contents = self.fields.iter().flat_map(|field| field.list_contents().iter().chain([&field.content]));
+        contents.flat_map(Content::list_types).all(ValueType::has_valid_indexes)
     }
 }
 

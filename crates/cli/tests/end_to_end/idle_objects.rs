@@ -14,8 +14,9 @@ use crate::{
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
 struct Fixture {
-    release: &'static str,
     directory: TempDir,
+    /// Whether the active deploy has them, so that the next one needs no `--accept-change`.
+    has_recorded_enums: bool,
 }
 
 impl Fixture {
@@ -24,7 +25,7 @@ impl Fixture {
         let path = format!("{}/tests/fixtures/idle_objects/release-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let directory = TempDir::new().unwrap();
         assert!(Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status().unwrap().success());
-        Self { release, directory }
+        Self { directory, has_recorded_enums: release != "0.1.0" }
     }
 
     fn get_path(&self, name: &str) -> String {
@@ -58,7 +59,7 @@ impl Fixture {
     /// Deploys a version that has none of the earlier steps.
     fn check_first_deploy(&self, cluster: &TestCluster) {
         let path = self.get_path("deploy-5.ts");
-        if self.release == "0.3.0" {
+        if self.has_recorded_enums {
             cluster.run(&["deploy", &path]);
         } else {
             cluster.run(&["deploy", "--accept-change", "State", &path]);
@@ -122,9 +123,11 @@ fn a_confirmed_backfill_converts_the_idle_objects_of_a_backup() {
 
 #[test]
 fn a_hotfix_with_the_same_source_gives_idle_objects_the_same_values() {
-    for fixture in RELEASES.into_iter().map(Fixture::unpack) {
+    for mut fixture in RELEASES.into_iter().map(Fixture::unpack) {
         let cluster = fixture.start_cluster();
-        cluster.run(&["deploy", "--hotfix", "--accept-change", "State", &fixture.get_path("deploy-4.ts")]);
+        let acceptance: &[&str] = if fixture.has_recorded_enums { &[] } else { &["--accept-change", "State"] };
+        cluster.run(&[&["deploy", "--hotfix", &fixture.get_path("deploy-4.ts")], acceptance].concat());
+        fixture.has_recorded_enums = true;
         cluster.run(&["migration", "resume", "--yes"]);
         wait_until_stable(&cluster);
         fixture.check_items(&cluster, &fixture.read_expected_items());

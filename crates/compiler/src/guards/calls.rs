@@ -23,7 +23,12 @@ impl<'a> GuardBuilder<'a, '_> {
     ) -> Result<Guard, Unsupported> {
         let name = match self.graph.resolve_expression(scope.module_index, &new.callee) {
             Some(Definition::Global(name)) => name,
-            Some(Definition::Class(..) | Definition::Runtime(_)) => return Ok(Guard::Union(Vec::new())),
+            Some(Definition::Class(..)) => return Ok(Guard::Union(Vec::new())),
+            Some(Definition::Runtime(class_name)) => {
+                let annotations = new.type_arguments.as_ref().map_or(&[][..], |arguments| &arguments.params);
+                let arguments = self.defer_types(annotations, scope);
+                return Ok(self.make_attachment_guard(class_name, &arguments));
+            }
             _ => return Err(NOT_EVIDENT.into()),
         };
         let arguments = match (&new.type_arguments, name, new.arguments.first().and_then(Argument::as_expression)) {
@@ -200,6 +205,12 @@ impl<'a> GuardBuilder<'a, '_> {
             _ if is_listed(NUMBER_METHODS) => Guard::Number,
             (Ok(Guard::String), "split") => Guard::Array(self.add_guard(Guard::String)),
             (Ok(Guard::Array(element)), "map") => self.infer_mapped_array(element, get_argument(call, 0)?, scope)?,
+            // TypeScript infers `any[]` for `new Array(3).fill(0)`, but the code expects elements like that value.
+            (Ok(Guard::Array(element)), "fill") if self.is_exact && self.is_unconstrained(Some(element)) => {
+                let is_annotated = self.slot_sources.contains_key(&element);
+                let value = self.defer_value(get_argument(call, 0)?, Literals::Widened, scope);
+                Guard::Array(if is_annotated { element } else { value })
+            }
             (Ok(guard @ (Guard::String | Guard::Array(_) | Guard::Bytes)), "slice" | "fill" | "filter" | "sort") => {
                 guard
             }

@@ -51,18 +51,22 @@ impl<'a> Collector<'a, '_, '_> {
     }
 
     /// Adds the constant that `typeof name` denotes, if that is an object type with literal properties.
-    fn add_constant_object(&mut self, name: &'a TSTypeName<'a>) {
+    /// With a `member_name`, it adds only that property.
+    fn add_constant_object(&mut self, name: &'a TSTypeName<'a>, member_name: Option<&str>) {
         let module_index = match self.builder.graph.resolve_type_name(self.module_index, name, Meaning::Value) {
             Some(Definition::Constant(module_index, ..)) => module_index,
             Some(_) => return,
             None => self.module_index,
         };
-        let scope = Scope::for_module(self.module_index);
-        self.add_declaration(module_index, name.to_string(), |builder| {
-            let object = builder.evaluate_type_query(name, &scope);
-            let properties = object.map(|object| builder.list_literal_properties(object)).unwrap_or_default();
-            properties.into_iter().map(|(name, _, literal)| (name, literal)).collect()
-        });
+        let object = self.builder.evaluate_type_query(name, &Scope::for_module(self.module_index));
+        let properties = object.map(|object| self.builder.list_literal_properties(object)).unwrap_or_default();
+        let members = properties.into_iter().map(|(name, _, literal)| (name, literal));
+        let members = members.filter(|(name, _)| member_name.is_none_or(|member_name| member_name == name));
+        let (name, scope) = (name.to_string(), &self.builder.graph.modules[module_index].file.name);
+        match self.enumerations.iter_mut().find(|other| other.name == name && other.scope == *scope) {
+            Some(enumeration) => enumeration.members.extend(members),
+            None => self.add_declaration(module_index, name, |_| members.collect()),
+        }
     }
 
     fn format_scope(&self) -> String {
@@ -133,7 +137,10 @@ impl<'a> Visit<'a> for Collector<'a, '_, '_> {
 
     fn visit_ts_type_query(&mut self, query: &TSTypeQuery<'a>) {
         if let Some(name) = self.alloc(query).expr_name.as_ts_type_name() {
-            self.add_constant_object(name);
+            self.add_constant_object(name, None);
+            if let TSTypeName::QualifiedName(member) = name {
+                self.add_constant_object(&member.left, Some(&member.right.name));
+            }
         }
     }
 

@@ -24,6 +24,7 @@ impl<'a> GuardBuilder<'a, '_> {
             TSType::TSBooleanKeyword(_) => Guard::Boolean,
             TSType::TSNumberKeyword(_) => Guard::Number,
             TSType::TSBigIntKeyword(_) => Guard::BigInt,
+            TSType::TSTemplateLiteralType(template) if self.is_exact => self.evaluate_template_type(template, scope)?,
             TSType::TSStringKeyword(_) | TSType::TSTemplateLiteralType(_) => Guard::String,
             TSType::TSNeverKeyword(_)
             | TSType::TSSymbolKeyword(_)

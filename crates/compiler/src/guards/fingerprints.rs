@@ -11,7 +11,14 @@ use oxc::{
 use vatline_bundle::{Guard, GuardId};
 
 use super::{GuardBuilder, Slot, Syntax};
-use crate::graph::{Definition, Graph, Meaning};
+use crate::{
+    classes::{get_class_name, get_member_name, get_property_name},
+    graph::{Definition, Graph, Meaning},
+    syntax::{get_annotation, list_fields, list_methods, list_parameter_properties},
+};
+
+/// A persistent class with the index of its module.
+type ClassLocation<'a> = (usize, &'a Class<'a>);
 
 impl<'a, 'b> GuardBuilder<'a, 'b> {
     /// Returns the [`Guard::Opaque`] of the slot `id`. Comments and formatting do not affect it.
@@ -25,8 +32,14 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
     }
 
     fn collect_sources(&self, id: GuardId) -> SourceCollector<'a, 'b> {
-        let mut collector =
-            SourceCollector { graph: self.graph, module_index: 0, sources: Vec::new(), uses_library: false };
+        let mut collector = SourceCollector {
+            graph: self.graph,
+            module_index: 0,
+            sources: Vec::new(),
+            uses_library: false,
+            includes_members: self.is_exact,
+            class: None,
+        };
         let (mut pending, mut visited) = (vec![id], BTreeSet::new());
         while let Some(id) = pending.pop() {
             match (self.slot_sources.get(&id), &self.slots[id.0 as usize]) {
@@ -53,9 +66,128 @@ struct SourceCollector<'a, 'b> {
     /// Each with the index of its module.
     sources: Vec<(usize, String)>,
     uses_library: bool,
+    /// Whether the types of the used members of a persistent class count, and not only its name.
+    includes_members: bool,
+    /// The class whose member is being visited.
+    class: Option<ClassLocation<'a>>,
 }
 
 impl<'a> SourceCollector<'a, '_> {
+    /// Returns the persistent class that `annotation` or a `Ref` of it denotes.
+    fn find_persistent_class(&self, annotation: &TSType<'a>) -> Option<ClassLocation<'a>> {
+        let TSType::TSTypeReference(reference) = annotation else { return None };
+        match self.graph.resolve_type_name(self.module_index, &reference.type_name, Meaning::Type)? {
+            Definition::Class(index, class) => self.graph.is_persistent(index, class).then_some((index, class)),
+            Definition::Runtime("Ref") => {
+                self.find_persistent_class(reference.type_arguments.as_ref()?.params.first()?)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the persistent class whose members `annotation` uses, with their names if it does not use all.
+    fn find_used_members(&self, annotation: &TSType<'a>) -> Option<(ClassLocation<'a>, Option<Vec<String>>)> {
+        let resolve = |name, meaning| self.graph.resolve_type_name(self.module_index, name, meaning);
+        match annotation {
+            TSType::TSIndexedAccessType(access) => {
+                Some((self.find_persistent_class(&access.object_type)?, list_keys(&access.index_type)))
+            }
+            TSType::TSTypeReference(reference) => {
+                let arguments = reference.type_arguments.as_ref().map_or(&[][..], |arguments| &arguments.params);
+                match (resolve(&reference.type_name, Meaning::Type)?, arguments) {
+                    (Definition::Global("Pick"), [object, keys]) => {
+                        Some((self.find_persistent_class(object)?, list_keys(keys)))
+                    }
+                    (Definition::Runtime("Ref"), _) => {
+                        Some((self.find_persistent_class(annotation)?, Some(Vec::new())))
+                    }
+                    _ => Some((self.find_persistent_class(annotation)?, None)),
+                }
+            }
+            TSType::TSTypeQuery(query) => {
+                let (mut name, mut member_names) = (query.expr_name.as_ts_type_name()?, Vec::new());
+                loop {
+                    match (resolve(name, Meaning::Value), name) {
+                        (Some(Definition::Class(index, class)), _) if self.graph.is_persistent(index, class) => {
+                            member_names.retain(|name| name != "prototype");
+                            return Some(((index, class), (!member_names.is_empty()).then_some(member_names)));
+                        }
+                        (None, TSTypeName::QualifiedName(qualified)) => {
+                            member_names.push(qualified.right.name.to_string());
+                            name = &qualified.left;
+                        }
+                        _ => return None,
+                    }
+                }
+            }
+            _ => None,
+        }
+    }
+
+    /// Adds the types of the members of `class` that have one of `names`, or else of its public instance members.
+    fn add_members(&mut self, class: ClassLocation<'a>, names: Option<&[String]>) {
+        let outer_class = self.class.replace(class);
+        for (index, owner) in self.graph.find_persistent_lineage(class.0, class.1).unwrap_or_default() {
+            let mut add_member = |name: Option<String>, is_listed: bool, add_type: &dyn Fn(&mut Self)| {
+                let is_used =
+                    |name: &String| names.map_or(is_listed && !name.starts_with('#'), |all| all.contains(name));
+                if let Some(name) = name.filter(is_used) {
+                    let print =
+                        |generator: &mut Codegen| generator.print_str(&format!("{}.{name}", get_class_name(owner)));
+                    self.add_source(index, print, add_type);
+                }
+            };
+            let is_public = |accessibility| matches!(accessibility, None | Some(TSAccessibility::Public));
+            for field in list_fields(owner) {
+                let name = get_member_name(get_class_name(owner), &field.key);
+                add_member(name, !field.r#static && is_public(field.accessibility), &|collector| {
+                    collector.add_variable(index, super::Variable::from_field(field))
+                });
+            }
+            for parameter in list_parameter_properties(owner) {
+                let name = parameter.pattern.get_identifier_name().map(|name| name.to_string());
+                add_member(name, is_public(parameter.accessibility), &|collector| {
+                    collector.add_variable(index, super::Variable::from_parameter(parameter))
+                });
+            }
+            for method in list_methods(owner) {
+                let (name, function) = (get_member_name(get_class_name(owner), &method.key), &*method.value);
+                add_member(name, !method.r#static && is_public(method.accessibility), &|collector| {
+                    collector.add_function(index, function)
+                });
+            }
+        }
+        self.class = outer_class;
+    }
+
+    /// Adds the type of a member. It follows the member's name even if another has the same source.
+    fn add_variable(&mut self, index: usize, variable: super::Variable<'a>) {
+        let mut generator = Codegen::new().with_options(CodegenOptions::minify());
+        generator.print_str(if variable.is_optional { "?" } else { "" });
+        let syntax = match (variable.annotation, variable.value) {
+            (Some(annotation), _) => {
+                annotation.print(&mut generator, Context::default().with_typescript());
+                Some(Syntax::Type(annotation))
+            }
+            (None, value) => value.map(|value| {
+                generator.print_expression(value);
+                Syntax::Value(value, super::Literals::Widened)
+            }),
+        };
+        self.sources.push((index, format!(":{}", generator.into_source_text())));
+        syntax.into_iter().for_each(|syntax| self.add_syntax(index, syntax));
+    }
+
+    /// The body of a method counts only if its result has no annotation.
+    fn add_function(&mut self, index: usize, function: &'a Function<'a>) {
+        for parameter in &function.params.items {
+            self.add_variable(index, super::Variable::from_parameter(parameter));
+        }
+        match (get_annotation(&function.return_type), &function.body) {
+            (None, Some(body)) => self.add_node(index, &**body, Self::visit_function_body),
+            (annotation, _) => self.add_variable(index, super::Variable { annotation, ..Default::default() }),
+        }
+    }
     fn add_source(&mut self, module_index: usize, print: impl FnOnce(&mut Codegen), visit: impl FnOnce(&mut Self)) {
         let mut generator = Codegen::new().with_options(CodegenOptions::minify());
         print(&mut generator);
@@ -127,7 +259,36 @@ impl<'a> SourceCollector<'a, '_> {
     }
 }
 
+/// Returns the members of `annotation` if it is a union of string literals.
+fn list_keys(annotation: &TSType) -> Option<Vec<String>> {
+    match annotation {
+        TSType::TSLiteralType(literal) if let TSLiteral::StringLiteral(key) = &literal.literal => {
+            Some(vec![key.value.to_string()])
+        }
+        TSType::TSUnionType(union) => Some(union.types.iter().map(list_keys).collect::<Option<Vec<_>>>()?.concat()),
+        _ => None,
+    }
+}
+
 impl<'a> Visit<'a> for SourceCollector<'a, '_> {
+    fn visit_ts_type(&mut self, annotation: &TSType<'a>) {
+        match self.includes_members.then(|| self.find_used_members(annotation)).flatten() {
+            Some((class, Some(names))) => self.add_members(class, Some(&names)),
+            Some((class, None)) => {
+                self.add_members(class, None);
+                walk::walk_ts_type(self, annotation);
+            }
+            None => walk::walk_ts_type(self, annotation),
+        }
+    }
+
+    fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
+        if let (Some(class), Expression::ThisExpression(_)) = (self.class, member.object()) {
+            let name = get_property_name(get_class_name(class.1), member);
+            self.add_members(class, name.as_ref().map(std::slice::from_ref));
+        }
+        walk::walk_member_expression(self, member);
+    }
     fn visit_expression(&mut self, expression: &Expression<'a>) {
         if expression.is_typescript_syntax()
             || !self.add_definition(self.graph.resolve_expression(self.module_index, expression))

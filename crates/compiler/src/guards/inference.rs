@@ -213,7 +213,7 @@ impl<'a> GuardBuilder<'a, '_> {
         let mut types = self.list_members(id).ok()?.into_iter().map(|(_, guard)| match guard {
             Guard::Number | Guard::NumberLiteral(_) => Some(Guard::Number),
             Guard::BigInt | Guard::BigIntLiteral(_) => Some(Guard::BigInt),
-            Guard::String | Guard::StringLiteral(_) => Some(Guard::String),
+            Guard::String | Guard::StringLiteral(_) | Guard::StringPattern(_) => Some(Guard::String),
             Guard::Any => Some(Guard::Any),
             _ => None,
         });

@@ -12,6 +12,7 @@ mod class_scopes;
 mod declarations;
 mod enumerations;
 mod evaluation;
+mod exact_types;
 mod fingerprints;
 mod inference;
 mod named_types;
@@ -22,7 +23,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use oxc::{
     ast::ast::*,
-    ast_visit::{Visit, walk},
     span::{GetSpan, Span},
     syntax::symbol::SymbolId,
 };
@@ -110,6 +110,8 @@ pub(crate) struct GuardBuilder<'a, 'b> {
     class_table: &'b ClassTable<'a>,
     report: &'b mut Report,
     purpose: Purpose,
+    /// Whether it evaluates the `alternatives` of a field; see `exact_types.rs`.
+    pub is_exact: bool,
     slots: Vec<Slot>,
     /// What each slot that started as deferred stands for.
     slot_sources: BTreeMap<GuardId, (Syntax<'a>, Scope<'a>)>,
@@ -134,6 +136,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
             class_table,
             report,
             purpose: Purpose::Arguments,
+            is_exact: false,
             slots: Vec::new(),
             slot_sources: BTreeMap::new(),
             class_scopes: Vec::new(),
@@ -156,7 +159,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         let get_name = |pattern: &BindingPattern, index: usize| {
             pattern.get_identifier_name().map_or_else(|| format!("arguments[{index}]"), |name| name.to_string())
         };
-        PatternLabeler(&mut self.enum_members).visit_formal_parameters(&function.params);
+        self.enum_members.extend(vatline_bundle::describe_pattern_labels(&function.params));
         let mut parameters = Vec::new();
         for (index, parameter) in function.params.items.iter().enumerate() {
             let mut guard = match get_annotation(&parameter.type_annotation) {
@@ -219,6 +222,7 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
         let (problem, help) = match (self.purpose, is_annotation) {
             // A class in JavaScript declares no types, and cannot be given an annotation.
             (_, false) if !self.class_scopes.iter().all(is_typescript) => return Guard::Any,
+            _ if self.is_exact => return self.make_opaque_guard(id),
             (Purpose::StoredValues, _)
                 if (is_annotation || self.uses_library(id)) && self.slots.len() <= MAX_SLOT_COUNT =>
             {
@@ -357,19 +361,5 @@ fn mark_index_signature(guards: &mut Vec<Guard>, index: usize) {
     {
         guards[index] = Guard::Object { properties, rest: Some(GuardId(guards.len() as u32)) };
         guards.push(Guard::Union(vec![rest]));
-    }
-}
-
-/// Adds the names in each array pattern to a method's enum members, as the labels of a tuple.
-struct PatternLabeler<'a>(&'a mut BTreeMap<String, Guard>);
-
-impl<'a> Visit<'a> for PatternLabeler<'_> {
-    fn visit_expression(&mut self, _: &Expression<'a>) {}
-
-    fn visit_array_pattern(&mut self, pattern: &ArrayPattern<'a>) {
-        let names =
-            pattern.elements.iter().map_while(|element| Some(element.as_ref()?.get_identifier_name()?.as_str()));
-        self.0.extend(vatline_bundle::describe_tuple_labels(&names.collect::<Vec<_>>()));
-        walk::walk_array_pattern(self, pattern);
     }
 }

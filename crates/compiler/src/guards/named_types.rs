@@ -52,7 +52,9 @@ impl<'a> GuardBuilder<'a, '_> {
             Some(Definition::Class(_, class)) if self.class_table.find_class(class).is_some() => {
                 return Err(format!("an object is passed by reference, so write Ref<{name}>"));
             }
-            Some(Definition::Class(..) | Definition::Runtime(_)) => Vec::new(),
+            Some(Definition::Class(index, class)) if self.is_exact => return self.evaluate_class(index, class),
+            Some(Definition::Class(..)) => Vec::new(),
+            Some(Definition::Runtime(class_name)) => return Ok(self.make_attachment_guard(class_name, &arguments)),
             Some(Definition::Global("ReturnType")) => return self.evaluate_return_type(annotations, scope),
             Some(Definition::Global(name)) => return self.evaluate_standard_type(name, &arguments),
             _ => vec![self.find_enum_member(name, scope).ok_or_else(|| format!("{name} is not a known type"))?],
@@ -220,13 +222,19 @@ impl<'a> GuardBuilder<'a, '_> {
         Ok(match (name, arguments) {
             ("Date", _) => Guard::Date,
             ("Uint8Array", _) => Guard::Bytes,
-            ("Uppercase" | "Lowercase" | "Capitalize" | "Uncapitalize", _) => Guard::String,
+            ("Uppercase" | "Lowercase" | "Capitalize" | "Uncapitalize", _) => match arguments {
+                &[operand] if self.is_exact => self.evaluate_case_change(name, operand)?,
+                _ => Guard::String,
+            },
+            // `Awaited` can yield the argument.
+            ("Promise" | "PromiseLike", _) if self.is_exact => return Err("a promise has no guard".into()),
             ("Array" | "ReadonlyArray", &[element]) => Guard::Array(element),
             ("Set" | "ReadonlySet", &[element]) => Guard::Set(element),
             ("Map" | "ReadonlyMap", &[key, value]) => Guard::Map { key, value },
             ("Iterable", &[element]) => {
                 Guard::Union(vec![self.add_guard(Guard::Array(element)), self.add_guard(Guard::Set(element))])
             }
+            ("Awaited", &[operand]) if self.is_exact => self.filter_members(operand, |_| true)?,
             ("Readonly" | "NoInfer" | "Awaited", &[operand]) => Guard::Union(vec![operand]),
             ("Record", &[keys, value]) => self.make_record_guard(keys, |_, _| Ok(value))?,
             ("Partial", &[operand]) => self.evaluate_partial(operand)?,

@@ -62,6 +62,7 @@ impl GuardBuilder<'_, '_> {
                         is_match
                     }
                     (Guard::Array(source), Guard::Array(target)) => self.is_assignable(*source, *target, depth + 1)?,
+                    (_, Guard::StringPattern(_)) => return Err("it compares with a template literal type".into()),
                     _ => is_subtype(&source, target),
                 };
                 if is_match {
@@ -281,7 +282,8 @@ fn is_subtype(source: &Guard, target: &Guard) -> bool {
         (_, Guard::Any)
         | (Guard::BooleanLiteral(_), Guard::Boolean)
         | (Guard::NumberLiteral(_), Guard::Number)
-        | (Guard::StringLiteral(_), Guard::String)
+        | (Guard::StringLiteral(_) | Guard::StringPattern(_), Guard::String)
+        | (Guard::StringLiteral(_), Guard::StringPattern(_))
         | (Guard::Reference { .. }, Guard::AnyReference) => true,
         _ => source == target,
     }

@@ -34,16 +34,46 @@ impl<'a> GuardBuilder<'a, '_> {
         values: &[&'a Expression<'a>],
         is_optional: bool,
     ) -> ValueType {
-        let scope = self.get_class_scope(owner);
-        self.reset_evaluations();
-        let members = values.iter().map(|value| self.defer_alternative(value, Literals::Widened, &scope)).collect();
-        let guard = self.add_guard(Guard::Union(members));
-        let guard = if is_optional { self.make_optional(guard) } else { guard };
-        self.finish_stored_type(guard)
+        let guard = self.defer_assigned_values(owner, values, is_optional);
+        self.describe_slot(guard)
     }
 
-    /// Describes the properties of the interfaces that have the name of `owner`.
-    pub fn describe_merged_properties(&mut self, owner: &'a Class<'a>) -> Vec<(String, Content)> {
+    /// Returns the [`vatline_bundle::FieldShape::alternatives`] of a field of `owner`, without the bounds of a `Counter`.
+    /// The `assigned_values` count if `field` has neither an annotation nor a value.
+    pub fn describe_field_alternatives(
+        &mut self,
+        owner: &Class<'a>,
+        field: Variable<'a>,
+        assigned_values: &[&'a Expression<'a>],
+    ) -> Vec<Content> {
+        let guard = if assigned_values.len() > 1 && field.annotation.is_none() && field.value.is_none() {
+            self.defer_assigned_values(owner, assigned_values, field.is_optional)
+        } else {
+            let field = Variable { value: field.value.or(assigned_values.last().copied()), ..field };
+            self.defer_variable(field, Literals::Widened, &self.get_class_scope(owner))
+        };
+        self.describe_alternatives(guard)
+    }
+
+    fn defer_assigned_values(
+        &mut self,
+        owner: &Class<'a>,
+        values: &[&'a Expression<'a>],
+        is_optional: bool,
+    ) -> GuardId {
+        let scope = self.get_class_scope(owner);
+        let members = values.iter().map(|value| self.defer_alternative(value, Literals::Widened, &scope)).collect();
+        let guard = self.add_guard(Guard::Union(members));
+        if is_optional { self.make_optional(guard) } else { guard }
+    }
+
+    pub(super) fn describe_slot(&mut self, id: GuardId) -> ValueType {
+        self.reset_evaluations();
+        self.finish_stored_type(id)
+    }
+
+    /// Describes the properties of the interfaces that have the name of `owner`. Each has one content unless `is_exact`.
+    pub fn describe_merged_properties(&mut self, owner: &'a Class<'a>) -> Vec<(String, Vec<Content>)> {
         let scope = self.get_class_scope(owner);
         let (module, mut contents) = (&self.graph.modules[scope.module_index], Vec::new());
         for (_, definition) in module.list_definitions().filter(|(name, _)| *name == get_class_name(owner)) {
@@ -65,18 +95,21 @@ impl<'a> GuardBuilder<'a, '_> {
         contents
     }
 
-    fn describe_property(&mut self, id: GuardId) -> Content {
+    fn describe_property(&mut self, id: GuardId) -> Vec<Content> {
         self.reset_evaluations();
         self.enum_members.clear();
+        if self.is_exact {
+            return self.describe_alternatives(id);
+        }
         // The first member of an optional property's union is its annotation.
         let annotated_id = match &self.slots[id.0 as usize] {
             Slot::Evaluated(Guard::Union(members)) => members.first().copied().unwrap_or(id),
             _ => id,
         };
-        (self.get_slot_annotation(annotated_id))
+        let content = (self.get_slot_annotation(annotated_id))
             .and_then(|(annotation, scope)| self.find_runtime_type(annotation, scope))
-            .and_then(|runtime_type| self.describe_attachment(&runtime_type))
-            .unwrap_or_else(|| Content::Value(self.finish_stored_type(id)))
+            .and_then(|runtime_type| self.describe_attachment(&runtime_type));
+        vec![content.unwrap_or_else(|| Content::Value(self.finish_stored_type(id)))]
     }
 
     /// Returns `None` unless `runtime_type` is a collection, or a `Counter`, which gets the bounds `min` and `max`.

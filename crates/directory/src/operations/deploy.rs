@@ -519,7 +519,7 @@ impl Deployment {
         let (accepted_changes, number) = (self.options.accepted_changes.clone(), self.get_number());
         let (sender, receiver) = mpsc::channel();
         vatline_model::run_in_background(move || {
-            let plan = DeployPlan::new(&DeployRequest {
+            let plan = DeployPlan::new_with_required_acceptances(&DeployRequest {
                 candidate: &candidate,
                 active: active.as_ref(),
                 number,

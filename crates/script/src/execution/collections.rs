@@ -101,6 +101,7 @@ impl Runner<'_> {
         self.require_changeable(&collection)?;
         let key = self.encode_map_key(&collection, key)?;
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
+        cell.as_ref().map_or(Ok(()), |cell| self.verify_written_entry(&collection, &key, cell))?;
         self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
         match value.zip(cell.as_ref()) {
             Some((value, cell)) => {
@@ -167,6 +168,7 @@ impl Runner<'_> {
         let cell = self.encode_entry(&list, value)?;
         let index = self.get_count(&list);
         let key = list.get_index_key(index);
+        self.verify_written_entry(&list, &key, &cell)?;
         self.track_entry_copy(&list, &key, (value, &cell), CopyOrigin::Write)?;
         self.as_legacy().report_entry_write(&list, &key);
         self.write_cell(&self.declare_entry_row(&list, &key), VALUE_COLUMN, Some(cell))?;

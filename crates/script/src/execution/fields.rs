@@ -34,8 +34,8 @@ pub struct Field {
     content: Content,
     /// The tried call whose undo log has this field, or 0.
     saved_scope: u32,
-    /// Whether the execution has assigned or deleted it.
-    is_replaced: bool,
+    /// How often the execution has assigned or deleted it, modulo 2 to the power of 32.
+    replacement_count: u32,
 }
 
 #[derive(Clone)]
@@ -62,7 +62,12 @@ impl Field {
 
     /// Returns whether its name denotes a member of the class again.
     fn is_replaced_by_member(&self) -> bool {
-        matches!(self.content, Content::Dirty(None)) && self.name.is_hidden
+        self.name.is_hidden
+            && match self.content {
+                Content::Dirty(None) => true,
+                Content::Undecoded => self.stored.is_none() && !self.name.is_undefined_omitted,
+                Content::Clean(_) | Content::Dirty(Some(_)) => false,
+            }
     }
 
     fn has_annotation(&self) -> bool {
@@ -128,7 +133,15 @@ impl Instance {
 
     /// Returns whether the execution has assigned or deleted the field in `column`.
     pub fn has_replaced_field(&self, column: &[u8]) -> bool {
-        self.fields.borrow().iter().any(|field| *field.name.column == *column && field.is_replaced)
+        self.count_replacements(column) > 0
+    }
+
+    pub fn count_replacements(&self, column: &[u8]) -> u32 {
+        self.fields
+            .borrow()
+            .iter()
+            .find(|field| *field.name.column == *column)
+            .map_or(0, |field| field.replacement_count)
     }
 
     /// Returns a field that a migration has used instead of a member with the same name, and has not deleted.
@@ -192,6 +205,13 @@ impl Runner<'_> {
         }
         let name = match self.get_class(instance).get_member(key) {
             Some(ClassMember::Field(name)) => name.clone(),
+            Some(ClassMember::Added(_)) if instance.is_new => return Ok(None),
+            Some(ClassMember::Added(name)) => {
+                if self.read_object_cell(instance, &name.column).is_some() {
+                    self.refuse_stale_field(instance, name)?;
+                }
+                name.clone()
+            }
             Some(ClassMember::Inherited) if !self.is_within_upgrade() => return Ok(None),
             Some(ClassMember::Inherited) => match self.find_hidden_field(instance, key)? {
                 Some(name) => name,
@@ -225,9 +245,9 @@ impl Runner<'_> {
             stored,
             content: Content::Undecoded,
             saved_scope: 0,
-            is_replaced: false,
+            replacement_count: 0,
         });
-        Ok(Some(fields.len() - 1))
+        Ok(Some(fields.len() - 1).filter(|&index| !fields[index].is_replaced_by_member()))
     }
 
     /// Returns the cell that the touched field `key` would be written as, without an annotation if it has changed.
@@ -365,7 +385,10 @@ impl Runner<'_> {
         }
         value.iter().for_each(|value| self.races.watch_value(value));
         let attachment = value.as_ref().and_then(|value| self.tables.get_attachment(value));
-        instance.fields.borrow_mut()[index].is_replaced = true;
+        {
+            let count = &mut instance.fields.borrow_mut()[index].replacement_count;
+            *count = count.wrapping_add(1);
+        }
         let previous = std::mem::replace(&mut instance.fields.borrow_mut()[index].content, Content::Dirty(value));
         if let Content::Dirty(Some(previous)) = previous
             && let Some(previous) = self.tables.get_attachment(&previous).filter(|previous| previous.is_bound_to(&name))
@@ -388,8 +411,11 @@ impl Runner<'_> {
         let fields = instance.fields.borrow();
         let mut undeclared: Vec<_> = fields
             .iter()
+            .filter(|field| match class.get_member(field.name.atom.as_atom()) {
+                Some(ClassMember::Added(_)) => !field.is_replaced_by_member(),
+                member => member.is_none(),
+            })
             .map(|field| &field.name)
-            .filter(|name| class.get_member(name.atom.as_atom()).is_none())
             .collect();
         undeclared.sort_unstable_by_key(|name| &name.column);
         let names = class.fields.iter().chain(undeclared).filter(|name| !layout::is_private_column(&name.column));

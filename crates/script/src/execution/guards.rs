@@ -2,7 +2,7 @@
 //!
 //! The values have been encoded or decoded before, so they are finite trees of supported types.
 
-use std::slice;
+use std::{collections::BTreeSet, slice};
 
 use vatline_bundle::{Guard, GuardId, Method, Parameter, ValueType, describe_guard};
 use vatline_model::ErrorCode;
@@ -49,6 +49,17 @@ struct Checker<'a, 'b> {
     runner: &'a Runner<'b>,
     guards: &'a [Guard],
     options: CheckOptions,
+    subject: Subject<'a>,
+}
+
+#[derive(Clone, Copy)]
+enum Subject<'a> {
+    Argument,
+    /// A value of the stored type, in which no object has one of the names without declaring it.
+    StoredValue(&'a ValueType, &'a BTreeSet<String>),
+    /// The properties of type `undefined` in a stored value. Any other mismatch counts only as far as it excludes a member
+    /// of a union.
+    ForbiddenProperties,
 }
 
 /// The default is the check of an argument.
@@ -68,7 +79,34 @@ impl Runner<'_> {
         expected: &ValueType,
         options: CheckOptions,
     ) -> JsResult<Option<String>> {
-        match (Checker { runner: self, guards: &expected.guards, options }).check_value(ValueType::ROOT, value) {
+        self.find_entry_mismatch(value, expected, options, &BTreeSet::new())
+    }
+
+    /// Like [`Self::find_type_mismatch`], but also finds an undeclared property with one of `removed_names`.
+    pub(super) fn find_entry_mismatch(
+        &self,
+        value: &Value,
+        expected: &ValueType,
+        options: CheckOptions,
+        removed_names: &BTreeSet<String>,
+    ) -> JsResult<Option<String>> {
+        self.describe_mismatch(value, expected, options, Subject::StoredValue(expected, removed_names))
+    }
+
+    /// Like [`Self::find_type_mismatch`], but only for a property that has a value, and the type `undefined` in `expected`.
+    pub(super) fn find_forbidden_property(&self, value: &Value, expected: &ValueType) -> JsResult<Option<String>> {
+        self.describe_mismatch(value, expected, CheckOptions::default(), Subject::ForbiddenProperties)
+    }
+
+    fn describe_mismatch(
+        &self,
+        value: &Value,
+        expected: &ValueType,
+        options: CheckOptions,
+        subject: Subject,
+    ) -> JsResult<Option<String>> {
+        match (Checker { runner: self, guards: &expected.guards, options, subject }).check_value(ValueType::ROOT, value)
+        {
             Ok(()) => Ok(None),
             Err(Mismatch::Thrown) => Err(Thrown),
             Err(Mismatch::Found { path, guard: None, .. }) => Ok(Some(format!("{path} is not declared"))),
@@ -79,8 +117,12 @@ impl Runner<'_> {
     }
 
     pub(super) fn check_arguments(&self, class: &Class, method: &Method, arguments: &[Value]) -> JsResult<()> {
-        let checker =
-            Checker { runner: self, guards: &self.application.bundle.guards, options: CheckOptions::default() };
+        let checker = Checker {
+            runner: self,
+            guards: &self.application.bundle.guards,
+            options: CheckOptions::default(),
+            subject: Subject::Argument,
+        };
         let check_parameter = |parameter: &Parameter, value: &Value| {
             checker.check_value(parameter.guard, value).map_err(|mismatch| {
                 self.fail_on_mismatch(mismatch.within(|| format!("{}.{}: {}", class.name, method.name, parameter.name)))
@@ -137,7 +179,7 @@ impl Checker<'_, '_> {
             | (Guard::Boolean, Kind::Boolean(_))
             | (Guard::Number, Kind::Number(_))
             | (Guard::BigInt, Kind::BigInt)
-            | (Guard::String, Kind::String)
+            | (Guard::String | Guard::StringPattern(_), Kind::String)
             | (Guard::Bytes, Kind::Bytes)
             | (Guard::Date, Kind::Date)
             | (Guard::AnyReference, Kind::Host(_)) => true,
@@ -146,7 +188,16 @@ impl Checker<'_, '_> {
             (Guard::StringLiteral(expected), Kind::String) => value.with_text(|text| text == expected.as_bytes())?,
             (Guard::BigIntLiteral(expected), Kind::BigInt) => value.to_text()? == *expected,
             (Guard::Reference { classes, .. }, Kind::Host(_)) => {
-                self.runner.tables.get_reference(value).is_some_and(|reference| classes.contains(&reference.class))
+                // A stored reference outlives its object, and so can outlive its class.
+                let is_removed = |class| {
+                    !matches!(self.subject, Subject::Argument) && self.runner.application.get_class(class).is_none()
+                };
+                let reference = self.runner.tables.get_reference(value);
+                reference.is_some_and(|reference| classes.contains(&reference.class) || is_removed(reference.class))
+            }
+            (Guard::Union(members), Kind::Number(number)) if self.is_enum_combination(members, number) => true,
+            (Guard::Union(members), _) if matches!(self.subject, Subject::ForbiddenProperties) => {
+                return self.check_union_properties(members, value);
             }
             (Guard::Union(members), _) => return self.check_union(id, members, value),
             (Guard::Array(element), Kind::Array) => return self.check_elements(value, 0, |_| Some(*element)),
@@ -164,7 +215,40 @@ impl Checker<'_, '_> {
             }
             _ => false,
         };
-        if is_valid { Ok(()) } else { Err(Mismatch::new(Some(id), value)) }
+        let is_ignored =
+            || matches!(self.subject, Subject::ForbiddenProperties) && self.guards[id.0 as usize] != Guard::Undefined;
+        if is_valid || is_ignored() { Ok(()) } else { Err(Mismatch::new(Some(id), value)) }
+    }
+
+    /// Returns whether the stored `number` has only bits of the enum values among `members`, as in `Read | Write`. The check
+    /// of a changed type accepts no such number, because it can be a removed member.
+    fn is_enum_combination(&self, members: &[GuardId], number: f64) -> bool {
+        let Subject::StoredValue(value_type, _) = self.subject else { return false };
+        let is_enum_member = |id: &&GuardId| value_type.enum_names.get(id).is_some_and(|names| !names.is_empty());
+        let values = members.iter().filter(is_enum_member).filter_map(|id| match self.guards[id.0 as usize] {
+            Guard::NumberLiteral(value) => Some(value as i64),
+            _ => None,
+        });
+        !self.options.forbids_undeclared
+            && number as i64 as f64 == number
+            && values.reduce(|mask, value| mask | value).is_some_and(|mask| number as i64 & !mask == 0)
+    }
+
+    /// Finds a forbidden property if `value` has no member of the union without one, and has another member apart from it.
+    fn check_union_properties(&self, members: &[GuardId], value: &Value) -> Check {
+        let (exact_checker, mut forbidden_property) = (Self { subject: Subject::Argument, ..*self }, None);
+        for member in members {
+            match exact_checker.check_value(*member, value) {
+                Err(Mismatch::Found { path, guard: Some(guard), value })
+                    if !path.is_empty() && self.guards[guard.0 as usize] == Guard::Undefined =>
+                {
+                    forbidden_property = Some(Mismatch::Found { path, guard: Some(guard), value });
+                }
+                Err(Mismatch::Found { .. }) => {}
+                result => return result,
+            }
+        }
+        forbidden_property.map_or(Ok(()), Err)
     }
 
     fn list_contents(&self, collection: &Value) -> JsResult<Value> {
@@ -190,7 +274,11 @@ impl Checker<'_, '_> {
     }
 
     fn check_member(&self, guard: Option<GuardId>, value: &Value) -> Check {
-        guard.map_or_else(|| Err(Mismatch::new(None, value)), |guard| self.check_value(guard, value))
+        match guard {
+            Some(guard) => self.check_value(guard, value),
+            None if matches!(self.subject, Subject::ForbiddenProperties) => Ok(()),
+            None => Err(Mismatch::new(None, value)),
+        }
     }
 
     fn check_elements(&self, array: &Value, min_count: usize, get_guard: impl Fn(usize) -> Option<GuardId>) -> Check {
@@ -209,10 +297,12 @@ impl Checker<'_, '_> {
             let value = object.get_own(key.as_atom())?.unwrap_or_else(|| self.runner.context.new_undefined());
             self.check_value(*guard, &value).map_err(|mismatch| mismatch.within(|| format!(".{name}")))?;
         }
-        let is_closed = self.options.forbids_undeclared
-            && !properties.is_empty()
-            && rest.is_some_and(|rest| self.guards[rest.0 as usize] == Guard::Any);
+        let declares_no_others =
+            !properties.is_empty() && rest.is_some_and(|rest| self.guards[rest.0 as usize] == Guard::Any);
         for key in &other_keys {
+            let is_removed = matches!(self.subject, Subject::StoredValue(_, names)
+                if !names.is_empty() && names.contains(&self.runner.describe_key(key.as_atom())));
+            let is_closed = declares_no_others && (self.options.forbids_undeclared || is_removed);
             let value = object.get(key.as_atom())?;
             let result = self.check_member(rest.filter(|_| !is_closed || value.is_undefined()), &value);
             result.map_err(|mismatch| mismatch.within(|| format!(".{}", self.runner.describe_key(key.as_atom()))))?;

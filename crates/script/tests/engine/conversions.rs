@@ -39,6 +39,7 @@ fn a_field_that_returns_has_no_stale_value() {
     for (declaration, step) in [("total = 5;", "delete this.total;"), ("total?: number = undefined;", "")] {
         let (mut cluster, item) = store_item(declaration);
         cluster.deploy(&format_version(2, "", step));
+        cluster.accepted_changes = vec!["Item.total".into()];
         cluster.deploy(&format_version(2, "total = 0;", ""));
         cluster.expect_fields(item, r#"{"total": 0}"#);
     }

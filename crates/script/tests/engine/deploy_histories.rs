@@ -194,8 +194,14 @@ impl History {
         if expected.is_ok() { "access" } else { "failure" }
     }
 
+    /// The model gives a returning field its initial value.
+    fn confirm_returning_fields(&mut self) {
+        self.cluster.accepted_changes.extend(self.release.fields.keys().map(|name| format!("Item.{name}")));
+    }
+
     /// A release without a step also gets new statements in `migrate`.
     fn confirm_unused_statements(&mut self, mode: DeployMode) {
+        self.confirm_returning_fields();
         let is_refused =
             !self.release.has_step && self.cluster.plan_in_mode(&self.release.format_source(), mode).is_err();
         self.cluster.accepted_changes.extend(is_refused.then(|| "Item".into()));
@@ -241,7 +247,9 @@ impl History {
     fn deploy_revert(&mut self) -> &'static str {
         let fields = std::mem::replace(&mut self.source_fields, self.release.fields.clone());
         self.release = self.release.generate_successor(&mut self.rng, fields, true);
+        self.confirm_returning_fields();
         self.cluster.deploy_revert(&self.release.format_source());
+        self.cluster.accepted_changes.clear();
         for object in &mut self.objects {
             (object.fields, object.source_fields) = match (object.source_fields.take(), object.fields.take()) {
                 (None, Some(migrated)) => (self.release.convert_fields(&migrated), Some(migrated)),

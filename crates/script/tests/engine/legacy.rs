@@ -1,5 +1,7 @@
 //! Replays the upgrades in the engine tests of release 0.3.0, which `scripts/generate-recording-fixture.sh` has recorded.
 
+mod first_deploys;
+
 use std::{collections::BTreeMap, process::Command, thread};
 
 use bytes::Bytes;

@@ -1,5 +1,9 @@
 //! Deploys that change a type which no plain annotation shows, or which was unchecked.
 
+mod complete_types;
+mod earlier_names;
+mod random_edits;
+
 use vatline_model::ErrorCode;
 
 use crate::{cluster::*, harness::*};

@@ -5,20 +5,20 @@ use vatline_bundle::{FieldCheck, GenerationId};
 use crate::harness::*;
 
 #[test]
-fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() {
+fn code_a_wider_type_a_private_optional_field_and_an_edited_initializer_need_nothing() {
     for (old, new) in [
         ("get() { return 1; }", "get() { return 2; } migrate() {}"),
         ("static version = 2; a = 1; migrate() { this.a++; }", "static version = 2; a = 1;"),
         ("a = 1;", "a: number | string | null = null;"),
         ("a = 1;", "a: unknown = 1;"),
-        ("a = { b: 1 };", "a: { b: number; c?: string } = { b: 1 };"),
+        ("a?: { b: 1; c?: 1 } | { b: 1 };", "a?: { b: 1; c?: 1 } | { b: 1 } | null;"),
         ("a = { b: 1, c: 2 };", "a?: { b: number; [key: string]: any };"),
         ("a = { b: 1, c: 2 };", "a?: Record<string, unknown> & { b: number };"),
         ("a = { b: 1, c: 2 };", "a?: { b: number } & Record<string, unknown>;"),
         ("a?: { b: number };", "a?: { b: number; [key: string]: any };"),
         ("a = { b: 1 };", "a: Record<string, number> = {};"),
         ("a = new PersistentList<number>();", "a = new PersistentList<number | bigint>();"),
-        ("", "a?: number; b!: string; constructor(public c?: number) { super(); }"),
+        ("", "#a?: number;"),
         ("a = Date.now();", "a = Date.now() + 1;"),
         ("a = 1;", "a: number; constructor() { super(); this.a = 2; }"),
         ("a?: number;", "a: number | undefined = 5;"),
@@ -27,6 +27,16 @@ fn code_a_wider_type_an_optional_field_and_an_edited_initializer_need_nothing() 
         assert_eq!((generations.target.id, generations.source), (GenerationId(0), None), "{new}");
         assert!(generations.retyped_collections.is_empty(), "{new}");
     }
+}
+
+#[test]
+fn an_optional_field_or_property_needs_a_backfill_and_no_version() {
+    let active = Deploy::new(&format_item("a = { b: 1 };"));
+    let members =
+        "a: { b: number; c?: string } = { b: 1 }; b?: number; c!: string; constructor(public d?: number) { super(); }";
+    let conversion = active.deploy_source(&format_item(members), &[]).get_conversion();
+    assert!(conversion.new_properties.keys().eq(["a"]) && conversion.checked_fields.keys().eq(["b", "c", "d"]));
+    assert!(conversion.initialized_fields.is_empty() && conversion.steps.is_empty());
 }
 
 #[test]
@@ -109,11 +119,12 @@ fn a_class_is_removed_only_without_objects_and_returns_in_a_new_generation() {
 }
 
 #[test]
-fn a_bundle_does_not_grow_with_the_number_of_versions() {
+fn a_bundle_grows_only_by_the_removed_names_with_the_number_of_versions() {
     let (mut deploy, mut byte_counts) = (Deploy::new(&format_item("")), Vec::new());
     for version in 2..10 {
         deploy = deploy.deploy_source(&format_version(version, &format!("a{version} = 1;")), &[]).finish_backfill();
         byte_counts.push(deploy.application.bundle.len());
     }
-    assert_eq!(byte_counts[1], byte_counts[7]);
+    // Each name has two characters and a length.
+    assert_eq!(byte_counts[1] + 6 * 3, byte_counts[7]);
 }

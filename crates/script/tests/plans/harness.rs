@@ -1,6 +1,6 @@
 //! Plans a sequence of deploys for a cluster that has objects of every class but `Base`, and messages to every method.
 
-use vatline_bundle::{Bundle, ClassGenerations, Conversion, DeployMode, DeployPlan, DeployRequest, Source};
+use vatline_bundle::{Bundle, ClassGenerations, Conversion, DeployMode, DeployPlan, DeployRequest, PlanError, Source};
 use vatline_model::{DeployNumber, Engine, Lane, admin::directory::Application};
 use vatline_script::ScriptEngine;
 
@@ -57,7 +57,12 @@ impl Deploy {
     }
 
     /// `options` are `--hotfix`, `--revert`, or arguments of `--accept-change`.
-    pub fn plan_application(&self, candidate: &Application, options: &[&str]) -> Result<Self, String> {
+    pub fn plan_request(
+        &self,
+        candidate: &Application,
+        options: &[&str],
+        create_plan: fn(&DeployRequest) -> Result<DeployPlan, PlanError>,
+    ) -> Result<DeployPlan, String> {
         let number = DeployNumber(self.number.0 + 1);
         let (mode, accepted_changes) = match options {
             ["--hotfix", names @ ..] => (DeployMode::Hotfix, names),
@@ -72,7 +77,12 @@ impl Deploy {
             accepted_changes: &Vec::from_iter(accepted_changes.iter().map(|&name| name.to_owned())),
             is_backfill_finished: self.is_backfill_finished,
         };
-        let plan = DeployPlan::new(&request).map_err(|error| error.to_string())?;
+        create_plan(&request).map_err(|error| error.to_string())
+    }
+
+    /// Has the `options` of [`Self::plan_request`].
+    pub fn plan_application(&self, candidate: &Application, options: &[&str]) -> Result<Self, String> {
+        let (plan, number) = (self.plan_request(candidate, options, DeployPlan::new)?, DeployNumber(self.number.0 + 1));
         assert_eq!(plan.backfills, vatline_bundle::list_backfills(&plan.application));
         let generations = plan.unreadable_generations.into_iter().filter(|generation| generation.class_name != "Base");
         let mut conflicts: Vec<_> = generations.flat_map(|generation| generation.conflicts).collect();

@@ -1,5 +1,7 @@
 //! Deploys over the bundles that releases 0.1.0 to 0.3.0 have stored.
 
+mod histories;
+
 use vatline_bundle::{FieldCheck, GenerationId, Precision, Source, has_legacy_format, legacy::Initializer};
 
 use crate::harness::*;

@@ -19,8 +19,13 @@ fn every_ordinary_deploy_waits_for_the_backfill() {
 #[test]
 fn a_hotfix_keeps_both_generations_and_can_only_widen_the_declarations() {
     let active = start_backfill();
-    let hotfix = active.deploy_source(&format_version(2, "mills: number | null = 1; note?: string;"), &["--hotfix"]);
+    let hotfix = active.deploy_source(&format_version(2, "mills: number | null = 1;"), &["--hotfix"]);
     assert_eq!(hotfix.get_generations(), active.get_generations());
+    let source = format_version(2, "mills = 0; note?: string;");
+    active.expect_refusal(&source, &["--hotfix"], "`--accept-change Item.note`");
+    assert!(
+        active.deploy_source(&source, &["--hotfix", "Item.note"]).get_conversion().checked_fields.contains_key("note")
+    );
     for (source, expected) in [
         (format_version(3, "mills = 0;"), "raises Item.version; a hotfix"),
         (format_version(2, "mills = 0; fee = 0;"), "Item.fee has a new initializer; a hotfix"),

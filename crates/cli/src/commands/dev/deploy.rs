@@ -26,8 +26,18 @@ pub async fn deploy_saved_code(
     cluster_directory: &Path,
 ) -> anyhow::Result<DeployReply> {
     let deploy_in_mode = async |mode| {
-        let options = DeployOptions { mode, accepted_changes: accepted_changes.to_vec(), ..DeployOptions::default() };
-        deploy_application(client, application.clone(), options, cluster_directory).await
+        let mut accepted_changes = accepted_changes.to_vec();
+        // The options apply to every save, and the cluster refuses those that a deploy does not need.
+        loop {
+            let options =
+                DeployOptions { mode, accepted_changes: accepted_changes.clone(), ..DeployOptions::default() };
+            let result = deploy_application(client, application.clone(), options, cluster_directory).await;
+            let message = result.as_ref().err().map(|error| format!("{error:#}")).unwrap_or_default();
+            let is_unneeded = |name: &mut String| message.contains(&vatline_bundle::describe_unneeded_acceptance(name));
+            if accepted_changes.extract_if(.., is_unneeded).count() == 0 {
+                return result;
+            }
+        }
     };
     if wait_for_backfill(client).await {
         return deploy_in_mode(DeployMode::Ordinary).await.map_err(|error| {

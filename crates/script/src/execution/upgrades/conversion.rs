@@ -2,22 +2,23 @@
 //!
 //! 1. The initializers of the new fields run in constructor order, including overridden ones.
 //! 2. `migrate` runs for each class whose version has risen, the base class first.
-//! 3. No stored field that an initializer has read may have changed since.
-//! 4. No removed field may have a value, and no new field may keep an undeclared stored value.
+//! 3. No field that an initializer has read may have changed since. A new one may, if `migrate` has assigned its readers.
+//! 4. No removed field may have a value, and no new field or property may keep an undeclared stored value. `migrate` must
+//!    have used each field that returns after a removal.
 //! 5. Each new or changed field must match its declaration.
 //!
 //! The checks read declarations and values, and never the code of `migrate`.
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
 use vatline_bundle::{Conversion, FieldOrigin, FieldShape, compute_class_id, format_field_name};
 use vatline_model::{CellValue, ErrorCode, Execution, Failure, Key};
 
-use super::{Progress, stored_types::TypeChecker};
+use super::{Progress, stored_types::TypeChecker, undeclared_values::UndeclaredValueFinder};
 use crate::{
     application::Class,
     execution::{Runner, Step, objects::Instance},
@@ -33,11 +34,18 @@ pub struct ConversionState {
     initialized_index: Cell<Option<usize>>,
     /// The fields that the initializers have used, by column.
     inputs: RefCell<BTreeMap<Key, InitializerInput>>,
+    /// The [`Instance::count_replacements`] of each field after its last initializer, by its index.
+    replacement_counts: RefCell<BTreeMap<usize, u32>>,
+    /// The [`vatline_bundle::NameHistory::returning_fields`] that `migrate` has not used. It is filled after the initializers.
+    unused_returning_fields: RefCell<Vec<String>>,
 }
 
+#[derive(Default)]
 struct InitializerInput {
-    /// The first [`ConversionState::initialized_index`] that used it.
-    reader_index: usize,
+    /// Each [`ConversionState::initialized_index`] that used it.
+    reader_indexes: BTreeSet<usize>,
+    /// Whether an initializer has given it its value.
+    is_new: bool,
     /// Its encoding after the last initializer.
     cell: Option<CellValue>,
 }
@@ -49,8 +57,9 @@ impl ConversionState {
 
     /// Must accompany each access to the field in `column`, and each enumeration that includes it.
     pub fn record_use(&self, column: &[u8]) {
+        self.unused_returning_fields.borrow_mut().retain(|name| name.as_bytes() != column);
         if let Some(reader_index) = self.initialized_index.get() {
-            self.inputs.borrow_mut().entry(column.into()).or_insert(InitializerInput { reader_index, cell: None });
+            self.inputs.borrow_mut().entry(column.into()).or_default().reader_indexes.insert(reader_index);
         }
     }
 }
@@ -70,8 +79,12 @@ impl<'r, 'a> Converter<'r, 'a> {
 
     pub(super) fn convert_object(&self) -> Step<()> {
         let Self { runner, instance, .. } = *self;
+        let finder = UndeclaredValueFinder::new(runner, instance);
+        let affected_fields = finder.list_affected_fields()?;
         runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
             self.run_initializers()?;
+            let returning_fields = &self.class.upgrades.name_history.returning_fields;
+            self.state.unused_returning_fields.replace(returning_fields.iter().cloned().collect());
             runner.start_migrations(instance, self.list_migrations())
         })?;
         if instance.is_destroyed.get() {
@@ -79,9 +92,11 @@ impl<'r, 'a> Converter<'r, 'a> {
         }
         // In a frame of their own, the checks follow the migration's queued writes and are no accesses of the caller.
         runner.run_upgrade_frame(instance, Progress::Conversion(self.state.clone()), || {
+            self.verify_returning_fields()?;
             self.verify_initializer_inputs()?;
             self.conversion.removed_fields.iter().try_for_each(|name| self.verify_removal(name))?;
             self.conversion.checked_fields.keys().try_for_each(|name| self.verify_no_stale_value(name))?;
+            affected_fields.iter().try_for_each(|name| finder.verify_field(name))?;
             let checker = TypeChecker::new(runner, instance);
             checker.get_declared_fields().iter().try_for_each(|field| self.verify_assignment(field))?;
             checker.verify_fields().map(|()| runner.context.new_undefined())
@@ -101,12 +116,13 @@ impl<'r, 'a> Converter<'r, 'a> {
                     initializer.call(&self.instance.value, &[]).map_err(|_| self.fail_in_initializer(*index))?;
                 self.state.initialized_index.set(None);
                 self.runner.define_field(self.instance, field.atom.as_atom(), Some(value))?;
+                let replacement_count = self.instance.count_replacements(&field.column);
+                self.state.replacement_counts.borrow_mut().insert(*index, replacement_count);
             }
         }
         let mut inputs = self.state.inputs.take();
-        inputs.retain(|column, _| !new_columns.contains(&&**column));
         for (column, input) in &mut inputs {
-            input.cell = self.encode_field(column)?;
+            (input.cell, input.is_new) = (self.encode_field(column)?, new_columns.contains(&&**column));
         }
         self.state.inputs.replace(inputs);
         Ok(())
@@ -128,12 +144,31 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.conversion.steps.iter().filter_map(find_migration).collect()
     }
 
+    fn verify_returning_fields(&self) -> JsResult<()> {
+        let Some(name) = self.state.unused_returning_fields.take().pop() else { return Ok(()) };
+        let field = self.describe_field(&name);
+        Err(self.fail(format!(
+            "the deploy declares {field} again, which an earlier deploy removed, and `migrate` does not restore its value; \
+             assign it there, or confirm with `{}` that its initial value is right for every object",
+            vatline_bundle::format_acceptance(&field)
+        )))
+    }
+
     fn verify_initializer_inputs(&self) -> JsResult<()> {
+        let is_assigned = |index: &usize| {
+            let count = self.instance.count_replacements(&self.class.fields[*index].column);
+            self.state.replacement_counts.borrow().get(index) != Some(&count)
+        };
         for (column, input) in self.state.inputs.take() {
-            if self.encode_field(&column)? != input.cell {
+            // An overriding initializer can read its own field.
+            let is_stale =
+                |index: &&usize| !input.is_new || (!is_assigned(index) && self.class.fields[**index].column != column);
+            if let Some(&reader_index) = input.reader_indexes.iter().find(is_stale)
+                && self.encode_field(&column)? != input.cell
+            {
                 return Err(self.fail(format!(
                     "the initializer of {} read {} before `migrate` changed it; {INITIALIZER_REMEDY}",
-                    self.runner.describe_field(self.instance, &self.class.fields[input.reader_index]),
+                    self.runner.describe_field(self.instance, &self.class.fields[reader_index]),
                     self.describe_field(&String::from_utf8_lossy(&column))
                 )));
             }

@@ -8,7 +8,7 @@ use vatline_bundle::{FieldCheck, FieldShape, format_field_name};
 use vatline_model::{DryRunRequest, DryRunResult, EntryCursor, Key, KeyRange, Scan, UpgradeSample, decode_counter};
 use vatline_value::{Value, redact_tokens, split_annotation};
 
-use super::stored_types::TypeChecker;
+use super::{stored_types::TypeChecker, undeclared_values::UndeclaredValueFinder};
 use crate::{
     execution::{Runner, Step, guards::CheckOptions, objects::Instance},
     layout::{self, Descriptor},
@@ -75,7 +75,14 @@ impl<'r, 'a> DryRun<'r, 'a> {
                 continue;
             }
             let last_key = cursor.take().map(|cursor| cursor.key);
-            let Some(options) = self.get_entry_options(field) else { continue };
+            UndeclaredValueFinder::new(self.runner, self.instance).verify_unconfirmed_field(field)?;
+            let conversion = self.runner.get_class(self.instance).upgrades.get_conversion();
+            let options = self.get_entry_options(field);
+            if options.is_none()
+                && conversion.is_none_or(|conversion| !conversion.new_properties.contains_key(&field.name))
+            {
+                continue;
+            }
             let attachment = checker.get_value(field)?.and_then(|value| self.runner.tables.get_attachment(&value));
             let Some(collection) = attachment.filter(|other| other.descriptor.get_collection_id().is_some()) else {
                 continue;
@@ -86,7 +93,7 @@ impl<'r, 'a> DryRun<'r, 'a> {
                 scan.range.start = prefix.clone().with_suffix(&last_key).get_successor();
             }
             loop {
-                let rows = checker.verify_entries(&collection, &field.content, &scan, options)?;
+                let rows = checker.verify_entries(&collection, field, &scan, options)?;
                 byte_count += rows.iter().map(|(key, row)| key.len() + row.get_byte_count()).sum::<usize>();
                 let Some((key, _)) = rows.last().filter(|_| rows.len() == scan.limit as usize) else { break };
                 if byte_count >= MAX_PAGE_BYTES {
@@ -107,7 +114,7 @@ impl<'r, 'a> DryRun<'r, 'a> {
         let is_retyped = upgrades.retyped_collections.iter().any(|other| other.name == field.name);
         let may_have_moved = upgrades.get_conversion().is_some_and(|conversion| !conversion.removed_fields.is_empty());
         let check = upgrades.get_field_check(field);
-        (field.content.is_collection() && (check.is_some() || (is_retyped && may_have_moved))).then_some(CheckOptions {
+        (field.has_collection() && (check.is_some() || (is_retyped && may_have_moved))).then_some(CheckOptions {
             allows_missing_values: false,
             forbids_undeclared: check == Some(FieldCheck::Exact),
         })

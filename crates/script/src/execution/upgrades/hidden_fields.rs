@@ -1,11 +1,11 @@
 //! A removed field whose name the class now uses for a method or an accessor.
 //!
 //! Methods and initializers see the member. A migration sees the field until it deletes it, as it would see an own
-//! property in JavaScript.
+//! property in JavaScript. No deploy can know an undeclared field, so all code sees that in place of a newer member.
 
 use std::rc::Rc;
 
-use vatline_model::Key;
+use vatline_model::{ErrorCode, Key};
 
 use super::Progress;
 use crate::{
@@ -15,6 +15,23 @@ use crate::{
 };
 
 impl Runner<'_> {
+    /// Fails if the stored field `name`, which would precede a newer member, can be one that a release up to 0.3.0 has kept
+    /// after its removal. A migration can use it.
+    #[cold]
+    pub(in crate::execution) fn refuse_stale_field(&self, instance: &Instance, name: &FieldName) -> JsResult<()> {
+        let class = self.get_class(instance);
+        let generations = self.application.bundle.schema.generations.get(&class.name);
+        if self.is_within_upgrade() || !generations.is_some_and(|generations| generations.may_have_stale_fields) {
+            return Ok(());
+        }
+        let message = format!(
+            "{} is a method or an accessor, but the object has a stored value of a removed or undeclared field with that \
+             name; use another name, or raise {}.version and delete the field in `migrate`",
+            self.describe_field(instance, name),
+            class.name
+        );
+        Err(self.fail(ErrorCode::InvalidValue, message))
+    }
     /// Returns the removed field that has the name of the member `key`, if `instance` is migrating.
     #[cold]
     pub(in crate::execution) fn find_hidden_field(

@@ -9,10 +9,11 @@ mod migration_order;
 mod plan;
 mod shared_fields;
 mod stored_types;
+mod undeclared_values;
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     rc::Rc,
 };
 
@@ -42,6 +43,8 @@ pub struct Upgrades {
     flushed_values: RefCell<Vec<Value>>,
     /// The object whose migration has used a field too early; see `migration_order.rs`.
     early_observer: Cell<Option<Reference>>,
+    /// The keys of the entries that migrations have written, in the classes that gain a property.
+    written_entries: RefCell<BTreeSet<Key>>,
     legacy_marks: legacy::Marks,
 }
 

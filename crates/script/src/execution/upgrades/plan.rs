@@ -1,6 +1,6 @@
 //! Decides from an object's header which upgrade it needs.
 
-use vatline_bundle::{Bundle, Conversion, FieldCheck, FieldShape, GenerationId, Source};
+use vatline_bundle::{Bundle, Conversion, FieldCheck, FieldShape, GenerationId, NameHistory, Source};
 use vatline_model::DeployNumber;
 
 use super::legacy::{self, LegacyClass, LegacyUpgrade};
@@ -19,6 +19,7 @@ pub struct ClassUpgrades {
     pub(super) legacy: Option<Box<LegacyClass>>,
     /// The collections that may have entries of an earlier type.
     pub(super) retyped_collections: Vec<FieldShape>,
+    pub(super) name_history: NameHistory,
 }
 
 pub(super) struct UpgradePlan<'a> {
@@ -75,7 +76,15 @@ impl ClassUpgrades {
             (None, None) => (header, Vec::new()),
         };
         let source = generations.and_then(|generations| generations.source.clone());
-        Ok(Self { header, source, legacy, retyped_collections })
+        let name_history = generations.map(|generations| generations.name_history.clone()).unwrap_or_default();
+        Ok(Self { header, source, legacy, retyped_collections, name_history })
+    }
+
+    /// Returns whether an object can have an undeclared field that is older than the method or accessor `name`.
+    pub fn may_have_shadowing_field(&self, name: &str) -> bool {
+        self.name_history.added_members.contains(name)
+            && self.legacy.is_none()
+            && self.get_conversion().is_none_or(|conversion| !conversion.removed_fields.contains(name))
     }
 
     /// Returns whether the deploy itself has a format from 1 to 3, whose generations can contain outdated objects.

@@ -1,10 +1,11 @@
 //! Checks the fields of an upgraded object, and the entries of its collections, against their declarations.
 
-use std::rc::Rc;
+use std::{collections::BTreeSet, rc::Rc};
 
 use vatline_bundle::{Bound, Content, FieldCheck, FieldOrigin, FieldShape, Guard, format_field_name};
 use vatline_model::{ErrorCode, Execution, Key, KeyRange, Row, Scan};
 
+use super::undeclared_values::UndeclaredValueFinder;
 use crate::{
     execution::{Runner, counters::Attachment, guards::CheckOptions, objects::Instance},
     layout::Descriptor,
@@ -56,47 +57,54 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
             (value, _) => value.unwrap_or_else(|| runner.context.new_undefined()),
         };
         let options = CheckOptions { allows_missing_values: field.is_asserted, forbids_undeclared: has_changed_type };
-        let describe_kind = |actual: &str| Ok(Some(format!(": expected {}, got {actual}", field.content)));
+        let describe_kind = |actual: &str| Ok(Some(format!(": expected {}, got {actual}", field.describe_type())));
+        let contents = field.list_contents();
         let Some(attachment) = runner.tables.get_attachment(&value) else {
-            return match (&field.content, value.get_kind()) {
+            // The alternatives can be narrower than TypeScript requires, as for a filled array.
+            let plain_content = Some(&field.content).filter(|content| content.is_plain() && !has_changed_type);
+            return match (plain_content.or(contents.iter().find(|content| content.is_plain())), value.get_kind()) {
                 (_, Kind::Undefined) if field.origin == FieldOrigin::None => Ok(None),
-                (Content::Value(expected), _) => {
+                // The content of a `Counter` or a collection omits `undefined` and `null`.
+                (_, Kind::Undefined | Kind::Null) if !has_changed_type && !field.content.is_plain() => Ok(None),
+                (Some(Content::Value(expected)), _) => {
                     runner.find_type_mismatch(&runner.copy_value(&value, &|| name.into())?, expected, options)
                 }
-                // The declaration of a `Counter` or a collection omits `undefined` and `null`.
-                (_, Kind::Undefined | Kind::Null) if !has_changed_type => Ok(None),
                 _ => describe_kind("a plain value"),
             };
         };
-        match (&field.content, attachment.descriptor) {
-            (Content::Value(expected), _) if matches!(expected.guards[0], Guard::Any | Guard::Opaque(_)) => Ok(None),
-            (content, descriptor) if matches_descriptor(content, descriptor) => {
-                self.verify_outer_entries(&attachment, content, options).map(|()| None)
+        let is_unchecked = |content: &Content| matches!(content, Content::Value(expected) if matches!(expected.guards[0], Guard::Any | Guard::Opaque(_)));
+        match attachment.descriptor {
+            descriptor if contents.iter().any(|content| matches_descriptor(content, descriptor)) => {
+                self.verify_outer_entries(&attachment, field, options).map(|()| None)
             }
-            (Content::Counter { .. }, Descriptor::Counter { .. }) => describe_kind("other bounds"),
-            (_, descriptor) => describe_kind(&format!("a {}", descriptor.get_type_name())),
+            Descriptor::Counter { .. } if contents.iter().any(Content::is_counter) => describe_kind("other bounds"),
+            _ if contents.iter().any(is_unchecked) => Ok(None),
+            descriptor => describe_kind(&format!("a {}", descriptor.get_type_name())),
         }
     }
 
     /// Checks the first and the last entry. Keys are sorted by type, and a lookup would miss one of another type.
-    fn verify_outer_entries(&self, attachment: &Attachment, content: &Content, options: CheckOptions) -> JsResult<()> {
-        if !content.is_collection() || self.runner.is_speculative() || self.runner.get_count(attachment) == 0 {
+    fn verify_outer_entries(&self, attachment: &Attachment, field: &FieldShape, options: CheckOptions) -> JsResult<()> {
+        if attachment.descriptor.get_collection_id().is_none()
+            || self.runner.is_speculative()
+            || self.runner.get_count(attachment) == 0
+        {
             return Ok(());
         }
         for is_reverse in [false, true] {
             let range = KeyRange::from_prefix(&attachment.get_entry_prefix().key);
-            self.verify_entries(attachment, content, &Scan { range, limit: 1, is_reverse }, options)?;
+            self.verify_entries(attachment, field, &Scan { range, limit: 1, is_reverse }, Some(options))?;
         }
         Ok(())
     }
 
-    /// Checks the entries of `collection` in `scan`, and returns them.
+    /// Checks the entries of `collection` in `scan`, and returns them. Without `options`, it does not check their type.
     pub fn verify_entries(
         &self,
         collection: &Attachment,
-        content: &Content,
+        field: &FieldShape,
         scan: &Scan,
-        options: CheckOptions,
+        options: Option<CheckOptions>,
     ) -> JsResult<Vec<(Key, Row)>> {
         let runner = self.runner;
         let rows = loop {
@@ -109,7 +117,12 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
         };
         for (key, row) in &rows {
             let value = runner.decode_value(row.get_value().unwrap_or_default())?;
-            self.verify_entry(collection, content, (key, &value), options)?;
+            options.map_or(Ok(()), |options| self.verify_entry(collection, field, (key, &value), options))?;
+            if runner.invocation.kind == vatline_model::InvocationKind::DryRun {
+                let finder = UndeclaredValueFinder::new(runner, self.instance);
+                finder.verify_entry(&field.name, key, &value)?;
+                finder.verify_unconfirmed_entry(field, &value)?;
+            }
         }
         runner.context.budget().check_clock();
         runner.context.check_interrupt().map(|()| rows)
@@ -118,49 +131,81 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
     fn verify_entry(
         &self,
         collection: &Attachment,
-        content: &Content,
+        field: &FieldShape,
         (key, value): (&Key, &Value),
         options: CheckOptions,
     ) -> JsResult<()> {
         let runner = self.runner;
-        let has_type = |value, expected| JsResult::Ok(runner.find_type_mismatch(value, expected, options)?.is_none());
-        let is_valid = match content {
-            Content::Map { key: key_type, value: value_type } => {
-                let key = runner.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
-                runner.find_type_mismatch(&key, key_type, options)?.is_none() && has_type(value, value_type)?
-            }
-            Content::List(element_type) => has_type(value, element_type)?,
-            Content::Value(_) | Content::Counter { .. } => true,
-        };
-        if is_valid {
-            return Ok(());
+        let no_names = BTreeSet::new();
+        let removed_properties = &runner.get_class(self.instance).upgrades.name_history.removed_properties;
+        let removed_names = removed_properties.get(&field.name).unwrap_or(&no_names);
+        let mut first_mismatch = None;
+        for content in field.list_contents().iter().filter(|content| matches_descriptor(content, collection.descriptor))
+        {
+            let mismatch = match content {
+                Content::Map { key: key_type, value: value_type } => {
+                    let key = runner.decode_map_key(&key[collection.get_entry_prefix().key.len()..])?;
+                    match runner.find_type_mismatch(&key, key_type, options)? {
+                        Some(mismatch) => Some(format!("key{mismatch}")),
+                        None => runner
+                            .find_entry_mismatch(value, value_type, options, removed_names)?
+                            .map(|text| format!("value{text}")),
+                    }
+                }
+                Content::List(element_type) => runner
+                    .find_entry_mismatch(value, element_type, options, removed_names)?
+                    .map(|text| format!("value{text}")),
+                Content::Value(_) | Content::Counter { .. } => None,
+            };
+            let Some(mismatch) = mismatch else { return Ok(()) };
+            first_mismatch.get_or_insert((content, mismatch));
         }
+        let Some((content, mismatch)) = first_mismatch else { return Ok(()) };
+        // The type does not show a property that it lacks.
+        let detail = if mismatch.ends_with("is not declared") { format!(" ({mismatch})") } else { String::new() };
         let message = format!(
-            "{} is no entry of a {content}; convert every entry in `migrate`, or declare a union of the old and the new type",
+            "{} is no entry of a {content}{detail}; convert every entry in `migrate`, or declare a union of the old and the new type",
             runner.describe_entry(collection, key)?
         );
         Err(runner.fail(ErrorCode::InvalidValue, message))
     }
 }
 
-impl Runner<'_> {
+impl<'a> Runner<'a> {
     /// Fails if `collection` has had another type, and the entry at `key` still has it. A migration can read any entry.
     #[inline]
     pub(in crate::execution) fn verify_entry(&self, collection: &Attachment, key: &Key, value: &Value) -> JsResult<()> {
+        let Some(field) = self.find_retyped_field(collection) else { return Ok(()) };
+        TypeChecker::new(self, &collection.owner).verify_entry(collection, field, (key, value), CheckOptions::default())
+    }
+
+    /// Must precede each write of `cell` to the entry `key`. Fails if [`Self::verify_entry`] would refuse to read it.
+    #[inline]
+    pub(in crate::execution) fn verify_written_entry(
+        &self,
+        collection: &Attachment,
+        key: &Key,
+        cell: &[u8],
+    ) -> JsResult<()> {
+        if self.is_within_upgrade() {
+            self.record_migrated_entry(collection, key);
+        }
+        match self.find_retyped_field(collection) {
+            Some(_) => self.verify_entry(collection, key, &self.decode_value(cell)?),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the field that holds `collection`, if that has had another type and its object is not being upgraded.
+    #[inline]
+    fn find_retyped_field(&self, collection: &Attachment) -> Option<&'a FieldShape> {
         let mut fields = self.get_class(&collection.owner).upgrades.retyped_collections.iter();
         let holds_collection = |field: &&FieldShape| {
             collection.field.borrow().as_ref().is_some_and(|name| *name.column == *field.name.as_bytes())
         };
-        let Some(FieldShape { content, .. }) = fields.find(holds_collection) else { return Ok(()) };
-        if self.current_frame.borrow().as_ref().is_some_and(|frame| frame.find_upgrade(&collection.owner).is_some()) {
-            return Ok(());
-        }
-        TypeChecker::new(self, &collection.owner).verify_entry(
-            collection,
-            content,
-            (key, value),
-            CheckOptions::default(),
-        )
+        fields.find(holds_collection).filter(|_| {
+            self.current_frame.borrow().as_ref().is_none_or(|frame| frame.find_upgrade(&collection.owner).is_none())
+        })
     }
 }
 

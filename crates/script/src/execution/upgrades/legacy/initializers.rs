@@ -121,7 +121,7 @@ impl<'a> LegacyRunner<'_, 'a> {
             let name = earlier.field_name.as_str();
             let is_accessible = match class.get_member(self.get_field_key(instance, name.as_bytes())?.as_atom()) {
                 Some(ClassMember::Field(_)) => true,
-                Some(ClassMember::Inherited) => upgrade.deletes_field(name),
+                Some(ClassMember::Inherited | ClassMember::Added(_)) => upgrade.deletes_field(name),
                 None => !layout::is_private_column(name.as_bytes()),
             };
             if is_accessible

@@ -1,0 +1,115 @@
+//! Maintains the [`NameHistory`] of each class, and refuses a removed name that returns without a confirmation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Planner, classes::ClassView, format_acceptance};
+use crate::{ClassGenerations, FieldShape, NameHistory, Precision, Source};
+
+impl Planner<'_> {
+    /// Returns the history of `planned`, which succeeds the `generations` of `active`.
+    pub(super) fn extend_name_history(
+        &mut self,
+        (active, generations): (&ClassView, &ClassGenerations),
+        (class, planned): (&ClassView, &ClassGenerations),
+    ) -> NameHistory {
+        // Such a deploy requires that the class has no objects.
+        if planned.source.is_none() && planned.target.id != generations.target.id {
+            return NameHistory::default();
+        }
+        let source_fields = match &generations.source {
+            Some(Source::Generation(conversion)) => &conversion.fields[..],
+            _ => &[],
+        };
+        let history = &generations.name_history;
+        let [active_paths, paths] = [active.fields, class.fields].map(list_paths);
+        let mut returning_paths = &(&paths - &active_paths) & &history.removed_paths;
+        let mut returning_fields = BTreeSet::new();
+        match &planned.source {
+            // A hotfix can keep what the unconverted objects still have.
+            Some(_) if planned.target.id == generations.target.id => {
+                returning_paths = &returning_paths - &list_paths(source_fields);
+                returning_fields.clone_from(&history.returning_fields);
+            }
+            Some(Source::Generation(conversion)) if !conversion.steps.is_empty() => {
+                returning_fields = std::mem::take(&mut returning_paths);
+            }
+            _ => {}
+        }
+        returning_fields.retain(|name| {
+            class.get_field(name).is_some() && !self.request.accepts_change(&class.describe_field(name))
+        });
+        self.refuse_returning_paths(class, &returning_paths);
+
+        let mut added_members = history.added_members.clone();
+        if let (Some(active_names), Some(names)) = (active.member_names, class.member_names) {
+            added_members.extend((names - active_names).into_iter().filter(|name| active.get_field(name).is_none()));
+            added_members.retain(|name| names.contains(name));
+        }
+        let is_approximate = self.precision == Precision::Approximate && self.replaces_code();
+        let unconfirmed_fields = class.fields.iter().filter(|field| {
+            is_approximate && !field.is_built_in && !self.request.accepts_change(&class.describe_field(&field.name))
+        });
+        let (unconfirmed_fields, unrecorded_fields) =
+            unconfirmed_fields.map(|field| field.name.clone()).partition(|name| active.get_field(name).is_some());
+        NameHistory {
+            removed_paths: &(&history.removed_paths | &active_paths) - &paths,
+            returning_fields,
+            removed_properties: list_removed_properties(history, active.fields, class, planned),
+            added_members,
+            unconfirmed_fields,
+            unrecorded_fields,
+        }
+    }
+
+    /// The confirmation of a field includes its properties.
+    fn refuse_returning_paths(&mut self, class: &ClassView, returning_paths: &BTreeSet<String>) {
+        for field in class.fields.iter().filter(|field| !field.is_built_in) {
+            let paths =
+                if returning_paths.contains(&field.name) { vec![field.name.clone()] } else { field.list_paths() };
+            for path in paths.iter().filter(|path| returning_paths.contains(*path)) {
+                let path = class.describe_field(path);
+                if !self.request.accepts_change(&path) {
+                    self.refusals.push(format!(
+                        "the deploy declares {path} again, which an earlier deploy removed, so the objects have lost its \
+                         value and would start with a new one; use another name, assign it in the `migrate` of a \
+                         higher version, or confirm with `{}` that its initial value is right for every object",
+                        format_acceptance(&path)
+                    ));
+                }
+            }
+        }
+    }
+}
+
+fn list_paths(fields: &[FieldShape]) -> BTreeSet<String> {
+    fields.iter().flat_map(FieldShape::list_paths).collect()
+}
+
+/// Returns [`NameHistory::removed_properties`]. A collection can have the entries of the active one with its name, or of a
+/// removed one that `migrate` has moved.
+fn list_removed_properties(
+    history: &NameHistory,
+    active_fields: &[FieldShape],
+    class: &ClassView,
+    planned: &ClassGenerations,
+) -> BTreeMap<String, BTreeSet<String>> {
+    let mut removed_properties = history.removed_properties.clone();
+    removed_properties.retain(|name, _| planned.retyped_collections.contains(name));
+    for field in class.fields.iter().filter(|field| planned.retyped_collections.contains(&field.name)) {
+        let counts = field.count_property_names();
+        let is_new = active_fields.iter().all(|other| other.name != field.name);
+        let origins = active_fields.iter().filter(|earlier| {
+            earlier.has_collection()
+                && (earlier.name == field.name || (is_new && class.get_field(&earlier.name).is_none()))
+        });
+        for earlier in origins {
+            let names = earlier.count_property_names().into_iter();
+            let names = names.filter(|(name, count)| counts.get(name).unwrap_or(&0) < count);
+            let inherited_names = history.removed_properties.get(&earlier.name).into_iter().flatten().cloned();
+            let names = names.map(|(name, _)| name.to_owned()).chain(inherited_names);
+            removed_properties.entry(field.name.clone()).or_default().extend(names);
+        }
+    }
+    removed_properties.retain(|_, names| !names.is_empty());
+    removed_properties
+}
