@@ -317,6 +317,9 @@ pub trait Turn {
     /// Claims an empty timeline for this transaction. Each successful call returns another.
     fn claim_vat(&mut self, replica_count: Option<u8>) -> Result<TimelineId, NotFetched>;
 
+    /// Counts a vat that a dry run does not claim toward the limits of the transaction.
+    fn count_unclaimed_vat(&mut self) {}
+
     /// Returns false if `timeline` is a spare, which only a reference from after a restored backup can name. It fetches nothing.
     fn is_vat_claimed(&mut self, _timeline: TimelineId) -> bool {
         true

@@ -228,3 +228,27 @@ fn a_migration_that_exceeds_the_limits_of_a_transaction_is_refused() {
     cluster.assert_failure(&["deploy", "--timeout=120", write_catalog(second_members)], "limit_exceeded");
     assert_eq!(cluster.run(&["call", "root", "getName"]), "7");
 }
+
+#[test]
+fn a_dry_run_counts_the_vats_that_a_migration_creates() {
+    let cluster = TestCluster::start(1);
+    let write_source = |version: u32, placement: &str| {
+        let source = format!(
+            "import {{ Persistent, create, type Ref }} from 'vatline';
+             export class User extends Persistent {{}}
+             export default class Root extends Persistent {{
+               static version = {version};
+               near?: Ref<User>;
+               async addUser() {{ this.near = await create(User, [], {{ newVat: true }}); }}
+               async migrate() {{ for (let index = 0; index < 2049; index++) await create(User, [], {placement}); }}
+             }}"
+        );
+        let path = cluster.temporary_directory.path().join("app.ts");
+        fs::write(&path, source).unwrap();
+        path.to_str().unwrap().to_owned()
+    };
+    cluster.run(&["deploy", &write_source(1, "{}")]);
+    cluster.run(&["call", "root", "addUser"]);
+    cluster.assert_failure(&["deploy", &write_source(2, "{ newVat: true }")], "max_new_vat_count=2048");
+    cluster.run(&["deploy", "--check", &write_source(2, "index ? { newVat: true } : { near: this.near }")]);
+}

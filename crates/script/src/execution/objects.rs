@@ -156,10 +156,7 @@ impl Runner<'_> {
             }
         };
         // An object that exists only in memory needs no vat.
-        let is_discarded = self.is_query()
-            || self.requires_upgrades()
-            || self.is_speculative()
-            || self.invocation.kind == InvocationKind::DryRun;
+        let is_discarded = self.is_query() || self.requires_upgrades() || self.is_speculative();
         Ok(if is_discarded { Placement::Timeline(own_timeline) } else { placement })
     }
 
@@ -179,6 +176,10 @@ impl Runner<'_> {
             Placement::Timeline(timeline) => timeline,
             Placement::Near(target) if self.turn().is_vat_claimed(target.timeline) => target.timeline,
             Placement::Near(target) => return Err(self.fail_on_destroyed(&target).into()),
+            Placement::NewVat { .. } if self.invocation.kind == InvocationKind::DryRun => {
+                self.turn().count_unclaimed_vat();
+                self.invocation.target.timeline
+            }
             Placement::NewVat { replica_count } => self.turn().claim_vat(replica_count)?,
             Placement::Root(root) => root.timeline,
         };

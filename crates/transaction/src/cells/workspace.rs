@@ -124,6 +124,8 @@ pub(crate) struct Workspace {
     vat_cursors: BTreeMap<Option<u8>, usize>,
     savepoints: Vec<savepoints::Savepoint>,
     new_vat_count: usize,
+    /// Those of `new_vat_count` that have no timeline, in a dry run.
+    unclaimed_vat_count: usize,
     pub needs: Needs,
     /// The objects of other nodes whose rows the source has supplied, and those whose rows it has guessed.
     pub remote_objects: Vec<(RowAddress, ClassId)>,
@@ -222,10 +224,10 @@ impl Workspace {
     pub fn check_limits(&self) -> Result<(), Failure> {
         self.check_new_vat_count()?;
         check_limit("commit_cost", self.compute_commit_cost(), MAX_COMMIT_COST)?;
-        if self.rows.len() + self.footprints.len() <= MAX_PARTICIPANT_COUNT {
+        if self.rows.len() + self.footprints.len() + self.unclaimed_vat_count <= MAX_PARTICIPANT_COUNT {
             return Ok(());
         }
-        check_limit("participant_count", self.list_timelines().len(), MAX_PARTICIPANT_COUNT)
+        check_limit("participant_count", self.list_timelines().len() + self.unclaimed_vat_count, MAX_PARTICIPANT_COUNT)
     }
 
     pub fn compute_step_cost(&self) -> usize {
@@ -512,6 +514,11 @@ impl Turn for WorkspaceTurn<'_> {
         }
     }
 
+    fn count_unclaimed_vat(&mut self) {
+        self.workspace.new_vat_count += 1;
+        self.workspace.unclaimed_vat_count += 1;
+    }
+
     fn is_vat_claimed(&mut self, timeline: TimelineId) -> bool {
         if timeline == TimelineId::ROOT {
             return true;
@@ -552,7 +559,7 @@ impl Turn for WorkspaceTurn<'_> {
         for address in Vec::from_iter(workspace.iter_row_footprints().filter(is_created).map(|(row, _)| row.clone())) {
             workspace.get_state(&address).footprint = RowFootprint::default();
         }
-        (workspace.vat_cursors, workspace.new_vat_count) = Default::default();
+        (workspace.vat_cursors, workspace.new_vat_count, workspace.unclaimed_vat_count) = Default::default();
         workspace.discard_writes();
     }
 
