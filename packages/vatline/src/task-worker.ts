@@ -188,7 +188,19 @@ export class TaskWorker<Input, Output> {
   /** Repeats a call under its id, or under a new one if an outage has aborted it. */
   #commitCall<Result>(signal: AbortSignal, prepareCall: () => PreparedCall<Result>): Promise<Result | undefined> {
     let call: PreparedCall<Result> | undefined;
-    return this.#retryRequest(signal, async (error) => (call = error?.isRetryable ? call! : prepareCall()).send());
+    return this.#retryRequest(signal, async (error) => {
+      if (error?.code === "timeout") await this.#verifyAccess(signal);
+      return (call = error?.isRetryable ? call! : prepareCall()).send();
+    });
+  }
+
+  /** Rejects if the queue's token is refused. A call that was in flight at its replacement only times out, again and again. */
+  async #verifyAccess(signal: AbortSignal): Promise<void> {
+    try {
+      for await (const _ of this.client.watch(this.queue, { signal }).getReadyPosition()) return;
+    } catch (error) {
+      if (error instanceof VatlineError && error.code === "invalid_reference") throw error;
+    }
   }
 
   /** Repeats `sendRequest` through outages. It resolves to `undefined` if `signal` is aborted first. */
