@@ -19,6 +19,7 @@ use vatline_model::{
         directory::{CatalogTimeline, DeployedCode},
         replication::ChainPosition,
         rollback::HistoryId,
+        server::RefusedToken,
     },
 };
 
@@ -43,6 +44,9 @@ pub struct Manifest {
     /// `None` in the backups of releases up to 0.3.0, whose checksums do not cover it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub origin: Option<Origin>,
+    /// See [`crate::BackupOptions::refused_tokens`]. The checksum omits it, so that release 0.4.0 can ignore it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused_tokens: Vec<RefusedToken>,
 }
 
 /// What a recovery needs in order to continue a backup from the archive.
@@ -91,7 +95,8 @@ impl Manifest {
     }
 
     fn compute_hash(&self) -> String {
-        compute_hash(&postcard::to_stdvec(self).expect("a manifest is serializable"))
+        let covered = Self { refused_tokens: Vec::new(), ..self.clone() };
+        compute_hash(&postcard::to_stdvec(&covered).expect("a manifest is serializable"))
     }
 }
 

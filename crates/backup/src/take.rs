@@ -14,7 +14,10 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use tokio::{sync::mpsc, task::spawn_blocking, time::sleep};
 use vatline_client::Client;
-use vatline_model::{Key, KeySpace, Row, TimelineId, admin::backup::BackupRequest};
+use vatline_model::{
+    Key, KeySpace, Row, TimelineId,
+    admin::{backup::BackupRequest, server::RefusedToken},
+};
 
 use crate::{
     CLUSTER_KEY_FILE, ChunkRecord, Location, Manifest, TimelineRecord,
@@ -43,6 +46,8 @@ pub struct BackupOptions {
     pub cluster_key: [u8; 32],
     /// The text of `cluster.key`, which a backup in a directory then holds, readable by its owner alone.
     pub stored_key_file: Option<String>,
+    /// A restore refuses a key that accepts one of these.
+    pub refused_tokens: Vec<RefusedToken>,
     pub mode: BackupMode,
     pub describe_run: DescribeRun,
 }
@@ -111,6 +116,7 @@ pub async fn search_partial_transactions(client: &Client, describe_run: Describe
         cluster_id: String::new(),
         cluster_key: Default::default(),
         stored_key_file: None,
+        refused_tokens: Vec::new(),
         mode: BackupMode::RollbackPreview,
         describe_run,
     };
@@ -201,6 +207,7 @@ async fn attempt_backup(
         unstarted.into_iter().map(|id| (id, cut.timelines[id.0 as usize].entry.clone())).collect();
     let abandoned_timelines = cut.find_timelines(|_, timeline| timeline.is_source_abandoned);
     let mut manifest = Manifest {
+        refused_tokens: options.refused_tokens.clone(),
         start_time_ms,
         cut: cut.timestamp,
         salvaged_timelines,

@@ -54,6 +54,7 @@ async fn assert_backup_succeeds(mut override_reply: impl FnMut(u32, &AdminReques
         cluster_key: [0; 32],
         stored_key_file: None,
         mode: BackupMode::Complete,
+        refused_tokens: Vec::new(),
         describe_run: |_, _, _| Vec::new(),
     };
     let report_progress = |progress: BackupProgress| {

@@ -104,6 +104,7 @@ async fn take_salvage(mut survivors: [Survivor; 2]) -> anyhow::Result<TakenBacku
         cluster_key: [0; 32],
         stored_key_file: None,
         mode: BackupMode::Salvage,
+        refused_tokens: Vec::new(),
         describe_run: |_, _, _| Vec::new(),
     };
     take_backup(&cluster.create_client(), &Location::Directory(directory.path().into()), &options, &|_| {}).await

@@ -4,9 +4,21 @@
 //! *activated*, and finally the keys that they replace are *retired*.
 
 use serde::{Deserialize, Serialize};
-use vatline_model::{Reference, Token, admin::server::KeyFingerprints};
+use vatline_model::{
+    ClassId, ObjectId, Reference, TimelineId, Token,
+    admin::server::{KeyFingerprints, RefusedToken},
+};
 
 use crate::{ClusterKey, ValueError};
+
+/// Its token stands for all tokens of a retired secret. No object has it.
+const SAMPLE_REFERENCE: Reference =
+    Reference { timeline: TimelineId::DIRECTORY, object: ObjectId([0; 12]), class: ClassId(0), facet: None };
+
+fn identify_token(key: &ClusterKey, reference: Reference) -> RefusedToken {
+    let digest = blake3::derive_key("vatline refused token 1", &key.issue_token(reference).mac);
+    RefusedToken { reference, digest: hex::encode(&digest[..16]) }
+}
 
 /// Its JSON form is the content of `cluster.key` after the first rotation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +84,20 @@ impl KeyRing {
     /// Returns false if no token that the cluster has issued can be invalid.
     pub fn may_refuse_issued_tokens(&self) -> bool {
         !self.retired.is_empty() || self.iter_accepted_keys().any(|key| !key.salts.is_empty())
+    }
+
+    pub fn accepts_token(&self, token: &RefusedToken) -> bool {
+        self.iter_accepted_keys().any(|key| identify_token(key, token.reference) == *token)
+    }
+
+    /// Returns the refused first tokens of the replaced references, and one token of each retired secret. An earlier key ring
+    /// accepts one of them, unless the two differ only in repeated replacements, of which a key ring keeps no trace.
+    pub fn list_refused_tokens(&self) -> Vec<RefusedToken> {
+        let first_tokens = self.iter_accepted_keys().flat_map(|key| {
+            key.salts.iter().map(|&(reference, _)| identify_token(&ClusterKey::new(key.secret), reference))
+        });
+        let retired_tokens = self.retired.iter().map(|key| identify_token(key, SAMPLE_REFERENCE));
+        first_tokens.chain(retired_tokens).filter(|token| !self.accepts_token(token)).collect()
     }
 
     /// Returns whether a rotation of the secret has begun and not finished.
@@ -140,8 +166,14 @@ impl KeyRing {
         self.retired.splice(..0, keys);
     }
 
-    /// Leaves only the newest tokens of `references`, under every accepted secret.
-    pub fn retire_tokens(&mut self, references: &[Reference]) {
+    /// Leaves only the newest tokens of `references`, under every accepted secret. Returns the tokens that this refuses, and
+    /// that [`Self::list_refused_tokens`] cannot list.
+    pub fn retire_tokens(&mut self, references: &[Reference]) -> Vec<RefusedToken> {
+        let mut salted_tokens = Vec::new();
+        for key in self.iter_accepted_keys() {
+            let salted_references = references.iter().filter(|reference| key.get_salt(reference).is_some());
+            salted_tokens.extend(salted_references.map(|&reference| identify_token(key, reference)));
+        }
         self.edit_active_keys(|keys, _| {
             for reference in references {
                 let Some(salt) = keys.iter().find_map(|key| key.get_salt(reference)) else { continue };
@@ -151,6 +183,8 @@ impl KeyRing {
             }
             keys.dedup();
         });
+        salted_tokens.retain(|token| !self.accepts_token(token));
+        salted_tokens
     }
 
     /// Passes the current key and the earlier ones to `edit` as one list, which must not become empty.

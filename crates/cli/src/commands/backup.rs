@@ -78,6 +78,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         cluster_id: directory.read_cluster_id()?,
         cluster_key: *key_ring.current().secret(),
         stored_key_file,
+        refused_tokens: key::list_refused_tokens(&directory, &key_ring)?,
         mode,
         describe_run,
     };

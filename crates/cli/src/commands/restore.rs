@@ -173,7 +173,7 @@ fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Optio
             path.display()
         );
     }
-    let Some(path) = cluster_key_path.clone().or(stored_path) else {
+    let Some(path) = cluster_key_path.clone().or(stored_path.clone()) else {
         ensure!(
             *is_key_replaced || *is_verification,
             "{location} has no {CLUSTER_KEY_FILE}: pass that of the backed-up cluster with --cluster-key, or give up \
@@ -185,6 +185,15 @@ fn find_key_ring(arguments: &Arguments, backup: &Backup) -> anyhow::Result<Optio
     ensure!(
         key_ring.iter_all_keys().any(|key| backup.is_authenticated_by(key.secret())),
         "{} is not the key of the backed-up cluster, or the backup was altered",
+        path.display()
+    );
+    // The backups of releases up to 0.4.0 list none. A damaged copy of the key must not prevent a restore with another.
+    let stored_ring = stored_path.and_then(|path| read_key_ring(&path).ok());
+    let stored_tokens = stored_ring.iter().flat_map(KeyRing::list_refused_tokens).collect::<Vec<_>>();
+    ensure!(
+        !backup.manifest().refused_tokens.iter().chain(&stored_tokens).any(|token| key_ring.accepts_token(token)),
+        "{} is older than the backup, and would accept tokens that `vatline rotate` had replaced by then. Pass the \
+         cluster's latest {CLUSTER_KEY_FILE}, or give up all of its tokens with --new-cluster-key",
         path.display()
     );
     Ok(Some(key_ring))

@@ -92,6 +92,7 @@ async fn a_salvage_through_a_stale_node_uses_the_latest_map() {
         cluster_key: [0; 32],
         stored_key_file: None,
         mode: BackupMode::Salvage,
+        refused_tokens: Vec::new(),
         describe_run: |_, _, _| Vec::new(),
     };
     let manifest = take_backup(&client, &location, &options, &|_| {}).await.unwrap().manifest;

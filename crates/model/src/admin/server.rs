@@ -5,7 +5,7 @@ mod combination;
 use serde::{Deserialize, Serialize};
 
 pub use self::combination::combine_reports;
-use crate::TimelineId;
+use crate::{Reference, TimelineId};
 
 /// The command that a node names, and only then, if it refuses an operator because it cannot confirm its secrets.
 pub const ALLOW_SALVAGE_COMMAND: &str = "vatline node allow-salvage";
@@ -54,6 +54,13 @@ pub struct KeyFingerprints {
     pub current_secret: String,
     /// It differs whenever the set of valid tokens does.
     pub accepted_keys: String,
+}
+
+/// Identifies a token that a rotation has replaced, and does not reveal it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RefusedToken {
+    pub reference: Reference,
+    pub digest: String,
 }
 
 /// One call of a `console` method by application code.

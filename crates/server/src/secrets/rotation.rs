@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs::DirBuilder, os::unix::fs::DirBuilderExt, pa
 
 use serde::{Deserialize, Serialize};
 use vatline_client::{CLIENT_CONFIG_FILE, ClientConfig, OPERATOR_CREDENTIAL_FILE};
-use vatline_model::{NodeId, Reference};
+use vatline_model::{NodeId, Reference, admin::server::RefusedToken};
 
 use super::{Secrets, SecretsUpdate, SignedSecrets, format_secrets_file_name, read_secret_file};
 use crate::{
@@ -36,6 +36,9 @@ pub struct Rotation {
     /// The nodes that have left the cluster, and get no further secrets.
     #[serde(default)]
     pub removed_nodes: Vec<NodeId>,
+    /// The results of [`vatline_value::KeyRing::retire_tokens`] since the cluster key was last replaced.
+    #[serde(default)]
+    pub refused_tokens: Vec<RefusedToken>,
 }
 
 impl Rotation {
@@ -60,15 +63,22 @@ impl Rotation {
             operator_credential,
             running_command: None,
             removed_nodes: Vec::new(),
+            refused_tokens: Vec::new(),
         })
     }
 
     pub fn stage_cluster_key(&mut self) {
         self.secrets.key_ring.stage_secret(generate_random_bytes());
+        // No key ring from before authenticates a later backup.
+        self.refused_tokens.clear();
     }
 
     pub fn stage_tokens(&mut self, references: &[Reference]) {
         self.secrets.key_ring.stage_tokens(references, u32::from_le_bytes(generate_random_bytes()));
+    }
+
+    pub fn retire_tokens(&mut self, references: &[Reference]) {
+        self.refused_tokens.extend(self.secrets.key_ring.retire_tokens(references));
     }
 
     pub fn add_operator_credential(&mut self) {

@@ -105,6 +105,7 @@ impl Model {
     fn take_backup(&mut self) {
         let describe = |timeline| TimelineRecord { position: self.get_position(timeline), ..TimelineRecord::default() };
         self.manifest = Some(Manifest {
+            refused_tokens: Vec::new(),
             start_time_ms: ORIGIN_MS + self.time_ms,
             cut: self.get_clock(),
             salvaged_timelines: Vec::new(),

@@ -7,7 +7,7 @@ use vatline_backup::CLUSTER_KEY_FILE;
 use vatline_client::Client;
 use vatline_model::admin::{
     AdminRequest,
-    server::{KeyFingerprints, SecretsReport, ServerRequest},
+    server::{KeyFingerprints, RefusedToken, SecretsReport, ServerRequest},
 };
 use vatline_server::{ClusterDirectory, Rotation};
 use vatline_value::KeyRing;
@@ -50,6 +50,16 @@ pub async fn read_latest_key(
     );
     eprintln!("warning: the nodes that answer have another key than {}; check that it is the latest", path.display());
     directory.read_key_ring()
+}
+
+/// Returns tokens of which each key ring from before `key_ring` accepts one, unless the two refuse the same.
+pub fn list_refused_tokens(directory: &ClusterDirectory, key_ring: &KeyRing) -> anyhow::Result<Vec<RefusedToken>> {
+    let mut tokens =
+        Rotation::load_stored(directory.path())?.map(|rotation| rotation.refused_tokens).unwrap_or_default();
+    // An interrupted rotation is ahead of the nodes.
+    tokens.retain(|token| !key_ring.accepts_token(token));
+    tokens.extend(key_ring.list_refused_tokens());
+    Ok(tokens)
 }
 
 /// Returns those of the highest version of the secrets that a reachable node has.

@@ -167,7 +167,7 @@ async fn change_salts(publisher: &mut Publisher, tokens: &[Token], steps: Steps)
         publisher.change_secrets(|rotation| rotation.secrets.key_ring.activate_staged_keys()).await?;
     }
     if !steps.keeps_old {
-        publisher.change_secrets(|rotation| rotation.secrets.key_ring.retire_tokens(references)).await?;
+        publisher.change_secrets(|rotation| rotation.retire_tokens(references)).await?;
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ mod interruptions;
 mod load;
 mod missed;
 mod refusals;
+mod restored_keys;
 
 use std::{
     fs,
