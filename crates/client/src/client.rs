@@ -74,21 +74,27 @@ pub struct Client {
 impl Client {
     /// Creates a client. It connects to a node when a request first needs it.
     pub fn new(config: ClientConfig) -> Result<Self, ConfigError> {
-        Self::create_session(config, Arc::default())
+        Self::create_session(config, Arc::default(), false)
+    }
+
+    /// Creates the client of an HTTP gateway. The record abbreviates its numbered ids, so that they reveal no session.
+    #[doc(hidden)]
+    pub fn new_shared(config: ClientConfig) -> Result<Self, ConfigError> {
+        Self::create_session(config, Arc::default(), true)
     }
 
     /// Creates a client with a new session, which knows the keys that this one sends, and so refuses no repeat of them.
     pub fn create_successor(&self, config: ClientConfig) -> Result<Self, ConfigError> {
-        Self::create_session(config, self.shared.sent_keys.clone())
+        Self::create_session(config, self.shared.sent_keys.clone(), self.shared.session.id.is_shared())
     }
 
-    fn create_session(config: ClientConfig, sent_keys: Arc<SentKeys>) -> Result<Self, ConfigError> {
+    fn create_session(config: ClientConfig, sent_keys: Arc<SentKeys>, is_shared: bool) -> Result<Self, ConfigError> {
         if config.seeds.is_empty() {
             return Err(ConfigError::NoSeeds);
         }
         let tls = Arc::new(config.create_tls_config()?).into();
         let hello = Hello { protocol_version: PROTOCOL_VERSION, operator_credential: config.operator_credential };
-        let session = Session::new();
+        let session = Session::new(is_shared);
         let router = Router::new(Connector { tls, hello }, session.id, config.seeds);
         let shared = Arc::new(Shared {
             router,

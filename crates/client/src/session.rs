@@ -22,10 +22,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new() -> Self {
+    pub fn new(is_shared: bool) -> Self {
         let mut id = [0; 16];
         getrandom::fill(&mut id).expect("the operating system provides random bytes");
-        Self { id: SessionId(id), roots: Mutex::default() }
+        Self { id: if is_shared { SessionId::new_shared(id) } else { SessionId(id) }, roots: Mutex::default() }
     }
 
     /// Returns the lowest unused number.

@@ -151,9 +151,34 @@ impl fmt::Debug for Token {
     }
 }
 
-/// A client session: 128 bits from a cryptographic random number generator.
+/// A client session: 128 bits from a cryptographic random number generator, or a mark and 96 such bits if it is shared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub [u8; 16]);
+
+impl SessionId {
+    /// The bytes of a shared session that the record shows. The rest is secret.
+    pub const PUBLIC_BYTE_COUNT: usize = 8;
+    const SHARED_MARK: [u8; 4] = *b"http";
+
+    /// Returns a session for callers who do not trust each other, as those of an HTTP gateway.
+    pub fn new_shared(mut random_bytes: [u8; 16]) -> Self {
+        random_bytes[..Self::SHARED_MARK.len()].copy_from_slice(&Self::SHARED_MARK);
+        Self(random_bytes)
+    }
+
+    pub fn is_shared(self) -> bool {
+        self.0.starts_with(&Self::SHARED_MARK)
+    }
+
+    /// Clears the secret bytes of a shared session, and returns any other as it is.
+    #[must_use]
+    pub fn clear_secret(mut self) -> Self {
+        if self.is_shared() {
+            self.0[Self::PUBLIC_BYTE_COUNT..].fill(0);
+        }
+        self
+    }
+}
 
 /// An idempotency key with this prefix has one scope for all revisions of an object's own reference. Commands use it to
 /// notice that their earlier keys belong to a replaced reference.

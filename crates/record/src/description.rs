@@ -11,14 +11,13 @@ use chrono::{DateTime, SecondsFormat};
 use serde_json::{Value as Json, value::RawValue};
 use vatline_bundle::{Bundle, compute_class_id};
 use vatline_model::{
-    Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, TransactionId,
-    TurnEffect,
+    Caller, ClassId, ENCODED_UNDEFINED, InvocationKind, ObjectId, RecordedCall, Reference, TimelineId, TurnEffect,
     admin::record::{Change, ChangeAction, JsonText, RecordedTurn, TextPosition, TurnKind, TurnPart},
     decode_counter,
 };
 use vatline_replication::{HistoryRun, compute_turn_digest};
 use vatline_script::layout::{CollectionId, Descriptor, decode_entry_key, get_counter_field, is_tombstone_column};
-use vatline_value::{Value, describe_failure, format_transaction_id, redact_tokens, split_annotation};
+use vatline_value::{Value, describe_failure, format_recorded_id, redact_tokens, split_annotation};
 
 use crate::{
     LineCache,
@@ -319,9 +318,7 @@ impl<'a> TurnBuilder<'a> {
         });
         match caller {
             _ if kind == InvocationKind::Upgrade => {}
-            Caller::Numbered { session, number } => {
-                self.turn.id = Some(format_transaction_id(&TransactionId::Numbered { session, number }));
-            }
+            Caller::Numbered { session, number } => self.turn.id = Some(format_recorded_id(session, number)),
             Caller::Keyed(key) => self.turn.id = Some(redact_tokens(key)),
             Caller::Outbox(source) => self.turn.source = Some(source),
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vatline_model::{
-    ClassId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId, TurnView,
+    Caller, ClassId, RecordedCall, Reference, TimelineId, Timestamp, TransactionId, TurnView,
     admin::{
         record::{TurnId, TurnPosition},
         replication::ChainPosition,
@@ -69,7 +69,16 @@ impl IndexedTurn<'_> {
         let Some(RecordedCall { caller, class, facet, .. }) = self.get_call() else { return false };
         let class = ClassId(u32::from_le_bytes(class));
         let target = Reference { timeline: self.timeline, object: self.view.object, class, facet };
-        calls.get_ids().iter().any(|id| caller == id.into() && calls.allows_target(id, &target))
+        let callers = [caller, clear_secret(caller)];
+        calls.get_ids().iter().any(|id| callers.contains(&id.into()) && calls.allows_target(id, &target))
+    }
+}
+
+/// Returns `caller` as the record's text of its id names it.
+pub(crate) fn clear_secret(caller: Caller) -> Caller {
+    match caller {
+        Caller::Numbered { session, number } => Caller::Numbered { session: session.clear_secret(), number },
+        other => other,
     }
 }
 

@@ -125,7 +125,7 @@ impl CallSelector for IdText {
 
 pub fn select_calls(keys: &[IdKey], text: &str) -> Box<dyn CallSelector> {
     let decrypted = keys.iter().filter_map(|key| decode_id(&key.decrypt_text(text)?.1));
-    let ids = vatline_value::parse_transaction_id(text).into_iter().chain(decrypted).collect();
+    let ids = vatline_value::parse_recorded_id(text).into_iter().chain(decrypted).collect();
     Box::new(IdText { keys: keys.to_vec(), text: text.into(), ids })
 }
 

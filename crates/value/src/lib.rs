@@ -55,7 +55,8 @@ pub use reader::{Item, Reader, validate_value, visit_references};
 pub use text::{Text, decode_wtf8_lossy};
 pub use token::{ClusterKey, TOKEN_PREFIX, TokenVerifier, find_token, format_token, parse_token, redact_tokens};
 pub use transaction_id::{
-    MAX_KEY_BYTES, SEALED_ID_PREFIX, format_transaction_id, parse_transaction_id, validate_transaction_id,
+    MAX_KEY_BYTES, SEALED_ID_PREFIX, format_recorded_id, format_transaction_id, parse_recorded_id,
+    parse_transaction_id, validate_transaction_id,
 };
 pub use value::Value;
 pub use writer::Writer;

@@ -1,6 +1,9 @@
 //! The text form of a transaction id: a caller's key as it is, or `vts1_<session in hexadecimal>_<number>`.
 //!
 //! No key can start with that prefix, so each text names at most one id, and each valid id has one text.
+//!
+//! The record shows only the public digits of a shared session, since the whole one lets its holder use up or cancel the ids of
+//! other callers. That text is no valid id in any release, so only a search accepts it.
 
 use vatline_model::{SessionId, TransactionId};
 
@@ -17,6 +20,23 @@ pub fn format_transaction_id(id: &TransactionId) -> String {
         TransactionId::Numbered { session, number } => format!("{NUMBERED_PREFIX}{}_{number}", hex::encode(session.0)),
         TransactionId::Keyed(key) => key.clone(),
     }
+}
+
+/// Returns the text of a numbered id in the record.
+pub fn format_recorded_id(session: SessionId, number: u64) -> String {
+    let byte_count = if session.is_shared() { SessionId::PUBLIC_BYTE_COUNT } else { session.0.len() };
+    format!("{NUMBERED_PREFIX}{}_{number}", hex::encode(&session.0[..byte_count]))
+}
+
+/// Parses the id of a search. The result for the record's text of a shared session has [`SessionId::clear_secret`].
+pub fn parse_recorded_id(text: &str) -> Result<TransactionId, ValueError> {
+    let parse_public_id = || {
+        let (digits, number) = text.strip_prefix(NUMBERED_PREFIX)?.split_once('_')?;
+        let (mut session, number) = (SessionId([0; 16]), number.parse().ok()?);
+        hex::decode_to_slice(digits, &mut session.0[..SessionId::PUBLIC_BYTE_COUNT]).ok()?;
+        (format_recorded_id(session, number) == text).then_some(TransactionId::Numbered { session, number })
+    };
+    parse_public_id().map_or_else(|| parse_transaction_id(text), Ok)
 }
 
 /// Parses the `id` of an HTTP request or a command line.

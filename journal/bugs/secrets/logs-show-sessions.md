@@ -16,7 +16,7 @@ The session is the only credential of its ids. The line and the call's console o
 A node logs a numbered id sealed for the call's reference, as the HTTP API returns it. `record --id` and `outcome` accept that form, and no other id follows from it.
 The clients' errors have the id only as a field. A logged method name is redacted too.
 
-The record, which only operators read, still has the plain form, because its documentation promises that. Scoping numbered ids to a reference would make the session harmless,
+The record [abbreviates the ids of the HTTP API](record-shows-gateway-sessions.md). It has the others whole, because its documentation promises that. Scoping numbered ids to a reference would make the session harmless,
 but needs new outcome rows, and one run of numbers for each reference instead of each client. It was not attempted.
 
 ## Tests

@@ -203,7 +203,7 @@ impl Client {
         timeline: Option<TimelineId>,
         filter: TurnFilter,
     ) -> Result<CallMatches, Error> {
-        vatline_value::parse_transaction_id(id)?;
+        vatline_value::parse_recorded_id(id)?;
         let filter = TurnFilter { id: Some(id.into()), ..filter };
         let (search, outage) = match timeline {
             Some(timeline) => self.search_timeline(id, &filter, timeline).await?,

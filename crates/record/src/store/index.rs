@@ -90,7 +90,7 @@ impl SegmentIndex {
             (extent.last_index, extent.epoch) = (turn.index, turn.epoch);
             extent.earliest = extent.earliest.min(turn.view.get_time());
             extent.latest = extent.latest.max(turn.view.get_time());
-            if let Some(hash) = turn.get_call().and_then(|call| hash_caller(call.caller)) {
+            if let Some(hash) = turn.get_call().and_then(|call| hash_caller(crate::run::clear_secret(call.caller))) {
                 self.0[hash as usize % BUCKET_COUNT].calls.push((hash.to_le_bytes(), block_offset));
             }
         }

@@ -36,7 +36,7 @@ use vatline_model::{
 };
 pub use writer::RecordWriter;
 
-use crate::run::{CallSelector, TurnRun};
+use crate::run::{CallSelector, TurnRun, clear_secret};
 
 const SEGMENT_EXTENSION: &str = "turns";
 const INDEX_EXTENSION: &str = "index";
@@ -82,7 +82,9 @@ impl RecordStore {
     /// Returns the root turns of `calls`.
     pub fn find_calls(&self, calls: &dyn CallSelector) -> Vec<TurnPosition> {
         let mut positions = Vec::new();
-        for hash in calls.get_ids().iter().filter_map(|id| hash_caller(id.into())) {
+        // Release 0.4.0 indexes a shared session with its secret.
+        let callers = calls.get_ids().iter().flat_map(|id| [id.into(), clear_secret(id.into())]);
+        for hash in std::collections::BTreeSet::from_iter(callers.filter_map(hash_caller)) {
             self.visit_buckets(hash, |segment, mut bucket| {
                 bucket.calls.retain(|(other, _)| *other == hash.to_le_bytes());
                 bucket.calls.dedup();

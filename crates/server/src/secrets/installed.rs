@@ -46,7 +46,7 @@ impl HttpSecrets {
         let operator_credential = Some(derive_gateway_credential(secrets.key_ring.current()));
         let client_config = ClientConfig { seeds, ca_certificate, operator_credential };
         Ok(Self {
-            client: Client::new(client_config.clone())?,
+            client: Client::new_shared(client_config.clone())?,
             client_config,
             id_key: IdKey::new(secrets.key_ring.current().secret()),
             key_ring: secrets.key_ring.clone(),

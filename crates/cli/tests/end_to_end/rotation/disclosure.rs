@@ -43,3 +43,21 @@ fn the_console_hides_a_token_in_a_malformed_url() {
     let response = io::read_to_string(stream).unwrap();
     assert!(response.starts_with("HTTP/1.1 400") && response.contains("vt1_(hidden)"), "{response}");
 }
+
+#[test]
+fn the_recorded_id_of_an_http_call_finds_it_and_decides_no_outcome() {
+    let (cluster, root) = start_market();
+    assert_eq!(cluster.call(1, &root, "recordSale", json!([])).0, 200);
+    let find_sale = |arguments: &[&str]| {
+        let transactions = cluster.run_json(arguments);
+        transactions.as_array().unwrap().iter().find(|transaction| transaction["method"] == "recordSale").cloned()
+    };
+    wait_until(|| find_sale(&["record", "root"]).is_some());
+    let id = find_sale(&["record", "root"]).unwrap()["id"].as_str().unwrap().to_owned();
+    assert_eq!(find_sale(&["record", "--id", &id]).unwrap()["id"], id);
+
+    let next_id = format!("{}_1", id.strip_suffix("_0").unwrap());
+    assert_eq!(cluster.post(2, "/v1/outcome", json!({"ref": root, "id": next_id})).0, 400);
+    cluster.assert_failure(&["outcome", &root, &next_id], "is reserved");
+    assert_eq!(cluster.call(1, &root, "recordSale", json!([])).0, 200);
+}

@@ -6,6 +6,7 @@ mod hosts;
 mod interruptions;
 mod load;
 mod missed;
+mod output;
 mod refusals;
 mod restored_keys;
 
