@@ -100,7 +100,7 @@ impl ScriptEngine {
 
     fn reload_application(&mut self) {
         let (deploy, bundle) = (self.get_deploy(), self.bundle.clone());
-        let is_superseded = self.loader.as_ref().is_some_and(|loader| loader.deploy != deploy);
+        let is_superseded = self.loader.as_ref().is_some_and(|loader| !loader.is_loading(deploy, &bundle));
         if !is_superseded && (!self.is_loading_detached || self.prepare_deploy(deploy, &bundle)) {
             // The bundle has loaded before. If it exceeds a limit this time, the next execution tries again.
             self.install_deploy(deploy, &bundle).ok();
@@ -127,7 +127,7 @@ fn find_visited_method(invocation: &Invocation) -> Option<(ClassId, String, Opti
 impl Engine for ScriptEngine {
     fn install_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> Result<(), Failure> {
         self.has_attempted_load = true;
-        let application = match self.loader.take().filter(|loader| loader.deploy == deploy) {
+        let application = match self.loader.take().filter(|loader| loader.is_loading(deploy, bundle)) {
             Some(loader) => loader.wait_for_application()?,
             None => load_application(deploy, bundle, self.load_cpu_time)?,
         };
@@ -141,7 +141,7 @@ impl Engine for ScriptEngine {
     fn prepare_deploy(&mut self, deploy: DeployNumber, bundle: &Bytes) -> bool {
         self.is_loading_detached = true;
         // The first load delays no execution.
-        if self.has_attempted_load && self.loader.as_ref().is_none_or(|loader| loader.deploy != deploy) {
+        if self.has_attempted_load && self.loader.as_ref().is_none_or(|loader| !loader.is_loading(deploy, bundle)) {
             self.loader = Loader::start(deploy, bundle.clone(), self.load_cpu_time).ok();
         }
         self.loader.as_ref().is_none_or(Loader::is_finished)

@@ -8,4 +8,4 @@
 
 **Fix.** A thread installs each deploy that the protocol thread has installed since its last job. An unfinished load is used only for the same bundle.
 
-**Test.** `a_worker_installs_each_deploy_once_even_if_its_number_is_used_again`.
+**Tests.** `a_worker_installs_each_deploy_once_even_if_its_number_is_used_again` and `a_prepared_deploy_is_not_installed_for_another_bundle_with_its_number`.

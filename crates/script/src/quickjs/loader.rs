@@ -32,13 +32,21 @@ pub fn unload_application(application: Application) {
 
 /// [`load_application`] on a thread of its own.
 pub struct Loader {
-    pub deploy: DeployNumber,
+    deploy: DeployNumber,
+    bundle: Bytes,
     thread: JoinHandle<Result<Detached, Failure>>,
 }
 
 impl Loader {
     pub fn start(deploy: DeployNumber, bundle: Bytes, cpu_time: Duration) -> io::Result<Self> {
-        Ok(Self { deploy, thread: spawn_thread(move || load_application(deploy, &bundle, cpu_time).map(Detached))? })
+        let thread_bundle = bundle.clone();
+        let thread = spawn_thread(move || load_application(deploy, &thread_bundle, cpu_time).map(Detached))?;
+        Ok(Self { deploy, bundle, thread })
+    }
+
+    /// The number does not suffice, because deploys use numbers again after an accepted rollback.
+    pub fn is_loading(&self, deploy: DeployNumber, bundle: &Bytes) -> bool {
+        self.deploy == deploy && self.bundle == bundle
     }
 
     pub fn is_finished(&self) -> bool {

@@ -247,3 +247,18 @@ fn previous_code_runs_until_a_prepared_deploy_is_installed() {
         assert_eq!(get_value(&mut harness), Some(expected));
     }
 }
+
+#[test]
+fn a_prepared_deploy_is_not_installed_for_another_bundle_with_its_number() {
+    let format_source =
+        |value| format!("export default class Root extends Persistent {{ get() {{ return {value}; }} }}");
+    let mut harness = Harness::new(&format_source(1));
+    let [abandoned, current] = [2, 3].map(|value| {
+        let source = format!("import {{ Persistent }} from 'vatline';{}", format_source(value));
+        vatline_compiler::compile_sources(&[("app.ts", &source)]).unwrap().to_application().bundle
+    });
+    harness.engine.prepare_deploy(DeployNumber(2), &abandoned);
+    harness.engine.install_deploy(DeployNumber(2), &current).unwrap();
+    let execution = harness.execute(vatline_model::InvocationKind::Call, harness.root, "get", &[]);
+    assert_eq!(decode_execution(execution).unwrap().as_i64(), Some(3));
+}
