@@ -110,7 +110,12 @@ impl Answerer {
                     }
                     let status = Box::new(status.clone().expect("the first question set it"));
                     match replicator.list_diverged_timelines() {
-                        timelines if timelines.is_empty() => Answer::Status(status),
+                        timelines
+                            if timelines.is_empty()
+                                || context.map.cluster_version() < vatline_model::ClusterVersion::SECOND =>
+                        {
+                            Answer::Status(status)
+                        }
                         timelines => Answer::DivergedStatus(status, timelines),
                     }
                 }

@@ -1,7 +1,8 @@
 //! Two replicas **conflict** if they disagree on a committed entry. Each then treats the other as failed, for good.
 //!
 //! Only replicas that agree can therefore form a majority. One that has no such majority is **diverged**: it takes part in
-//! nothing, and keeps its data until the timeline is moved off its node. `replicator/digest_checks.rs` finds the conflicts.
+//! nothing, and keeps its data until the timeline is moved off its node. `replicator/digest_checks.rs` finds the conflicts,
+//! and so does the recipient of a snapshot, at any cluster version.
 
 use std::collections::BTreeMap;
 
@@ -17,27 +18,33 @@ pub(crate) struct CommitSummary {
     pub index: u64,
     pub term: u64,
     clock: Timestamp,
+    turn_count: u64,
+    membership_version: u32,
     /// The lower half of [`AppliedState::digest`].
     digest: u64,
 }
 
 impl CommitSummary {
-    pub fn new(&AppliedState { index, term, clock, digest, .. }: &AppliedState) -> Self {
-        Self { index, term, clock, digest: digest as u64 }
+    pub fn new(&AppliedState { index, term, clock, turn_count, digest, ref membership }: &AppliedState) -> Self {
+        Self { index, term, clock, turn_count, membership_version: membership.version, digest: digest as u64 }
     }
 
-    /// Returns true if no log has both. Terms and clocks never decrease along a log.
+    /// Returns true if no log has both. No field but the digest decreases along a log.
     pub fn contradicts(self, other: Self) -> bool {
         let (earlier, later) = if self.index <= other.index { (self, other) } else { (other, self) };
         if earlier.index == later.index {
             earlier != later
         } else {
-            earlier.term > later.term || earlier.clock > later.clock
+            earlier.term > later.term
+                || earlier.clock > later.clock
+                || earlier.turn_count > later.turn_count
+                || earlier.membership_version > later.membership_version
         }
     }
 }
 
-/// The peers with which each local replica conflicts, by its timeline and serial. It is stored as a node value.
+/// The peers with which each local replica conflicts, by its timeline and serial. It is stored as a node value, which
+/// release 0.4.0 ignores.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Conflicts(pub BTreeMap<(TimelineId, u32), SmallVec<[ReplicaId; 2]>>);
 

@@ -6,9 +6,14 @@
 
 **Cause.** Raft matches logs by term and index, and both histories used the same ones. Every replica had a digest, and nothing compared them.
 
-**Fix.** From cluster version 2 on, two nodes exchange the index, term, clock and digest of every common timeline whenever one starts or returns (`replicator/digest_checks.rs`).
+**Fix.** From cluster version 2 on, two nodes exchange the index, term, clock, turn count, membership version and digest of every common timeline whenever one starts or returns (`replicator/digest_checks.rs`).
 The replica that is ahead hashes its retained entries up to the other's index. One that is behind sends its summary again when it has caught up.
 Two replicas that disagree store that, and treat each other as failed (`conflicts.rs`). A replica without an agreeing majority takes part in nothing and keeps its data, and `status` names it. A move or a drain replaces it.
+
+**The first version was too late.** On real processes, 151 of 153 calls that 0.4.0 had acknowledged after the rollback were gone before `upgrade finalize`: at the restarts, the
+replica with the longer log won the election and overwrote the others with snapshots. So the recipient of a snapshot now compares its header with its own state, which needs no new message and works at cluster version 1.
+With all nodes stopped for the upgrade, 0 of 1,247 such calls were lost, `status` named all 1,285 diverged replicas, and `node add` with `node drain` made the cluster healthy.
+That run also had replicas whose peers no longer retained the entries to compare. The membership version exposed them.
 
 **Rejected.**
 - A digest in each append or vote costs every commit, and the follower has rarely applied the leader's index.
@@ -17,7 +22,8 @@ Two replicas that disagree store that, and treat each other as failed (`conflict
 
 **Cost.** About 30 bytes for each common timeline at each start or return of a peer, in the packets of heartbeats. Each message between replicas tests whether a map is empty.
 
-**Limits.** Detection waits for `upgrade finalize`, and takes about a second per 2,048 timelines at most, in which the replica still serves. A replica that a snapshot has replaced before then agrees, and its history is gone.
+**Limits.** Apart from snapshots, detection waits for `upgrade finalize`, and the replica serves until its page has been compared. A node of 0.4.0 accepts any snapshot, so in a rolling upgrade the other history can become the majority.
+Two summaries at different indexes can be compared only by their order, unless the longer log retains the entries. A replica that only one peer can refute is excluded by that peer, and `status` lists its timeline only as under-replicated.
 
 **Tests.** `conflicts` in the replication crate forks a deterministic cluster and exchanges a disk, with random log lengths on 80 seeds.
 `no_replica_diverges_after_random_faults_and_acceptances_at_cluster_version_2` and the simulator's check of full replication fail if a healthy replica is flagged.

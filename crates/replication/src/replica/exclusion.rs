@@ -1,5 +1,7 @@
 //! The effect of [`crate::conflicts`] on one replica.
 
+use vatline_model::ClusterVersion;
+
 use super::Replica;
 use crate::{GroupMember, ReplicaId, conflicts::CommitSummary, context::Context, message::ReplicaMessage};
 
@@ -24,8 +26,13 @@ impl Replica {
             || state.is_some_and(|state| CommitSummary::new(&state) != summary)
     }
 
-    pub fn report_conflict(&self, context: &mut Context, peer: ReplicaId) {
-        self.send_message(context, peer, ReplicaMessage::Conflict);
+    /// Tells `peer` that this replica ignores it. Cluster version 1 can only end its leadership, if it `is_leader`.
+    pub fn report_conflict(&self, context: &mut Context, peer: ReplicaId, is_leader: bool) {
+        if context.active_version >= ClusterVersion::SECOND {
+            self.send_message(context, peer, ReplicaMessage::Conflict);
+        } else if is_leader {
+            self.send_message(context, peer, ReplicaMessage::FenceRejected { term: self.raft.term });
+        }
     }
 
     /// Follows the discovery of a conflict with `peer`.

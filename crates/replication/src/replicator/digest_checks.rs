@@ -170,7 +170,7 @@ impl Replicator {
             {
                 let peer = ReplicaId { node: sender, serial };
                 self.record_conflict(timeline, peer);
-                self.with_replica(timeline, |replica, context| replica.report_conflict(context, peer));
+                self.with_replica(timeline, |replica, context| replica.report_conflict(context, peer, false));
             } else if own_summary.index < summary.index
                 && let Some(check) = self.digest_checks.peers.get_mut(&sender)
             {

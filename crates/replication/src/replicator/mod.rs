@@ -239,8 +239,8 @@ impl Replicator {
                 self.delete_replica(route.timeline, membership, &successors);
             }
             (Some(_), ReplicaMessage::Conflict) => self.record_conflict(route.timeline, sender_id),
-            (Some(replica), _) if replica.excludes(&self.context, sender_id) => {
-                replica.report_conflict(&mut self.context, sender_id);
+            (Some(replica), message) if replica.excludes(&self.context, sender_id) => {
+                replica.report_conflict(&mut self.context, sender_id, matches!(message, ReplicaMessage::Append { .. }));
             }
             (Some(replica), ReplicaMessage::Acknowledged { term, entry }) if replica.has_lost_entry(term, entry) => {
                 tracing::error!(peer = %sender, timeline = %route.timeline, ?entry, "the disk has lost an acknowledged entry");

@@ -19,11 +19,11 @@ fn run_steps(cluster: &mut Cluster, timeline: TimelineId, step_count: u64, steps
 
 /// Returns a cluster in which node 3 is down, and has committed other entries of [`TIMELINE`] than nodes 1 and 2. Its disk is from
 /// a second cluster that was equal until then.
-fn start_forked_cluster(entry_count: u64, forked_entry_count: u64) -> Cluster {
+fn start_forked_cluster(step_count: u64, steps_per_entry: u64, forked_entry_count: u64) -> Cluster {
     let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
     run_steps(&mut fork, TIMELINE, 2 * forked_entry_count, 2);
     cluster.kill_node(NODE_3);
-    run_steps(&mut cluster, TIMELINE, entry_count, 1);
+    run_steps(&mut cluster, TIMELINE, step_count, steps_per_entry);
     // Node 3 must not have witnessed more writes of its peers than they have.
     run_steps(&mut cluster, OTHER_TIMELINE, 2 * forked_entry_count + 10, 1);
     cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
@@ -42,7 +42,7 @@ fn wait_for_detection(cluster: &mut Cluster) {
 
 #[test]
 fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it() {
-    let mut cluster = start_forked_cluster(20, 10);
+    let mut cluster = start_forked_cluster(20, 1, 10);
     cluster.start_node(NODE_3);
     commit_steps(&mut cluster);
     assert_eq!(list_diverged_replicas(&cluster), [], "cluster version 1 has no such messages");
@@ -70,7 +70,7 @@ fn diverged_replica_keeps_its_data_and_serves_nothing_until_a_move_replaces_it()
 
 #[test]
 fn two_replicas_that_disagree_form_no_majority() {
-    let mut cluster = start_forked_cluster(20, 10);
+    let mut cluster = start_forked_cluster(20, 1, 10);
     cluster.finalize_upgrade();
     cluster.kill_node(NODE_2);
     cluster.start_node(NODE_3);
@@ -82,11 +82,25 @@ fn two_replicas_that_disagree_form_no_majority() {
     commit_steps(&mut cluster);
 }
 
+/// The log of node 3 is longer and has fewer turns, like one that a rollback should have continued from.
+#[test]
+fn snapshot_overwrites_no_commit_that_it_lacks_even_at_cluster_version_1() {
+    let mut cluster = start_forked_cluster(60, 20, 10);
+    let step_count = get_step_count(&cluster);
+    [NODE_1, NODE_2].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.heal_faults();
+    cluster.run_until(ms(20_000), |cluster| cluster.find_leader(TIMELINE).is_some());
+    commit_steps(&mut cluster);
+    assert!(cluster.describe_replica(NODE_1, TIMELINE).turn_count > step_count);
+    cluster.finalize_upgrade();
+    wait_for_detection(&mut cluster);
+}
+
 #[test]
 fn only_the_minority_diverges_whatever_the_lengths_of_the_logs() {
     check_seeds(|seed| {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let mut cluster = start_forked_cluster(rng.random_range(1..30), rng.random_range(1..30));
+        let mut cluster = start_forked_cluster(rng.random_range(1..30), 1, rng.random_range(1..30));
         let is_finalized_first = rng.random();
         if is_finalized_first {
             cluster.finalize_upgrade();

@@ -15,6 +15,7 @@ use vatline_model::{NodeId, TimelineId};
 
 use crate::{
     CheckpointJob, ReplicaId, Replicator,
+    conflicts::CommitSummary,
     entry_log::{AppliedState, EntryRun},
     message::{LogPosition, NodeMessage, Route, SnapshotChunk, SnapshotHeader, SnapshotPosition, SnapshotReply},
     record::{HardState, ReplicaImage, RowSlot},
@@ -165,7 +166,13 @@ impl Replicator {
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
             let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
-            if replica.excludes(&self.context, sender) {
+            let is_contradicted = replica.has_rows()
+                && leader_term >= old.term
+                && CommitSummary::new(&state).contradicts(CommitSummary::new(applied));
+            if is_contradicted || replica.excludes(&self.context, sender) {
+                // The snapshot would overwrite commits that it lacks.
+                self.record_conflict(timeline, sender);
+                self.with_replica(timeline, |replica, context| replica.report_conflict(context, sender, true));
                 return Err(SnapshotReply::Refused);
             } else if replica.has_rows() && has_entry {
                 return Err(SnapshotReply::Complete);
