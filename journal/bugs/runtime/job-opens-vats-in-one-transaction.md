@@ -16,7 +16,7 @@ One transaction counted the objects of 32 vats and created their cursors, each w
 With arguments of over 32 KiB that transaction only counts, and each cursor is created by a timer of its own. A second timer, `splitVats`, follows the count in the same channel. If the count has not committed by then, it was deferred or has failed,
 so each of its vats gets a timer of its own and the selection continues. `getProgress` shows the number of those timers.
 
-A timer for each cursor, whatever the arguments, took 4.1 to 4.6 s for 1,000 vats with one object each, where the earlier code took 1.0 s.
+A timer for each cursor, whatever the arguments, took 4.1 to 4.6 s for 1,000 vats with one object each, against 1.7 s now (development builds on a busy machine).
 Counting each vat alone from the start would serialize the activations of idle vats, since the timers of a vat run one at a time. Lowering the limit of `listVats` by the size of the arguments would have made
 the bundles of 0.4.0 skip vats. All new fields are optional and no method has changed its parameters, so stored jobs continue.
 
