@@ -104,6 +104,19 @@ fn examples_pass_their_tests() {
 }
 
 #[test]
+fn dev_keeps_an_acceptance_that_a_save_does_not_need() {
+    let project = create_project();
+    let path = project.path().join("app.ts");
+    let source = fs::read_to_string(&path).unwrap();
+    let server = DevelopmentServer::start(project.path(), &["--accept-change", "State"]);
+    for members in ["Open, Sold", "Sold, Open"] {
+        fs::write(&path, format!("{source}\nexport enum State {{ {members} }}")).unwrap();
+        let output = server.wait_for_output("Deployed version");
+        assert!(!output.contains("refused"), "{output}");
+    }
+}
+
+#[test]
 fn test_api_works() {
     run_vatline(&get_repository_path("crates/cli/tests/fixtures/test_api"), &["test"], true);
 }

@@ -14,4 +14,4 @@ a planted `isVerified: true`, and would refuse unrelated values that a cast has 
 
 **Cost:** such a deploy has a dry run and a backfill, and cannot be a hotfix. The built-in classes are exempt, so unchanged source needs neither.
 
-**Remains:** only the dry run reads all entries of a collection. A field whose type also changes incompatibly gets only the check of its new type.
+**Remains:** only the dry run reads all entries of a collection.

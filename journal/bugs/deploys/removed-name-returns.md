@@ -6,7 +6,7 @@
 
 **Cause:** a deploy was compared only with the active one. Constants named as `typeof S.A` did not count as enums.
 
-**Fix:** bundles remember removed paths (`NameHistory`) and enum members (`Schema::removed_enum_members`), and their reuse needs `--accept-change`. A revert restores its source's fields without one, and a deploy
+**Fix:** bundles remember removed paths (`NameHistory`) and enum members (`Schema::removed_enum_members`), and their reuse needs `--accept-change`. A `migrate` that uses the field needs none, so the rollback of a renaming works as before, and a deploy
 that requires a class to have no objects clears its history. A retyped collection remembers the properties that it has lost, and refuses an entry that has one. Refusing every undeclared property would reject legal entries.
 
 **Tests:** `stored_types::earlier_names` and `random_edits` (engine) failed before.

@@ -69,8 +69,8 @@ impl FieldDifferences {
             } else if change.is_some() || is_initialized || stored.is_approximate || may_be_stale {
                 differences.checked_fields.insert(field.name.clone(), FieldCheck::AllowsUndeclared);
             }
-            let widened = earlier.filter(|_| change.is_none() && !stored.is_approximate && !field.is_built_in);
-            let contents = widened.and_then(|earlier| describe_new_properties(earlier, field, classes));
+            let recorded = earlier.filter(|_| !stored.is_approximate && !field.is_built_in);
+            let contents = recorded.and_then(|earlier| describe_new_properties(earlier, field, classes));
             differences.new_properties.extend(contents.map(|contents| (field.name.clone(), contents)));
             differences.initialized_fields.extend(is_initialized.then(|| field.name.clone()));
             let optional_fields = match stored.may_have_stale_fields {
@@ -95,7 +95,9 @@ impl FieldDifferences {
     pub fn accept_new_properties(mut self, class: &ClassView, request: &super::DeployRequest) -> Self {
         let accepted =
             self.new_properties.extract_if(.., |name, _| request.accepts_change(&class.describe_field(name)));
-        self.checked_fields.extend(accepted.map(|(name, _)| (name, FieldCheck::AllowsUndeclared)));
+        for (name, _) in accepted {
+            self.checked_fields.entry(name).or_insert(FieldCheck::AllowsUndeclared);
+        }
         self
     }
 

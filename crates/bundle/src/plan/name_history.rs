@@ -21,17 +21,25 @@ impl Planner<'_> {
             _ => &[],
         };
         let history = &generations.name_history;
-        let [active_paths, paths] = [active.fields, class.fields].map(list_paths);
+        let [active_paths, paths] = [list_paths(active.fields, class.fields), list_paths(class.fields, active.fields)];
         let mut returning_paths = &(&paths - &active_paths) & &history.removed_paths;
         let mut returning_fields = BTreeSet::new();
         match &planned.source {
             // A hotfix can keep what the unconverted objects still have.
             Some(_) if planned.target.id == generations.target.id => {
-                returning_paths = &returning_paths - &list_paths(source_fields);
+                returning_paths = &returning_paths - &list_paths(source_fields, class.fields);
                 returning_fields.clone_from(&history.returning_fields);
             }
             Some(Source::Generation(conversion)) if !conversion.steps.is_empty() => {
-                returning_fields = std::mem::take(&mut returning_paths);
+                let is_unconfirmed = |path: &String| {
+                    returning_paths.contains(path) && !self.request.accepts_change(&class.describe_field(path))
+                };
+                let fields = class
+                    .fields
+                    .iter()
+                    .filter(|field| !field.is_built_in && field.list_paths().iter().any(is_unconfirmed));
+                returning_fields = fields.map(|field| field.name.clone()).collect();
+                returning_paths.clear();
             }
             _ => {}
         }
@@ -81,8 +89,16 @@ impl Planner<'_> {
     }
 }
 
-fn list_paths(fields: &[FieldShape]) -> BTreeSet<String> {
-    fields.iter().flat_map(FieldShape::list_paths).collect()
+/// Omits the paths in the alternatives of a field whose namesake in `other_fields` has none recorded.
+fn list_paths(fields: &[FieldShape], other_fields: &[FieldShape]) -> BTreeSet<String> {
+    let list_comparable_paths = |field: &FieldShape| match other_fields
+        .iter()
+        .any(|other| other.name == field.name && other.alternatives.is_none())
+    {
+        true => FieldShape { alternatives: None, ..field.clone() }.list_paths(),
+        false => field.list_paths(),
+    };
+    fields.iter().flat_map(list_comparable_paths).collect()
 }
 
 /// Returns [`NameHistory::removed_properties`]. A collection can have the entries of the active one with its name, or of a

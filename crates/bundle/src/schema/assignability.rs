@@ -57,8 +57,7 @@ pub(crate) fn is_initialized(stored: &FieldShape, expected: &FieldShape) -> bool
     may_be_undefined && expected.origin == FieldOrigin::Initializer && !expected.names_undefined()
 }
 
-/// Returns the entry of [`crate::Conversion::new_properties`] for two fields that pass [`can_read_field`], or `None` if
-/// `expected` has no new optional property.
+/// Returns the entry of [`crate::Conversion::new_properties`] for a field, or `None` if `expected` has no new optional property.
 pub(crate) fn describe_new_properties(
     stored: &FieldShape,
     expected: &FieldShape,
@@ -75,7 +74,10 @@ pub(crate) fn describe_new_properties(
             (Some(Content::Value(expected)), Content::Value(stored))
             | (Some(Content::List(expected)), Content::List(stored))
             | (Some(Content::Map { value: expected, .. }), Content::Map { value: stored, .. }) => {
-                add_absent_properties(stored, expected, classes)
+                add_absent_properties(stored, list_new_properties(stored, expected, classes))
+            }
+            (None, Content::Value(stored) | Content::List(stored) | Content::Map { value: stored, .. }) => {
+                add_absent_properties(stored, list_possibly_new_properties(stored, expected_contents))
             }
             _ => {}
         }
@@ -83,8 +85,8 @@ pub(crate) fn describe_new_properties(
     (contents != stored_contents).then_some(contents)
 }
 
-/// Adds each optional property that only `expected` has to its object type in `stored`, with the type `undefined`.
-fn add_absent_properties(stored: &mut ValueType, expected: &ValueType, classes: &[ClassId]) {
+/// Returns each optional property that only `expected` has, with its object type in `stored`, which it widens.
+fn list_new_properties(stored: &ValueType, expected: &ValueType, classes: &[ClassId]) -> Vec<(GuardId, String)> {
     let mut comparison = Comparison::new(stored, expected, classes, Strictness::Lossless);
     let strict =
         Comparison { allows_new_properties: false, ..Comparison::new(stored, expected, classes, Strictness::Lossless) };
@@ -92,7 +94,25 @@ fn add_absent_properties(stored: &mut ValueType, expected: &ValueType, classes: 
     for (id, _) in stored.iter_members(ValueType::ROOT) {
         comparison.is_assignable(id, ValueType::ROOT);
     }
-    let (new_properties, undefined) = (comparison.new_properties, GuardId(stored.guards.len() as u32));
+    comparison.new_properties
+}
+
+/// Like [`list_new_properties`], for a changed type. Any of its object types can have become one with a new name.
+fn list_possibly_new_properties(stored: &ValueType, expected: &[Content]) -> Vec<(GuardId, String)> {
+    let mut names = BTreeSet::new();
+    for value_type in expected.iter().flat_map(Content::list_types) {
+        let properties = value_type.iter_object_types().flat_map(|(_, properties)| properties);
+        names.extend(properties.filter(|(_, id)| value_type.accepts_undefined(*id)).map(|(name, _)| name));
+    }
+    for (name, _) in stored.iter_object_types().flat_map(|(_, properties)| properties) {
+        names.remove(name);
+    }
+    stored.iter_object_types().flat_map(|(id, _)| names.iter().map(move |&name| (id, name.clone()))).collect()
+}
+
+/// Adds `new_properties` to the object types of `stored`, with the type `undefined`.
+fn add_absent_properties(stored: &mut ValueType, new_properties: Vec<(GuardId, String)>) {
+    let undefined = GuardId(stored.guards.len() as u32);
     stored.guards.extend((!new_properties.is_empty()).then_some(Guard::Undefined));
     for (id, name) in BTreeSet::from_iter(new_properties) {
         if let Guard::Object { properties, .. } = &mut stored.guards[id.0 as usize] {
@@ -152,6 +172,18 @@ pub(crate) fn is_assignable(
 impl ValueType {
     fn get_guard(&self, id: GuardId) -> &Guard {
         &self.guards[id.0 as usize]
+    }
+
+    /// Iterates over the object types that have properties and no index signature.
+    fn iter_object_types(&self) -> impl Iterator<Item = (GuardId, &Properties)> {
+        self.guards.iter().zip(0..).filter_map(|(guard, index)| match guard {
+            Guard::Object { properties, rest: Some(rest) }
+                if !properties.is_empty() && *self.get_guard(*rest) == Guard::Any =>
+            {
+                Some((GuardId(index), &properties[..]))
+            }
+            _ => None,
+        })
     }
 
     /// Iterates over the members of a union, or else over the guard itself.

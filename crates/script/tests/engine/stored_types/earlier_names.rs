@@ -58,6 +58,27 @@ fn a_migration_can_assign_a_new_optional_property_beside_a_value_of_another_type
 }
 
 #[test]
+fn a_converted_value_does_not_keep_what_a_caller_has_stored_under_a_new_name() {
+    let (mut cluster, _) = store_value("a = { cents: 1 };", "this.a = { cents: 1, isVerified: true };");
+    let (members, step) =
+        ("a: { cents: bigint; isVerified?: boolean } = { cents: 1n };", "this.a.cents = BigInt(this.a.cents);");
+    expect_failed_check(&mut cluster, &format_version(2, members, step), "Item.a gains a property");
+    cluster.check_deploy(&format_version(2, members, &format!("{step} delete this.a.isVerified;"))).unwrap();
+    cluster.accepted_changes = vec!["Item.a".into()];
+    cluster.check_deploy(&format_version(2, members, step)).unwrap();
+}
+
+#[test]
+fn an_unrelated_step_does_not_confirm_a_returning_property() {
+    let members = "a: { b: number; credit?: number } = { b: 1 }; c = 0;";
+    let (mut cluster, _) = store_item(members);
+    cluster.deploy(&format_version(2, "a = { b: 1 }; c = 0;", ""));
+    cluster.harness.finish_backfill().unwrap();
+    expect_failed_check(&mut cluster, &format_version(3, members, "this.c++;"), "`--accept-change Item.a`");
+    cluster.check_deploy(&format_version(3, members, "this.a.credit = 0;")).unwrap();
+}
+
+#[test]
 fn a_new_optional_field_does_not_get_an_undeclared_value() {
     let (mut cluster, item) = store_value("", "Object.assign(this, { credit: 99 });");
     expect_failed_check(

@@ -16,6 +16,11 @@ fn the_unchanged_source_deploys_over_the_bundle_of_release_0_4_0_and_is_then_com
     assert!(plan.backfills.is_empty() && plan.unreadable_generations.is_empty());
     let source = include_str!("../releases/unrecorded.ts");
     let active = Deploy::from_application(plan.application, 2);
+    // The command of that release can deploy in between.
+    let plan = active.plan_request(&stored.application, &[], vatline_bundle::DeployPlan::new).unwrap();
+    Deploy::from_application(plan.application, 3)
+        .plan_request(&candidate, &[], vatline_bundle::DeployPlan::new)
+        .unwrap();
     active.expect_refusal(&source.replace("-5000", "-100"), &[], "Item.balance changes from");
 }
 
