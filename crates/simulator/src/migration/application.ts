@@ -1,6 +1,8 @@
 import { Counter, create, Persistent, PersistentMap, type Ref, send } from "vatline";
 
-// The simulator replaces each name that begins with `$`.
+// The simulator replaces each name that begins with `$`. A deploy of the same version keeps the text of `migrate`.
+const REVISION = $REVISION;
+const FAILING_ID = $FAILING_ID;
 
 /** Counts the effects that migrations have outside their objects. */
 export class Ledger extends Persistent {
@@ -38,7 +40,7 @@ export class Item extends Persistent {
   }
 
   protected async migrate(fromVersion: number) {
-    this.steps.push({ fromVersion, toVersion: $VERSION, revision: $REVISION, timeMs: Date.now() });
+    this.steps.push({ fromVersion, toVersion: $VERSION, revision: REVISION, timeMs: Date.now() });
     const kind = this.id % 16;
     if (kind === 1) await this.ledger.countEffect(this.id);
     if (kind === 2) {
@@ -51,7 +53,7 @@ export class Item extends Persistent {
     if (kind === 4 && this.peer) await this.peer.describe();
     // Only the background lane allows this size.
     if (this.id % 128 === 5) new Uint8Array(1 << 20);
-    if (this.id === $FAILING_ID) throw new Error(`cannot convert id=${this.id}`);
+    if (this.id === FAILING_ID) throw new Error(`cannot convert id=${this.id}`);
   }
 
   countCall() {
