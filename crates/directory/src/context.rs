@@ -7,7 +7,7 @@ use std::{
 
 use rand::rngs::SmallRng;
 use vatline_model::{
-    NodeId, TimelineId, Timestamp,
+    ClusterVersion, NodeId, TimelineId, Timestamp,
     admin::{deploy::MigrationState, rollback::HistoryPosition},
 };
 
@@ -21,6 +21,8 @@ pub const BUSY_TICK: Duration = Duration::from_millis(20);
 pub struct Context {
     pub node_id: NodeId,
     pub settings: Settings,
+    /// See [`crate::Directory::set_active_version`].
+    pub active_version: ClusterVersion,
     /// The monotonic time of the current input.
     pub now: Duration,
     /// See [`crate::Directory::set_clock`].

@@ -87,8 +87,6 @@ enum DeployCheck {
 
 pub struct Directory {
     context: Context,
-    /// See [`Self::set_active_version`].
-    active_version: ClusterVersion,
     /// The members that are known from outside the data directory, while the map lacks them.
     seed_members: Vec<Member>,
     witness_count: u32,
@@ -119,6 +117,7 @@ impl Directory {
             config;
         let mut context = Context {
             node_id,
+            active_version: settings.supported_versions.oldest,
             settings,
             now: now.monotonic,
             clock: Timestamp::default(),
@@ -150,7 +149,6 @@ impl Directory {
         let registration = Registration::load(replicator, node_id, &values, &context.map)
             .map_err(|error| StartError::UnreadableMap(error.to_string()))?;
         let mut directory = Self {
-            active_version: supported_versions.oldest,
             gossip: Gossip::new(context.now, seeds.clone()),
             exchanges: Exchanges::new(&mut context),
             context,
@@ -330,12 +328,12 @@ impl Directory {
     /// Selects the formats that the node writes. The driver has stored `version`, so no older release opens its data.
     #[inline]
     pub fn set_active_version(&mut self, version: ClusterVersion) {
-        self.active_version = version;
+        self.context.active_version = version;
     }
 
     #[inline]
     pub fn active_version(&self) -> ClusterVersion {
-        self.active_version
+        self.context.active_version
     }
 
     /// Returns `None` until this node's map has a deploy.
@@ -424,7 +422,7 @@ impl Directory {
         is_busy: impl Fn(TimelineId) -> bool,
     ) {
         self.follow_history(replicator);
-        replicator.set_active_version(self.active_version);
+        replicator.set_active_version(self.context.active_version);
         self.context.now = now.monotonic;
         if self.context.now < self.context.next_tick {
             return;
@@ -542,7 +540,7 @@ impl Directory {
         let tolerance = map.compute_cluster_tolerance();
         DirectoryReport {
             map_version: map.version().0,
-            cluster_version: self.active_version.0.into(),
+            cluster_version: self.context.active_version.0.into(),
             member_count: self.get_members().count() as u64,
             unreachable_node_count: map.list_unreachable_hosts().len() as u64,
             tolerated_node_failure_count: tolerance.node_count.into(),
@@ -579,7 +577,7 @@ impl Directory {
     fn update_map(&mut self, replicator: &mut Replicator, records: Vec<Bytes>) -> Result<(), RecordError> {
         let changes = self.context.map.apply_records(records)?;
         for (key, record) in &changes.records {
-            let record = encode_test_format(self.active_version, record).into_owned();
+            let record = encode_test_format(self.context.active_version, record).into_owned();
             replicator.put_node_value(key.encode(), Some(record.into()));
         }
         self.handle_changes(replicator, &changes);

@@ -271,6 +271,7 @@ mod tests {
             clock: Default::default(),
             node_id,
             settings: Default::default(),
+            active_version: vatline_model::ClusterVersion::FIRST,
             now: Duration::ZERO,
             map: Default::default(),
             history: Default::default(),

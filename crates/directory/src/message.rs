@@ -9,6 +9,7 @@ use vatline_model::{
     ClusterVersion, Degradation, DeployNumber, Failure, IdleEnds, IdleVats, LeaderStatus, NodeId, ObjectId,
     SupportedVersions, TimelineId, TimelineSet,
     admin::{
+        deploy::DryRunSummary,
         directory::{Application, Member, Progress},
         rollback::HistoryId,
         transaction::TransactionReport,
@@ -178,6 +179,8 @@ pub enum Command {
         is_paused: bool,
     },
     RaiseClusterVersion(ClusterVersion),
+    /// `Deploy`, and later copies get the summary with their reply. It needs [`ClusterVersion::SECOND`].
+    DeployAfterDryRun(Box<PlannedDeploy>, DryRunSummary),
 }
 
 /// It is stored only if `previous` is still the latest deploy, and the result of the search still holds.
@@ -224,6 +227,8 @@ pub enum Reply {
     /// This or another copy of the deploy has been stored.
     DeployStored(DeployNumber),
     RequestId(u64),
+    /// `DeployStored`, for a copy of a [`Command::DeployAfterDryRun`].
+    DeployStoredAfterDryRun(DeployNumber, DryRunSummary),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

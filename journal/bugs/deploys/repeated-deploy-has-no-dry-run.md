@@ -1,6 +1,4 @@
-# The answer to a repeated deploy has no summary of its dry run
-
-**Status.** Open.
+# The answer to a repeated deploy had no summary of its dry run
 
 **Finder.** One of five seeds of `node_with_many_vats_runs_a_bounded_number_of_tasks`. A reviewer, which is a model, objected that the test tolerated it.
 
@@ -10,6 +8,8 @@
 The simulator's client sent such a copy when its random timeout ended before the first progress report. With a client that waits for a responsive node, all five seeds pass.
 The real client repeats a deploy after a lost answer or a failed node.
 
-**Fix.** None yet. The copy can begin after the dry run's reports are gone, so the directory must store the summary with the deploy and return it. That needs a new form of both.
+**Fix.** The copy can begin after the dry run's reports are gone. So `Command::DeployAfterDryRun` stores the summary in a row of the directory, and later copies get it in `Reply::DeployStoredAfterDryRun`.
 
-**Test.** `known_issue_answer_to_a_repeated_deploy_has_its_dry_run` (simulator) is an expected failure.
+**Cost.** Both forms need cluster version 2. The row is permanent, like that with the deploy's result. It omits the samples, which are data of the application, and which only `--check` prints.
+
+**Test.** `answer_to_a_repeated_deploy_has_its_dry_run` (simulator), which was an expected failure.

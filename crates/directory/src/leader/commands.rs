@@ -14,7 +14,7 @@ use vatline_model::{
 use super::{
     Leader,
     disks::{finish_recovery, register_disk},
-    repeats::{Subject, allocate_request_id, find_deploy_result, write_deploy_result},
+    repeats::{Subject, allocate_request_id, find_deploy_result, write_deploy_result, write_dry_run_summary},
 };
 use crate::{
     config::check_node_id,
@@ -50,7 +50,7 @@ impl Leader {
     ) -> Result<Reply, Failure> {
         let nonce = match &command {
             Command::GetSearchEpoch { nonce } => *nonce,
-            Command::Deploy(deploy) => Some(deploy.nonce),
+            Command::Deploy(deploy) | Command::DeployAfterDryRun(deploy, _) => Some(deploy.nonce),
             Command::RefuseDeploy(nonce) => Some(*nonce),
             _ => None,
         };
@@ -82,6 +82,13 @@ impl Leader {
                 timelines.write_row(TimelineId::DIRECTORY, SEARCH_EPOCH_KEY.into(), row);
             }
             Command::Deploy(deploy) => return self.store_deploy(context, timelines, *deploy),
+            Command::DeployAfterDryRun(deploy, summary) => {
+                let (nonce, reply) = (deploy.nonce, self.store_deploy(context, timelines, *deploy)?);
+                if matches!(reply, Reply::DeployStored(_)) {
+                    write_dry_run_summary(timelines, nonce, &summary);
+                }
+                return Ok(reply);
+            }
             Command::SetBackfillPause { id, is_paused } => {
                 if id > Subject::BackfillPause.read_last_request(timelines).0 {
                     Subject::BackfillPause.write_last_request(timelines, id, None);

@@ -135,6 +135,7 @@ impl Leader {
             let writes_rows = matches!(
                 command,
                 Command::Deploy(_)
+                    | Command::DeployAfterDryRun(..)
                     | Command::SetBackfillPause { .. }
                     | Command::StartMove { .. }
                     | Command::MoveTimeline { .. }

@@ -1,13 +1,18 @@
 //! The ids of operators' requests that have ended. A copy can arrive at any time, as from a node that was paused, and must
 //! not undo a later request. So these rows are permanent.
 
-use vatline_model::{DeployNumber, Failure, Key, NodeId, Row, TimelineId, Timelines, decode_counter, encode_counter};
+use vatline_model::{
+    DeployNumber, Failure, Key, NodeId, Row, TimelineId, Timelines, admin::deploy::DryRunSummary, decode_counter,
+    encode_counter,
+};
 
 use crate::{message::Reply, operations::refuse_request};
 
 /// A row's key is one of these bytes and the big-endian id of the deploy, timeline or node. A deploy's value is its
 /// number, or 0 if it was refused.
 const DEPLOY_KEY_PREFIX: u8 = b'n';
+/// Followed by the id of a deploy. The value is the summary of its dry run, in JSON.
+const DRY_RUN_KEY_PREFIX: u8 = b'y';
 const MOVE_KEY_PREFIX: u8 = b'v';
 const DRAIN_KEY_PREFIX: u8 = b'x';
 const PAUSE_KEY_PREFIX: u8 = b'b';
@@ -22,8 +27,21 @@ pub fn find_deploy_result(timelines: &mut impl Timelines, nonce: u64) -> Option<
     let row = timelines.read_row(TimelineId::DIRECTORY, &encode_key(DEPLOY_KEY_PREFIX, nonce));
     Some(match decode_counter(Some(row.get_value()?)) {
         0 => refuse_request("an earlier copy of this deploy was refused; deploy again to see the cause".into()),
-        number => Ok(Reply::DeployStored(DeployNumber(number as u32))),
+        number => Ok(match read_dry_run_summary(timelines, nonce) {
+            Some(summary) => Reply::DeployStoredAfterDryRun(DeployNumber(number as u32), summary),
+            None => Reply::DeployStored(DeployNumber(number as u32)),
+        }),
     })
+}
+
+fn read_dry_run_summary(timelines: &mut impl Timelines, nonce: u64) -> Option<DryRunSummary> {
+    let row = timelines.read_row(TimelineId::DIRECTORY, &encode_key(DRY_RUN_KEY_PREFIX, nonce));
+    Some(serde_json::from_slice(row.get_value()?).expect("the directory wrote this row"))
+}
+
+pub fn write_dry_run_summary(timelines: &mut impl Timelines, nonce: u64, summary: &DryRunSummary) {
+    let value = serde_json::to_vec(summary).expect("a summary is serializable");
+    timelines.write_row(TimelineId::DIRECTORY, encode_key(DRY_RUN_KEY_PREFIX, nonce), Row::from_value(&value));
 }
 
 /// `number` is `None` for a refusal.

@@ -18,7 +18,8 @@ use rand::Rng;
 use rustc_hash::FxBuildHasher;
 use vatline_bundle::{DeployPlan, DeployRequest, PlanError, UnreadableGeneration};
 use vatline_model::{
-    ClassId, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, TimelineSet, Timelines, Token,
+    ClassId, ClusterVersion, DeployNumber, ErrorCode, Failure, NodeId, ObjectId, Reference, TimelineId, TimelineSet,
+    Timelines, Token,
     admin::{
         deploy::{CheckReply, DeployMode, DeployOptions, DeployProgress, DryRunSummary, MigrationState},
         directory::{Application, DeployReply, MAX_BUNDLE_BYTES},
@@ -313,6 +314,9 @@ impl Deployment {
                     self.compare_with_previous(context)?;
                 }
                 Some(Reply::DeployStored(number)) => self.start_installation(context, exchanges, number),
+                Some(Reply::DeployStoredAfterDryRun(number, summary)) => {
+                    self.continue_stored_copy(context, exchanges, number, summary);
+                }
                 _ => {}
             },
             Step::WaitForBackfill(_) | Step::DryRun(_) if context.map.deploy_number() != self.previous => {
@@ -416,6 +420,9 @@ impl Deployment {
             Step::Store(id) => match exchanges.take_reply(context, *id) {
                 None => {}
                 Some(Ok(Reply::DeployStored(number))) => self.start_installation(context, exchanges, number),
+                Some(Ok(Reply::DeployStoredAfterDryRun(number, summary))) => {
+                    self.continue_stored_copy(context, exchanges, number, summary);
+                }
                 Some(Ok(Reply::DeployConflict)) => self.restart_comparison(context, exchanges),
                 Some(Err(Failure { code: ErrorCode::TimelineUnavailable, message, .. })) => {
                     let message = format!("{message}; the deploy may take effect, and it is safe to repeat");
@@ -465,6 +472,9 @@ impl Deployment {
             Step::Refuse { call, failure } => match exchanges.take_reply(context, *call) {
                 None => {}
                 Some(Ok(Reply::DeployStored(number))) => self.start_installation(context, exchanges, number),
+                Some(Ok(Reply::DeployStoredAfterDryRun(number, summary))) => {
+                    self.continue_stored_copy(context, exchanges, number, summary);
+                }
                 Some(Err(outage @ Failure { code: ErrorCode::TimelineUnavailable, .. })) => return Err(outage),
                 Some(_) => return Err(failure.clone()),
             },
@@ -607,6 +617,18 @@ impl Deployment {
         self.survey_installation(context, exchanges, context.map.get_nodes(), Answers::new(), deadline);
     }
 
+    /// Like [`Self::start_installation`], with the `summary` of the dry run that the stored copy has passed.
+    fn continue_stored_copy(
+        &mut self,
+        context: &Context,
+        exchanges: &mut Exchanges,
+        number: DeployNumber,
+        summary: DryRunSummary,
+    ) {
+        self.start_installation(context, exchanges, number);
+        self.dry_run = Some((self.compute_dry_run_id(), summary));
+    }
+
     fn survey_installation(
         &mut self,
         context: &Context,
@@ -632,7 +654,14 @@ impl Deployment {
         let (application, migration) = (self.plan.application.clone(), self.migration.clone());
         let timeout = CALL_TIMEOUT + get_transfer_time(&application.bundle);
         let deploy = PlannedDeploy { previous, search, nonce, root_object, application, migration, kind };
-        self.step = Step::Store(exchanges.start_call(context, Command::Deploy(Box::new(deploy)), timeout));
+        let command = match self.dry_run.as_ref().filter(|(id, _)| *id == self.compute_dry_run_id()) {
+            // The samples are data of the application, and the directory keeps the summary for ever.
+            Some((_, summary)) if context.active_version >= ClusterVersion::SECOND => {
+                Command::DeployAfterDryRun(Box::new(deploy), DryRunSummary { samples: Vec::new(), ..summary.clone() })
+            }
+            _ => Command::Deploy(Box::new(deploy)),
+        };
+        self.step = Step::Store(exchanges.start_call(context, command, timeout));
     }
 }
 

@@ -377,10 +377,8 @@ fn node_with_many_vats_runs_a_bounded_number_of_tasks() -> TestResult {
     results.into_iter().collect()
 }
 
-/// Only the operation that has finished the dry run has its summary. The directory stores none.
 #[test]
-#[should_panic(expected = "the repeated answer has no dry_run")]
-fn known_issue_answer_to_a_repeated_deploy_has_its_dry_run() {
+fn answer_to_a_repeated_deploy_has_its_dry_run() {
     let mut cluster = MigrationSimulation::start(1, ClusterOptions::new(3), &[20; 3]).unwrap();
     cluster.simulation.clients.are_nodes_pinged = true;
     let deploy = cluster.submit_deploy(Code::new(2), DeployOptions::default());
