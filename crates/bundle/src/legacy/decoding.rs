@@ -134,7 +134,7 @@ pub(crate) fn decode_bundle(format_version: u32, body: &[u8]) -> Result<Bundle, 
             initializers: if is_approximate { derive_initializers(&bundle) } else { format_3.initializers },
             has_derived_initializers: is_approximate,
             keeps_base_calls: keeps_base_calls(&bundle, &declarations, &migrations),
-            retained_initializers: BTreeMap::new(),
+            ..Default::default()
         }),
         declarations,
         ..Schema::default()

@@ -35,6 +35,10 @@ pub struct Schema {
     pub keeps_base_calls: bool,
     /// Those of `initializers` that a hotfix has removed, by the name of the class.
     pub retained_initializers: BTreeMap<String, Vec<EarlierInitializer>>,
+    /// The fields, as `Class.field`, that no `--accept-change` has named. An upgrade aborts instead of running the
+    /// initializer of one, unless the history shows that the object has missed exactly that initializer.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unconfirmed_initializers: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

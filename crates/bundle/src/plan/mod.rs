@@ -7,6 +7,7 @@ mod acceptances;
 mod classes;
 mod enumerations;
 mod fields;
+mod legacy_objects;
 mod migrate_methods;
 mod name_history;
 mod recovery;
@@ -202,6 +203,7 @@ impl Planner<'_> {
     ) -> Option<legacy::Schema> {
         let mut schema = active_schema.legacy.clone().filter(|_| self.request.mode != DeployMode::Ordinary)?;
         schema.keeps_base_calls |= self.replaces_code();
+        self.confirm_legacy_upgrades(&mut schema, kept_classes);
         for (active, class) in kept_classes {
             for field in active.fields.iter().filter(|field| field.origin == FieldOrigin::Initializer) {
                 if class.get_field(&field.name).is_some_and(|field| field.origin != FieldOrigin::Initializer)

@@ -175,7 +175,8 @@ impl Planner<'_> {
     /// Exchanges the generations. The objects of `source` get the new versions without running anything.
     fn plan_revert(&mut self, transition: &Transition, source: Source) -> (GenerationId, Option<Source>) {
         let Transition { active, class, stored, stored_fields, versions, .. } = transition;
-        let Source::Generation(source @ Conversion { is_approximate: false, .. }) = source else {
+        let source = Some(source).filter(|source| !source.has_mixed_versions(stored_fields.may_have_stale_fields));
+        let Some(Source::Generation(source @ Conversion { is_approximate: false, .. })) = source else {
             self.add_refusal(format!(
                 "the unconverted objects of {} are from an earlier release, and have no recorded fields to revert to; \
                  keep the version, and repair the code with `--hotfix`",
@@ -247,7 +248,7 @@ impl Planner<'_> {
     }
 
     /// The classes of a hierarchy can have the same `refusal`.
-    fn add_refusal(&mut self, refusal: String) {
+    pub(super) fn add_refusal(&mut self, refusal: String) {
         if !self.refusals.contains(&refusal) {
             self.refusals.push(refusal);
         }

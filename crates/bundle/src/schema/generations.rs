@@ -156,6 +156,12 @@ pub(crate) fn find_header_version(versions: &[(String, u32)]) -> u32 {
 }
 
 impl Source {
+    /// Returns whether `deploy --convert` has named the generation in which release 0.1.0 kept the objects of all versions.
+    /// The argument is [`ClassGenerations::may_have_stale_fields`].
+    pub fn has_mixed_versions(&self, has_legacy_objects: bool) -> bool {
+        has_legacy_objects && matches!(self, Self::Generation(source) if source.generation.id == GenerationId(0))
+    }
+
     pub fn list_generations(&self) -> Vec<GenerationId> {
         match self {
             Self::Generation(conversion) => vec![conversion.generation.id],

@@ -37,6 +37,9 @@ pub struct ResumeArguments {
     /// Confirm the dry run in advance, if no object fails in it.
     #[arg(long = "yes")]
     is_confirmed: bool,
+    /// Confirm what an earlier release did not record, by the name in its refusal. It can be repeated.
+    #[arg(long = "accept-change", value_name = "NAME")]
+    accepted_changes: Vec<String>,
     #[command(flatten)]
     dry_run: DryRunArguments,
     #[command(flatten)]
@@ -52,7 +55,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Pause(_) => set_pause(&client, true).await?,
         Command::Resume(arguments) => match set_pause(&client, false).await? {
             MigrationStatus { state: MigrationState::Unconfirmed, .. } => {
-                start_legacy_backfill(&client, arguments.dry_run.build_options(), arguments.is_confirmed).await?;
+                let accepted_changes = arguments.accepted_changes.clone();
+                let options = DeployOptions { accepted_changes, ..arguments.dry_run.build_options() };
+                start_legacy_backfill(&client, options, arguments.is_confirmed).await?;
                 fetch_status(&client).await?
             }
             status => status,

@@ -12,11 +12,15 @@ use crate::{
 };
 
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const INITIALIZER_OPTIONS: [&str; 3] =
+    ["--accept-change=Item.#tags", "--accept-change=Item.fee", "--accept-change=Item.isSold"];
 
 struct Fixture {
     directory: TempDir,
     /// Whether the active deploy has them, so that the next one needs no `--accept-change`.
     has_recorded_enums: bool,
+    /// The options that confirm the initializers that the release has not recorded.
+    initializer_options: &'static [&'static str],
 }
 
 impl Fixture {
@@ -25,7 +29,8 @@ impl Fixture {
         let path = format!("{}/tests/fixtures/idle_objects/release-{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
         let directory = TempDir::new().unwrap();
         assert!(Command::new("tar").args(["-xJf", &path]).current_dir(&directory).status().unwrap().success());
-        Self { directory, has_recorded_enums: release != "0.1.0" }
+        let initializer_options = if release == "0.3.0" { &[][..] } else { &INITIALIZER_OPTIONS };
+        Self { directory, has_recorded_enums: release != "0.1.0", initializer_options }
     }
 
     fn get_path(&self, name: &str) -> String {
@@ -40,9 +45,11 @@ impl Fixture {
         cluster
     }
 
-    /// Returns what release 0.3.0 reads from the items.
+    /// Returns what release 0.3.0 reads from the items, without the deleted credits that it restores in idle items of 0.1.0.
     fn read_expected_items(&self) -> Vec<Json> {
-        serde_json::from_slice(&fs::read(self.get_path("expected.json")).unwrap()).unwrap()
+        let mut items: Vec<Json> = serde_json::from_slice(&fs::read(self.get_path("expected.json")).unwrap()).unwrap();
+        items[1..].iter_mut().for_each(|item| drop(item.as_object_mut().unwrap().remove("credit")));
+        items
     }
 
     fn check_items(&self, cluster: &TestCluster, expected: &[Json]) {
@@ -98,9 +105,12 @@ fn check_backfill(fixture: &Fixture, cluster: &TestCluster) {
         &["deploy", "--accept-change", "State", &fixture.get_path("deploy-5.ts")],
         "vatline migration resume",
     );
-    cluster.assert_failure(&["migration", "resume"], "not confirmed");
+    if !fixture.initializer_options.is_empty() {
+        cluster.assert_failure(&["migration", "resume", "--yes"], "did not record the initializers");
+    }
+    cluster.assert_failure(&[&["migration", "resume"], fixture.initializer_options].concat(), "not confirmed");
     assert_eq!(list_stored_versions(cluster)[2..], [1, 2, 2, 2, 2, 2, 2, 3, 3, 3]);
-    cluster.run(&["migration", "resume", "--yes"]);
+    cluster.run(&[&["migration", "resume", "--yes"], fixture.initializer_options].concat());
     wait_until_stable(cluster);
     assert_eq!(list_stored_versions(cluster), [3; 12]);
     fixture.check_items(cluster, &fixture.read_expected_items());
@@ -126,7 +136,10 @@ fn a_hotfix_with_the_same_source_gives_idle_objects_the_same_values() {
     for mut fixture in RELEASES.into_iter().map(Fixture::unpack) {
         let cluster = fixture.start_cluster();
         let acceptance: &[&str] = if fixture.has_recorded_enums { &[] } else { &["--accept-change", "State"] };
-        cluster.run(&[&["deploy", "--hotfix", &fixture.get_path("deploy-4.ts")], acceptance].concat());
+        cluster.run(
+            &[&["deploy", "--hotfix", &fixture.get_path("deploy-4.ts")], acceptance, fixture.initializer_options]
+                .concat(),
+        );
         fixture.has_recorded_enums = true;
         cluster.run(&["migration", "resume", "--yes"]);
         wait_until_stable(&cluster);

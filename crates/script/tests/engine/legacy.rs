@@ -2,11 +2,13 @@
 
 mod first_deploys;
 
+mod missed_deploys;
+
 use std::{collections::BTreeMap, process::Command, thread};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use vatline_bundle::{Bundle, DeployMode, DeployPlan};
+use vatline_bundle::{Bundle, DeployMode, DeployPlan, format_field_name};
 use vatline_model::{
     ClassId, DeployNumber, Engine, Execution, Invocation, InvocationKind, KeySpace, ObjectId, Reference, Row,
     RowAddress, TimelineId, admin::directory::Application,
@@ -142,7 +144,12 @@ fn an_access_has_the_outcome_and_stores_the_bytes_of_the_release() {
 fn a_confirmed_backfill_has_the_outcome_and_stores_the_values_of_the_release() {
     check_recordings(|recording, harness| {
         let test_name = &recording.test_name;
-        let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &[]);
+        // These confirm each rollback and each initializer.
+        let names = Vec::from_iter(Bundle::decode(&recording.bundle).unwrap().classes.into_iter().flat_map(|class| {
+            let fields = class.fields.iter().map(|field| format!("{}.{}", class.name, format_field_name(&field.name)));
+            Vec::from_iter(fields.chain([class.name.clone()]))
+        }));
+        let plan = harness.plan_deploy(harness.application.as_ref().unwrap(), DeployMode::Hotfix, &names);
         harness.install_application(plan.unwrap_or_else(|refusal| panic!("{test_name}: {refusal}")).application);
         let outcome = recording.replay_call(harness);
         let [actual, expected] =

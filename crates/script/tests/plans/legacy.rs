@@ -37,7 +37,9 @@ fn a_stored_bundle_is_a_paused_backfill_of_all_its_generations() {
         let resumed = resume_backfill(&paused);
         let ([before, after], generations) =
             ([&paused, &resumed].map(Deploy::decode_bundle), resumed.get_generations());
-        assert_eq!((&after.modules, &after.schema.legacy), (&before.modules, &before.schema.legacy));
+        let mut legacy = after.schema.legacy.clone().unwrap();
+        assert!(std::mem::take(&mut legacy.unconfirmed_initializers).contains("Item.cents"));
+        assert_eq!((&after.modules, &Some(legacy)), (&before.modules, &before.schema.legacy));
         assert_eq!(after.list_backfills().len(), 2);
         assert_eq!((generations.target.id, generations.target.get_header_version()), (GenerationId(3), 2));
         assert!(generations.source.unwrap().list_generations().iter().map(|id| &id.0).eq(sources));

@@ -77,7 +77,7 @@ impl<'r, 'a> Converter<'r, 'a> {
         Self { runner, instance, class: runner.get_class(instance), conversion, state: Rc::default() }
     }
 
-    pub(super) fn convert_object(&self) -> Step<()> {
+    pub(super) fn convert_object(&self, steps: &[(String, u32)]) -> Step<()> {
         let Self { runner, instance, .. } = *self;
         let finder = UndeclaredValueFinder::new(runner, instance);
         let affected_fields = finder.list_affected_fields()?;
@@ -85,7 +85,7 @@ impl<'r, 'a> Converter<'r, 'a> {
             self.run_initializers()?;
             let returning_fields = &self.class.upgrades.name_history.returning_fields;
             self.state.unused_returning_fields.replace(returning_fields.iter().cloned().collect());
-            runner.start_migrations(instance, self.list_migrations())
+            runner.start_migrations(instance, self.list_migrations(steps))
         })?;
         if instance.is_destroyed.get() {
             return Ok(());
@@ -137,11 +137,11 @@ impl<'r, 'a> Converter<'r, 'a> {
         self.runner.end_early(Execution::Failed(Failure { message, ..failure }))
     }
 
-    fn list_migrations(&self) -> Vec<(Value, u32)> {
+    fn list_migrations(&self, steps: &[(String, u32)]) -> Vec<(Value, u32)> {
         let find_migration = |(class_name, from_version): &(String, u32)| {
             Some((self.runner.application.get_class(compute_class_id(class_name))?.migrate.clone()?, *from_version))
         };
-        self.conversion.steps.iter().filter_map(find_migration).collect()
+        steps.iter().filter_map(find_migration).collect()
     }
 
     fn verify_returning_fields(&self) -> JsResult<()> {

@@ -99,9 +99,9 @@ impl<'a> Runner<'a> {
         }
         self.write_cell(&instance.row, HEADER_COLUMN, Some(header.encode()))?;
         match procedure {
-            Procedure::Conversion(conversion) => {
+            Procedure::Conversion(conversion, steps) => {
                 self.end_memberships(instance, &conversion.removed_fields)?;
-                Converter::new(self, instance, conversion).convert_object()?;
+                Converter::new(self, instance, conversion).convert_object(&steps)?;
                 self.update_indexes_without_fields(instance, &conversion.removed_fields)?;
             }
             Procedure::Legacy(upgrade) => {

@@ -1,6 +1,8 @@
 //! Decides from an object's header which upgrade it needs.
 
-use vatline_bundle::{Bundle, Conversion, FieldCheck, FieldShape, GenerationId, NameHistory, Source};
+use std::borrow::Cow;
+
+use vatline_bundle::{Bundle, Conversion, FieldCheck, FieldShape, Generation, GenerationId, NameHistory, Source};
 use vatline_model::DeployNumber;
 
 use super::legacy::{self, LegacyClass, LegacyUpgrade};
@@ -15,6 +17,8 @@ pub struct ClassUpgrades {
     /// The header of an object that this deploy creates.
     pub header: Header,
     source: Option<Source>,
+    /// The target generation, if [`Source::has_mixed_versions`].
+    mixed_source_target: Option<Generation>,
     /// Set while the class may have objects that a bundle of format 1 to 3 has left.
     pub(super) legacy: Option<Box<LegacyClass>>,
     /// The collections that may have entries of an earlier type.
@@ -29,14 +33,15 @@ pub(super) struct UpgradePlan<'a> {
 }
 
 pub(super) enum Procedure<'a> {
-    Conversion(&'a Conversion),
+    /// With the [`Conversion::steps`] of the object.
+    Conversion(&'a Conversion, Cow<'a, [(String, u32)]>),
     Legacy(LegacyUpgrade<'a>),
 }
 
 impl UpgradePlan<'_> {
     pub fn has_migration(&self) -> bool {
         match &self.procedure {
-            Procedure::Conversion(conversion) => !conversion.steps.is_empty(),
+            Procedure::Conversion(_, steps) => !steps.is_empty(),
             Procedure::Legacy(upgrade) => !upgrade.steps.is_empty() || upgrade.pending_migration.is_some(),
         }
     }
@@ -77,7 +82,10 @@ impl ClassUpgrades {
         };
         let source = generations.and_then(|generations| generations.source.clone());
         let name_history = generations.map(|generations| generations.name_history.clone()).unwrap_or_default();
-        Ok(Self { header, source, legacy, retyped_collections, name_history })
+        let mixed_source_target = (generations.zip(source.as_ref()))
+            .filter(|(generations, source)| source.has_mixed_versions(generations.may_have_stale_fields))
+            .map(|(generations, _)| generations.target.clone());
+        Ok(Self { header, source, mixed_source_target, legacy, retyped_collections, name_history })
     }
 
     /// Returns whether an object can have an undeclared field that is older than the method or accessor `name`.
@@ -104,7 +112,9 @@ impl ClassUpgrades {
         match self.get_conversion() {
             _ if stored.deploy > self.header.deploy => stored.version,
             _ if self.is_current(stored) => self.header.version,
-            Some(Conversion { generation, .. }) if generation.id == stored.generation => {
+            Some(Conversion { generation, .. })
+                if generation.id == stored.generation && self.mixed_source_target.is_none() =>
+            {
                 generation.get_header_version()
             }
             _ => stored.version,
@@ -125,6 +135,36 @@ impl ClassUpgrades {
         }
     }
 
+    /// Returns the steps of an object with the header `stored`, whose version counts if [`Source::has_mixed_versions`].
+    fn list_steps<'a>(
+        &self,
+        class_name: &str,
+        conversion: &'a Conversion,
+        stored: &Header,
+    ) -> Result<Cow<'a, [(String, u32)]>, String> {
+        let earlier_version = conversion.generation.get_header_version();
+        let Some(target) = self.mixed_source_target.as_ref().filter(|_| stored.version != earlier_version) else {
+            return Ok(conversion.steps[..].into());
+        };
+        let remedy = match &conversion.steps[..] {
+            _ if stored.version < earlier_version => format!("pass the source of deploy={} instead", stored.deploy),
+            _ if stored.version > self.header.version => "first deploy at least the object's version".into(),
+            [] => return Ok(Vec::new().into()),
+            [(owner, _)] if target.get_version(owner) == Some(self.header.version) => {
+                let step = (stored.version < self.header.version).then(|| (owner.clone(), stored.version));
+                return Ok(step.into_iter().collect());
+            }
+            _ => format!(
+                "release 0.1.0 recorded no version of a base class, so put all steps into {class_name}.migrate, and remove \
+                 the `migrate` of its base classes"
+            ),
+        };
+        Err(format!(
+            "this {class_name} has version={}, but the source that `--convert` names has version={earlier_version}; {remedy}",
+            stored.version
+        ))
+    }
+
     /// Returns `None` if an object with the header `stored` is current, and a message if the code cannot read it.
     pub(super) fn plan_upgrade(&self, class_name: &str, stored: &Header) -> Result<Option<UpgradePlan<'_>>, String> {
         if self.is_current(stored) {
@@ -132,7 +172,8 @@ impl ClassUpgrades {
         }
         let header = Header { revisions: stored.revisions, ..self.header };
         if let Some(conversion) = self.get_conversion().filter(|source| source.generation.id == stored.generation) {
-            return Ok(Some(UpgradePlan { header, procedure: Procedure::Conversion(conversion) }));
+            let steps = self.list_steps(class_name, conversion, stored)?;
+            return Ok(Some(UpgradePlan { header, procedure: Procedure::Conversion(conversion, steps) }));
         }
         let upgrade = self.legacy.as_ref().and_then(|legacy| legacy.generations.plan_upgrade(stored, &legacy.header));
         let upgrade = upgrade.ok_or_else(|| {

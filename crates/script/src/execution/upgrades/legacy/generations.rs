@@ -113,6 +113,11 @@ impl Generations {
         })
     }
 
+    /// Returns whether the history has the declarations of an object with `stored`. Format 1 recorded none.
+    pub fn has_shape(&self, stored: &Header) -> bool {
+        self.retained_absences.contains_key(&stored.initializer_hash)
+    }
+
     /// Returns whether an object with `stored` gets the initializer's value if it lacks the field `name`.
     pub fn needs_initializer(&self, stored: &Header, name: &str) -> bool {
         let first_generation = self.retained_absences.get(&stored.initializer_hash).and_then(|names| names.get(name));

@@ -56,10 +56,14 @@ impl<'a> LegacyRunner<'_, 'a> {
                 self.write_cell(&instance.row, &layout::get_tombstone_column(name), tombstone)?;
             }
         }
+        let deleted_fields = self.find_deleted_fields(instance, stored);
+        let is_deleted = |name: &str| deleted_fields.as_ref().is_some_and(|names| names.contains(name));
         // Only a migration can use a field whose name a member has taken.
         state.is_migrating.set(true);
         self.mark_stored_values(instance, upgrade, state)?;
-        for (name, initializer) in self.list_missed_initializers(instance, stored, upgrade)? {
+        let mut missed_initializers = self.list_missed_initializers(instance, stored, upgrade)?;
+        missed_initializers.retain(|name, _| !is_deleted(name));
+        for (name, initializer) in &missed_initializers {
             let key = self.get_field_key(instance, name.as_bytes())?;
             self.define_field(instance, key.as_atom(), Some(initializer.call(&instance.value, &[])?))?;
         }
@@ -72,10 +76,15 @@ impl<'a> LegacyRunner<'_, 'a> {
             is_new.push(
                 field.has_initializer
                     && legacy.generations.needs_initializer(stored, &name)
+                    && !is_deleted(&name)
                     && !(legacy.generations.is_optional(&name) && self.has_tombstone(instance, &name))
                     && self.get_field(instance, field.atom.as_atom())?.is_none(),
             );
         }
+        let new_columns =
+            class.fields.iter().zip(&is_new).filter(|(_, is_new)| **is_new).map(|(field, _)| &*field.column);
+        let columns = missed_initializers.keys().map(|name| name.as_bytes()).chain(new_columns);
+        self.require_confirmed_initializers(instance, stored, deleted_fields.is_some(), columns)?;
         for (index, initializer) in
             self.list_effective_initializers(class).into_iter().filter(|(index, _)| is_new[*index])
         {

@@ -6,6 +6,7 @@
 mod conversions;
 mod generations;
 mod initializers;
+mod missing_fields;
 mod renumbering;
 mod stale_properties;
 mod stored_copies;
@@ -39,6 +40,8 @@ pub struct LegacyClass {
     /// That of an object in the last legacy generation.
     pub header: Header,
     pub generations: Generations,
+    /// The fields that have an initializer in the last legacy deploy.
+    initialized_names: BTreeSet<String>,
     /// The function of each [`legacy::Initializer::Constant`] of earlier code, by its source.
     earlier_initializers: FxHashMap<String, Value>,
 }
@@ -99,8 +102,8 @@ impl LegacyClass {
         // An object is compared with the last legacy deploy, whose initializers a hotfix may have removed.
         let fields = bundle.classes[class_index].fields.iter().filter(|field| field.initializer.is_some());
         let legacy_names = schema.initializers.get(class_name).into_iter().flat_map(BTreeMap::keys);
-        let names = BTreeSet::from_iter(fields.map(|field| &field.name).chain(legacy_names));
-        let initializer_hash = hash_initializers(names.into_iter().map(String::as_str));
+        let initialized_names = BTreeSet::from_iter(fields.map(|field| &field.name).chain(legacy_names).cloned());
+        let initializer_hash = hash_initializers(initialized_names.iter().map(String::as_str));
         Ok(Some(Self {
             header: Header {
                 generation: current.id,
@@ -110,6 +113,7 @@ impl LegacyClass {
             },
             earlier_initializers: initializers::load_earlier_initializers(context, helpers, &generations.history)?,
             generations,
+            initialized_names,
         }))
     }
 }
