@@ -21,11 +21,22 @@ const TIMELINE_STATES = [
 ];
 
 /** @param {NodeSummary} node @returns {[Severity, string]} */
-export function describeNodeState({ state, is_reachable, degradation }) {
+export function describeNodeState({ state, is_reachable, degradation, withheld_timeline_count }) {
   if (state === "joining") return ["info", "joining"];
   if (!is_reachable) return ["critical", state === "dead" ? "dead" : "unreachable"];
+  if (withheld_timeline_count > 0) return ["warning", "withholding votes"];
   if (degradation) return ["warning", degradation.replace("_", " ")];
   return state === "draining" ? ["info", "draining"] : ["good", "up"];
+}
+
+/** @param {Severity} severity @param {string} title @param {import("./dom.js").Content[]} explanation */
+function renderProblem(severity, title, ...explanation) {
+  return renderBanner(severity, h("b", {}, `${title} `), explanation);
+}
+
+/** @param {string} command */
+function renderCommand(command) {
+  return h("code", {}, command);
 }
 
 /** Returns a banner for each problem, the worst first. @param {Overview} overview */
@@ -35,7 +46,26 @@ export function renderProblems(overview) {
   const degradedNodes = overview.nodes.filter((node) => node.degradation).map((node) => node.id);
   const { count, is_partial } = overview.dead_letters;
   const degradedCount = underReplicated.length - unavailable.length;
+  const withholdingNodes = overview.nodes.filter((node) => node.withheld_timeline_count > 0).map((node) => node.id);
+  const refusalRate = overview.history.at(-1)?.rates.refusals ?? 0;
   return [
+    overview.lost_timelines.length > 0 &&
+      renderProblem(
+        "critical",
+        "Lost timelines:",
+        linkIds(overview.lost_timelines, linkTimeline, 8),
+        ". The data of most of their replicas is missing or not trusted. ",
+        renderCommand("vatline status"),
+        " names the remedies.",
+      ),
+    overview.is_closed &&
+      renderProblem(
+        "critical",
+        "The cluster is closed after a restore.",
+        "It refuses tokens, and holds messages and timers, until ",
+        renderCommand("vatline cluster open"),
+        ".",
+      ),
     unavailable.length > 0 &&
       renderBanner(
         "critical",
@@ -68,6 +98,32 @@ export function renderProblems(overview) {
         h("b", {}, `${formatCount(degradedNodes.length, "node")} degraded: `),
         linkIds(degradedNodes, linkNode, 8),
         ". Other replicas lead the timelines of a degraded node until it recovers.",
+      ),
+    withholdingNodes.length > 0 &&
+      renderProblem(
+        "warning",
+        "Nodes that withhold votes:",
+        linkIds(withholdingNodes, linkNode, 8),
+        ". ",
+        renderCommand("vatline status"),
+        " names the cause.",
+      ),
+    overview.cut_links.length > 0 &&
+      renderProblem(
+        "warning",
+        `${formatCount(overview.cut_links.length, "link")} cut:`,
+        overview.cut_links.slice(0, 8).map(([first, second], index) => [index > 0 && ", ", linkNode(first), " to ", linkNode(second)]),
+        ". These nodes run, but do not reach each other.",
+      ),
+    refusalRate > 0 && renderProblem("warning", "Overloaded.", `Refusals per second: ${formatNumber(Math.ceil(refusalRate))}.`),
+    overview.is_archive_failing && renderProblem("warning", "Uploads to the archive fail.", "The nodes' logs name the cause."),
+    !["stable", "checking"].includes(overview.migration_state) &&
+      renderProblem(
+        "info",
+        `A backfill is ${overview.migration_state === "backfilling" ? "unfinished" : "paused"}.`,
+        "An object whose upgrade fails refuses its calls. ",
+        renderCommand("vatline migration status"),
+        " lists such objects.",
       ),
     count > 0 &&
       renderBanner(

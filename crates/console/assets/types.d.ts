@@ -11,6 +11,7 @@ export interface NodeSummary {
   state: "joining" | "active" | "dead" | "draining";
   is_reachable: boolean;
   degradation: "slow_network" | "slow_disk" | "stalls" | "cut_links" | "steal_time" | "stalled_checkpoint" | "missing_code" | "stalled_uploads" | null;
+  withheld_timeline_count: number;
   replica_count: number;
   /** Empty if the node is reachable. */
   affected_timelines: number[];
@@ -53,6 +54,11 @@ export interface Overview {
   time_ms: number;
   interval_ms: number;
   deploy: number;
+  is_closed: boolean;
+  is_archive_failing: boolean;
+  migration_state: "stable" | "checking" | "backfilling" | "paused" | "unconfirmed";
+  lost_timelines: number[];
+  cut_links: [number, number][];
   nodes: NodeSummary[];
   timeline_count: number;
   unavailable_timelines: number[];
@@ -124,7 +130,9 @@ export interface RecordPage {
 
 export interface Replica {
   node: number;
-  /** `null` if the node did not answer. */
+  /** The node has answered that it has no replica. */
+  is_missing: boolean;
+  /** `null` if the node did not describe one. */
   state: { learners: number[]; term: number; applied_index: number; turn_count: number; digest: string } | null;
 }
 

@@ -1,7 +1,7 @@
 // The parts that pages share.
 
 /** @import { Content } from "./dom.js" */
-/** @import { List, ObjectName, Turn } from "./types.js" */
+/** @import { List, ObjectName, Overview, Turn } from "./types.js" */
 import { h } from "./dom.js";
 import { formatNumber } from "./format.js";
 
@@ -134,14 +134,28 @@ export function linkIds(ids, linkId, maxCount = MAX_LISTED_IDS) {
   return [links, ids.length > maxCount && ` and ${formatNumber(ids.length - maxCount)} more`];
 }
 
-/** Says what a list from all nodes omits. @param {List<unknown>} list */
-export function renderListLimits({ items, is_truncated, unreachable_nodes, missing_timeline }) {
-  const nodes = [unreachable_nodes.length === 1 ? "node " : "nodes ", linkIds(unreachable_nodes, linkNode)];
+/** @param {number} id @param {Overview} overview */
+export function isNodeReachable(id, { nodes }) {
+  return nodes.some((node) => node.id === id && node.is_reachable);
+}
+
+/** Names the nodes that have not served a request. @param {number[]} ids @param {Overview} overview */
+export function describeOmittedNodes(ids, overview) {
+  /** @param {string} cause @param {boolean} isReachable */
+  const describeNodes = (cause, isReachable) => {
+    const selected = ids.filter((id) => isNodeReachable(id, overview) === isReachable);
+    return selected.length > 0 && [cause, selected.length === 1 ? " node " : " nodes ", linkIds(selected, linkNode), ". "];
+  };
+  return [describeNodes("No answer from", false), describeNodes("Up, but too busy or without a majority:", true)];
+}
+
+/** Says what a list from all nodes omits. @param {List<unknown>} list @param {Overview} overview */
+export function renderListLimits({ items, is_truncated, unreachable_nodes, missing_timeline }, overview) {
   return [
     is_truncated && h("p.note", {}, `Only ${items.length} are listed.`),
     missing_timeline != null &&
       h("p.note", {}, "The list is incomplete: no leader of timeline ", linkTimeline(missing_timeline), " answers."),
     unreachable_nodes.length > 0 &&
-      h("p.note", {}, "No answer from ", nodes, ". The list omits any timeline that has no other leader."),
+      h("p.note", {}, describeOmittedNodes(unreachable_nodes, overview), "The list omits any timeline that has no other leader."),
   ];
 }

@@ -58,9 +58,18 @@ impl Cluster {
         nodes: Vec<NodeId>,
         request: &AdminRequest,
     ) -> BTreeMap<NodeId, Reply> {
-        let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
-        let replies = self.client.with_timeout(NODE_TIMEOUT).send_admin_requests(requests).await;
+        let replies = self.collect_replies(nodes, request).await;
         replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect()
+    }
+
+    /// Returns the reply or the error of each of `nodes`.
+    pub async fn collect_replies<Reply: DeserializeOwned>(
+        &self,
+        nodes: Vec<NodeId>,
+        request: &AdminRequest,
+    ) -> BTreeMap<NodeId, Result<Reply, Error>> {
+        let requests: Vec<_> = nodes.into_iter().map(|node| (node, request.clone())).collect();
+        self.client.with_timeout(NODE_TIMEOUT).send_admin_requests(requests).await.into_iter().collect()
     }
 
     pub async fn list_node_ids(&self) -> Result<Vec<NodeId>, Error> {

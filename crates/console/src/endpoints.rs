@@ -65,11 +65,11 @@ async fn describe_timeline(
     let mut hosts = location.replicas.clone();
     hosts.extend(location.moving_to.iter().flatten().filter(|node| !location.replicas.contains(node)));
     let request = AdminRequest::Replication(ReplicationRequest::DescribeReplica { timeline });
-    let descriptions = cluster.ask_nodes::<ReplicaDescription>(hosts.clone(), &request).await;
+    let descriptions = cluster.collect_replies::<ReplicaDescription>(hosts.clone(), &request).await;
 
     // Any replica has the same turns, so they can be read while the timeline is unavailable, from a
     // node that reaches another majority.
-    let turn_count = descriptions.values().map(|replica| replica.turn_count).max();
+    let turn_count = descriptions.values().flatten().map(|replica| replica.turn_count).max();
     let turns = match turn_count {
         Some(count) => {
             record::list_turns(cluster.get_client(), &location, selection.until.unwrap_or(count).min(count)).await
@@ -78,8 +78,12 @@ async fn describe_timeline(
     };
     let error = turns.as_ref().err().map(ToString::to_string);
     let page = turn_count.map(|count| json!({"turns": turns.unwrap_or_default(), "turn_count": count, "error": error}));
-    let replicas: Json =
-        hosts.iter().map(|node| json!({"node": node.host(), "state": descriptions.get(node)})).collect();
+    let describe_replica = |node: &NodeId| {
+        let reply = descriptions[node].as_ref();
+        let is_missing = reply.is_err_and(|error| error.code() == ErrorCode::InvalidRequest);
+        json!({"node": node.host(), "state": reply.ok(), "is_missing": is_missing})
+    };
+    let replicas: Json = hosts.iter().map(describe_replica).collect();
     Ok(Document::new(&json!({"location": location.without_shards(), "replicas": replicas, "page": page})))
 }
 
@@ -172,7 +176,7 @@ async fn inspect_object(
     let start = start.and_then(|start| start.encode().ok()).ok_or_else(|| {
         ApiError(Failure::new(
             ErrorCode::InvalidRequest,
-            "start must be a string or a number in JSON, or a cursor that has not expired",
+            "start must be a string, a number or a tuple in JSON, or a cursor that has not expired",
         ))
     })?;
     let entries = selection.field.map(|field| EntryPage { field, start });

@@ -5,10 +5,13 @@ use std::{collections::BTreeMap, sync::Arc};
 use axum::Extension;
 use serde::Serialize;
 use serde_json::json;
-use vatline_model::admin::{
-    AdminRequest,
-    call_times::{NodeCallTimes, PhaseTotals},
-    transaction::TransactionRequest,
+use vatline_model::{
+    NodeId,
+    admin::{
+        AdminRequest,
+        call_times::{NodeCallTimes, PhaseTotals},
+        transaction::TransactionRequest,
+    },
 };
 
 use crate::{
@@ -37,5 +40,6 @@ pub async fn sum_method_times(session: Extension<Arc<Session>>) -> ApiResult {
         times.buckets.iter().for_each(|(bound, totals)| sums.buckets.entry(*bound).or_default().add_totals(totals));
     }
     let processes = Vec::from_iter(replies.iter().map(|(node, reply)| format!("{node}:{:x}", reply.incarnation)));
+    let nodes: Vec<_> = NodeId::list_hosts(&nodes);
     Ok(Document::new(&json!({"methods": methods, "processes": processes.join(","), "unreachable_nodes": nodes})))
 }

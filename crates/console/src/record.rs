@@ -53,14 +53,19 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
     let (client, mut page) = (session.cluster.get_client(), TransactionPage::default());
     let mut changed_object = None;
     let turns = match (id, timeline) {
-        (Some(id), _) => {
+        (Some(mut id), _) => {
             let mut matches = client.find_calls(&id, timeline, filter.clone()).await?;
+            // White space around an id is part of it, or was copied with it.
+            if matches.turns.is_empty() && !["", &id].contains(&id.trim()) {
+                id = id.trim().to_owned();
+                matches = client.find_calls(&id, timeline, filter.clone()).await?;
+            }
             // Only the timeline of a call's target has its id, and the call may have changed the object from another vat.
             if matches.turns.is_empty() && filter.object.is_some() {
                 changed_object = timeline.zip(filter.object.map(|object| object.to_string()));
                 matches = client.find_calls(&id, None, TurnFilter { object: None, ..filter }).await?;
             }
-            page.unreachable_nodes = matches.unreachable_nodes;
+            page.unreachable_nodes = NodeId::list_hosts(&matches.unreachable_nodes);
             page.error = matches.outage.map(|error| error.to_string());
             matches.turns
         }
@@ -68,11 +73,14 @@ pub async fn find_transactions(session: Extension<Arc<Session>>, Query(selection
             let limit = limit.unwrap_or(PAGE_TURN_COUNT).min(PAGE_TURN_COUNT);
             let mut scan = client.scan_timeline(timeline, from.unwrap_or(1), filter);
             let mut turns = Vec::new();
-            match read_page(&mut scan, limit, &mut turns).await {
+            // A full page has a successor only if a further turn exists.
+            match read_page(&mut scan, limit + usize::from(limit == PAGE_TURN_COUNT), &mut turns).await {
                 Err(error) if !turns.is_empty() => page.error = Some(error.to_string()),
                 result => result?,
             }
-            page.next = turns.get(PAGE_TURN_COUNT - 1).map(|turn| turn.index + 1);
+            let may_have_next = turns.len() > PAGE_TURN_COUNT || page.error.is_some();
+            page.next = turns.get(PAGE_TURN_COUNT - 1).filter(|_| may_have_next).map(|turn| turn.index + 1);
+            turns.truncate(PAGE_TURN_COUNT);
             page.error = page.error.or(scan.outage.map(|error| error.to_string()));
             page.gaps = scan.gaps.into_iter().map(|gap| gap.into_inner()).collect();
             turns

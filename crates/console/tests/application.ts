@@ -17,6 +17,9 @@ export class Account extends Persistent {
   deposit(amount: number) {
     this.balance.add(amount);
   }
+  withdraw(amount: number) {
+    this.balance.add(-amount);
+  }
   receiveStatement(_period: string, _account: Ref<Account>) {
     if (!this.isOpen) throw new Error(MARKUP);
     this.deliveryCount += 1;
@@ -27,6 +30,7 @@ export default class Bank extends Persistent {
   accounts = new PersistentMap<string, Ref<Account>>();
   scores = new PersistentMap<number, number>();
   codes = new PersistentMap<string, number>();
+  genres = new PersistentMap<[string, number], number>();
   plainData = { type: "Counter", value: 5 };
   paymentCount = 0;
   note = "";
@@ -48,6 +52,9 @@ export default class Bank extends Persistent {
   }
   fillScores(count: number) {
     for (let key = 0; key < count; key++) this.scores.set(key, key * key);
+  }
+  fillGenres() {
+    for (const genre of ["jazz", "pop"]) for (let index = 0; index < 3; index++) this.genres.set([genre, index], index);
   }
   sumNumbers(count: number) {
     let sum = 0;

@@ -161,6 +161,13 @@ test("fields are text, and collections have pages", async () => {
   await submitSearch("Key or index", "119");
   await waitForText(/^11914161$/, "tbody");
   assert.equal(await page.getByRole("link", { name: "Next" }).count(), 0);
+  await submitSearch("Key or index", "1e2");
+  await waitForText(/^10010000$/, "tbody tr:first-child");
+  await callMethod(root, "fillGenres");
+  await followLink("Objects");
+  await followLink("PersistentMap(6)");
+  await submitSearch("Key or index", '["pop",2]');
+  await waitForText(/pop/, "tbody tr:only-child");
 });
 
 test("keys that look like numbers or contain tokens are found, and plain data is not a counter", async () => {
@@ -241,6 +248,31 @@ test("dead letters are retried and discarded", async () => {
   await waitForText("No dead letter follows the previous page");
 });
 
+test("failed messages and calls that a limit aborts count for their methods", async () => {
+  assert.throws(() => runCommand("call", account, "withdraw", "1e9"), /counter/i);
+  await page.goto(`${origin}/console/#/methods`);
+  await page.reload();
+  await waitForText("Account.withdraw", "tr");
+  const headers = { authorization: `Bearer ${credential}` };
+  const { methods } = await (await fetch(`${origin}/console/api/methods`, { headers })).json();
+  assert.equal(methods["Account.receiveStatement"].failure_count, 53);
+});
+
+test("the record ends with a full page, and finds an id with a space around it", async () => {
+  const other = runCommand("call", root, "openAccount", "alan").result.$ref;
+  for (let index = 0; index < 24; index++) runCommand("call", other, "deposit", "1", "--id", ` key ${index}`);
+  const { timeline } = runCommand("locate", other);
+  await page.goto(`${origin}/console/#/record?timeline=${timeline}`);
+  await page.locator("section.card").nth(24).waitFor();
+  assert.equal(await page.getByRole("link", { name: "Later" }).count(), 0);
+  runCommand("call", other, "deposit", "1", "--id", "bare");
+  for (const [text, expected] of [[" key 7", "key 7"], [" bare ", "bare"]]) {
+    await submitSearch("Call id", text);
+    await page.locator("section.card").nth(1).waitFor({ state: "detached" });
+    await waitForText(expected, "dd");
+  }
+});
+
 test("a mistyped id is no destroyed object", async () => {
   await page.goto(`${origin}/console/#/objects/1/${"0".repeat(24)}`);
   await waitForText("timeline=1 has no object=");
@@ -302,6 +334,39 @@ test("the dead letters of an unavailable vat are reported as missing", async (co
   await otherPage.close();
 });
 
+test("the error of a retry is on the screen", async () => {
+  await page.unrouteAll();
+  await followLink("Dead letters");
+  await page.route("**/retry", (route) => route.abort());
+  await page.getByRole("button", { name: "Retry" }).last().click();
+  const { y } = (await page.getByRole("alert").boundingBox())!;
+  assert.ok(y >= 0 && y < page.viewportSize()!.height, `y=${y}`);
+});
+
+test("a closed cluster and lost timelines are named", async (context) => {
+  const [backupPath, restoredDirectory] = [join(directory, "backup"), join(directory, "restored")];
+  const run = (...words: string[]) => runCommandIn(restoredDirectory, words);
+  const basePort = await findFreePorts(6);
+  runCommand("backup", backupPath);
+  run("restore", backupPath, "--nodes=3", `--base-port=${basePort}`, "--cluster-key", join(directory, "cluster.key"));
+  context.after(() => run("cluster", "stop"));
+  run("cluster", "start");
+  const otherPage = await browser.newPage();
+  await otherPage.goto(`http://127.0.0.1:${basePort + 1}/console/`);
+  await submitCredential(readFileSync(join(restoredDirectory, "operator.credential"), "utf8"), otherPage);
+  await waitForText("The cluster is closed", ".banner.critical", otherPage);
+  await otherPage.getByRole("link", { name: "Show dead letters" }).click();
+  await otherPage.getByRole("button", { name: "Retry" }).first().click();
+  await waitForText("It is held until the cluster is opened", ".banner", otherPage);
+
+  for (const node of ["2", "3"]) run("cluster", "stop", "--node", node);
+  for (const node of ["2", "3"]) rmSync(join(restoredDirectory, "nodes", node, "data"), { recursive: true });
+  assert.throws(() => run("cluster", "start"), /lost timelines/);
+  await otherPage.getByRole("link", { name: "Overview" }).click();
+  await waitForText(/Lost timelines: 0, 1/, ".banner.critical", otherPage);
+  await otherPage.close();
+});
+
 test("lost nodes and timelines are reported", async () => {
   await page.unrouteAll();
   await followLink("Overview");
@@ -322,6 +387,8 @@ test("lost nodes and timelines are reported", async () => {
   await waitForText("has reached no timeline's majority", "p.empty");
   for (const row of [/^1follower/, /^2no answer/, /^3no answer/]) await waitForText(row, "tr");
   assert.doesNotMatch(await page.locator("main").innerText(), /sendStatement/);
+  await followLink("Methods");
+  await waitForText(/^No answer from nodes 2, 3\. /, "p.note");
 });
 
 test("no secret and no other origin was involved", async () => {

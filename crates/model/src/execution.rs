@@ -23,8 +23,8 @@ pub enum InvocationKind {
     Call,
     /// Fails with `read_only` at the first write, except in an upgrade: see [`Execution::UpgradesRequired`].
     Query,
-    /// Constructs the application's root class as `target`, unless that object exists. If its reference has been
-    /// replaced, the result is the current one.
+    /// Constructs the application's root class as `target`, unless that object exists. The result is `true` after
+    /// that, or the current reference if `target` has been replaced.
     CreateRoot,
     /// A query that returns the class and the fields of `target` to an operator, without calling a method. If the
     /// invocation has a method and arguments, they are those of an [`crate::admin::transaction::EntryPage`]. With a
@@ -190,6 +190,11 @@ pub trait Engine {
     /// Returns `None` unless the installed deploy has the class.
     fn get_class_name(&self, _class: ClassId) -> Option<String> {
         None
+    }
+
+    /// Returns true if `class` of the installed deploy has that public method. Any other name can be a user's text.
+    fn is_method_declared(&self, _class: ClassId, _method: &str) -> bool {
+        false
     }
 
     /// Returns true if a class of the installed deploy declares the field in `column`. Any other name can be a user's text.

@@ -177,6 +177,14 @@ impl Engine for ScriptEngine {
         self.application.as_ref()?.classes.iter().find(|class| class.id == id).map(|class| class.name.clone())
     }
 
+    fn is_method_declared(&self, class: vatline_model::ClassId, method: &str) -> bool {
+        let classes = self.application.iter().flat_map(|application| &application.bundle.classes);
+        classes
+            .filter(|candidate| candidate.id == class)
+            .flat_map(|class| &class.methods)
+            .any(|signature| signature.name == method)
+    }
+
     fn is_field_declared(&self, column: &[u8]) -> bool {
         self.application
             .iter()

@@ -82,7 +82,8 @@ impl Printer<'_> {
     async fn print_calls(&mut self, id: &str, timeline: Option<TimelineId>, filter: TurnFilter) -> anyhow::Result<()> {
         let matches = self.client.find_calls(id, timeline, filter).await.map_err(explain_error)?;
         if !matches.unreachable_nodes.is_empty() {
-            eprintln!("warning: no answer from nodes {}", format_list(&matches.unreachable_nodes, 12));
+            let nodes: Vec<_> = vatline_model::NodeId::list_hosts(&matches.unreachable_nodes);
+            eprintln!("warning: these nodes were not searched: {}", format_list(&nodes, 12));
         }
         if let Some(error) = matches.outage {
             self.print_transactions(matches.turns).await?;

@@ -67,6 +67,13 @@ pub async fn run(Arguments { is_complete, cluster }: Arguments) -> anyhow::Resul
         super::migration::describe_state(status.migration_state),
     ))?;
 
+    if !status.cut_links.is_empty() {
+        let links = Vec::from_iter(status.cut_links.iter().map(|(first, second)| format!("{first} to {second}")));
+        print_line(format!(
+            "Cut links         {}: these nodes run, but do not reach each other",
+            format_list(&links, 12)
+        ))?;
+    }
     if status.record.is_archive_failing {
         print_line(
             "Archive           uploads fail, so turns stay in the spools; `vatline archive init` initializes a new archive \

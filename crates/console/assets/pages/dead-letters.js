@@ -17,7 +17,7 @@ import {
 } from "../widgets.js";
 
 const CONFIRMATIONS = {
-  retry: "was sent again. If it fails again, it returns to this list.",
+  retry: "is queued again. If it fails again, it returns to this list.",
   discard: "was discarded.",
 };
 
@@ -34,7 +34,8 @@ function renderMessage(letter) {
   const values = letter.arguments?.map((value, index) => [index > 0 && ", ", renderValue(value)]);
   return [
     h("div.value", {}, h("b", {}, letter.method), "(", values ?? h("span.muted", {}, "too large to show"), ")"),
-    h("div", {}, "to ", linkObject(letter), " from timeline ", linkTimeline(letter.source)),
+    // A retry is a message from the vat to itself.
+    h("div", {}, "to ", linkObject(letter), letter.source === letter.timeline ? ", sent or retried in its vat" : [" from timeline ", linkTimeline(letter.source)]),
     h("div.muted", {}, "id ", h("code", {}, letter.id)),
   ];
 }
@@ -48,7 +49,7 @@ function describeEmptyPage({ next, missing_timeline }, filter, after) {
 }
 
 /** @type {RenderPage} */
-export async function renderDeadLetters({ query, reloadPage }) {
+export async function renderDeadLetters({ overview, query, reloadPage }) {
   const filter = query.get("filter") ?? "";
   const after = query.get("after");
   /** @param {Record<string, string>} changes */
@@ -60,7 +61,8 @@ export async function renderDeadLetters({ query, reloadPage }) {
     if (action === "discard" && !confirm(`Discard the message to ${method}? It cannot be restored.`)) return;
     try {
       await fetchDocument(`dead-letters/${timeline}/${id}/${action}`, "POST");
-      reloadPage(renderBanner("good", "The message to ", h("code", {}, method), ` ${CONFIRMATIONS[action]}`));
+      const delay = action === "retry" && overview.is_closed && " It is held until the cluster is opened.";
+      reloadPage(renderBanner("good", "The message to ", h("code", {}, method), ` ${CONFIRMATIONS[action]}`, delay));
     } catch (error) {
       reloadPage(renderBanner("critical", error instanceof Error ? error.message : String(error)));
     }
@@ -98,7 +100,7 @@ export async function renderDeadLetters({ query, reloadPage }) {
       title,
       pager,
       renderTable(columns, letters.items, describeEmptyPage(letters, filter, after)),
-      renderListLimits(letters),
+      renderListLimits(letters, overview),
     ),
   ];
 }

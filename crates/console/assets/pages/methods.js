@@ -3,7 +3,7 @@
 import { fetchDocument } from "../api.js";
 import { h } from "../dom.js";
 import { formatCount, formatDuration, formatNumber, formatPercentage, formatTime } from "../format.js";
-import { linkIds, linkNode, renderCard, renderHeading, renderTable } from "../widgets.js";
+import { describeOmittedNodes, renderCard, renderHeading, renderTable } from "../widgets.js";
 
 /** In the order of `CallPhase`. */
 const PHASES = [
@@ -95,7 +95,7 @@ function renderPhases({ name, all, slowest }) {
 }
 
 /** @type {RenderPage} */
-export async function renderMethods({ query, reloadPage }) {
+export async function renderMethods({ overview, query, reloadPage }) {
   /** @type {MethodReport} */
   const report = await fetchDocument("methods");
   if (needsBaseline) [baseline, needsBaseline] = [{ report, timeMs: Date.now() }, false];
@@ -135,7 +135,7 @@ export async function renderMethods({ query, reloadPage }) {
       "Select a method for its phases",
       renderTable(columns, methods, "No call has been answered in this period."),
       report.unreachable_nodes.length > 0 &&
-        h("p.note", {}, "These nodes do not answer, so their calls are omitted: ", linkIds(report.unreachable_nodes, linkNode), "."),
+        h("p.note", {}, describeOmittedNodes(report.unreachable_nodes, overview), "Their calls are omitted."),
     ),
   ];
 }

@@ -74,6 +74,15 @@ function renderAttachment(objectPath, field, { type, size, value, ...bounds }) {
   return [renderValue(value), h("span.muted", {}, " Counter", limits)];
 }
 
+/** Returns `undefined` if `text` is no JSON. @param {string} text @returns {unknown} */
+function parseJson(text) {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return undefined;
+  }
+}
+
 /** @param {string} objectPath @param {string} field @param {string | null} start a key in JSON, or a cursor */
 async function renderEntries(objectPath, field, start) {
   /** @param {string | null} start */
@@ -84,10 +93,11 @@ async function renderEntries(objectPath, field, start) {
   /** @type {EntryPage} */
   const firstPage = start === null ? { entries } : await fetchDocument(getPath(null));
   const hasNumberKeys = typeof firstPage.entries[0]?.[0] === "number";
-  /** @param {string} text */
-  const isNumberKey = (text) => hasNumberKeys && JSON.stringify(Number(text)) === text;
-  /** @param {string} text */
-  const encodeKey = (text) => (isNumberKey(text) || /^".*"$/.test(text) ? text : JSON.stringify(text));
+  /** Text that is a key in JSON stands for that key, and any other text for itself. @param {string} text */
+  const encodeKey = (text) => {
+    const key = parseJson(text);
+    return typeof key === "string" || Array.isArray(key) || (typeof key === "number" && hasNumberKeys) ? text : JSON.stringify(text);
+  };
   const pager = [
     renderSearch("Seek", { placeholder: "Key or index", required: true }, (text) => `#/${getPath(encodeKey(text))}`),
     renderPageLink("First", start !== null && `#/${getPath(null)}`),

@@ -1,13 +1,13 @@
 /** @import { Content } from "../dom.js" */
-/** @import { Change, RecordPage, RecordedTransaction, RenderPage } from "../types.js" */
+/** @import { Change, Overview, RecordPage, RecordedTransaction, RenderPage } from "../types.js" */
 /** @import { Column } from "../widgets.js" */
 import { fetchDocument } from "../api.js";
 import { h } from "../dom.js";
 import { formatDateTime, formatNumber } from "../format.js";
 import { renderValue } from "../value.js";
 import {
+  describeOmittedNodes,
   linkIds,
-  linkNode,
   linkObject,
   linkTimeline,
   renderBanner,
@@ -52,14 +52,14 @@ let lastSearch;
 addEventListener("hashchange", () => (lastSearch = undefined));
 
 /** @type {RenderPage} */
-export async function renderRecord({ query, reloadPage }) {
+export async function renderRecord({ overview, query, reloadPage }) {
   const heading = renderHeading("Record", "Past transactions, by the id of their call or by object and time.");
   const form = renderForm(query, reloadPage);
   if (!["id", "object", "timeline"].some((name) => query.has(name))) return [heading, form];
   const parameters = convertQuery(query).toString();
   if (lastSearch?.parameters !== parameters) lastSearch = { parameters, page: fetchDocument(`record?${parameters}`) };
   const results = await lastSearch.page.then(
-    (page) => renderResults(page, query),
+    (page) => renderResults(page, query, overview),
     (error) => renderBanner("critical", error.message),
   );
   return [heading, form, results];
@@ -82,8 +82,8 @@ function renderForm(query, reloadPage) {
   /** @param {SubmitEvent & { target: HTMLFormElement }} event */
   const onsubmit = (event) => {
     event.preventDefault();
-    const fields = [...new FormData(event.target)].map(([name, text]) => [name, String(text).trim()]);
-    const hash = `#/record?${new URLSearchParams(fields.filter(([, text]) => text))}`;
+    const fields = [...new FormData(event.target)].map(([name, text]) => [name, name === "id" ? String(text) : String(text).trim()]);
+    const hash = `#/record?${new URLSearchParams(fields.filter(([, text]) => text.trim()))}`;
     lastSearch = undefined;
     if (location.hash === hash) reloadPage(undefined);
     else location.hash = hash;
@@ -102,8 +102,8 @@ function renderForm(query, reloadPage) {
   );
 }
 
-/** @param {RecordPage} page @param {URLSearchParams} query */
-function renderResults({ transactions, next, gaps, unreachable_nodes, error }, query) {
+/** @param {RecordPage} page @param {URLSearchParams} query @param {Overview} overview */
+function renderResults({ transactions, next, gaps, unreachable_nodes, error }, query, overview) {
   const ranges = gaps.map((gap) => gap.map(formatNumber).join(" to ")).join(", ");
   const nextQuery = new URLSearchParams({ ...Object.fromEntries(query), from: String(next) });
   return [
@@ -112,8 +112,7 @@ function renderResults({ transactions, next, gaps, unreachable_nodes, error }, q
       {},
       ranges && renderBanner("info", `No reachable node or archive has the turns ${ranges} of this timeline.`),
       error !== null && renderBanner("warning", `The list may be incomplete: ${error}`),
-      unreachable_nodes.length > 0 &&
-        renderBanner("warning", "No answer from nodes ", linkIds(unreachable_nodes, linkNode), "."),
+      unreachable_nodes.length > 0 && renderBanner("warning", describeOmittedNodes(unreachable_nodes, overview)),
     ),
     transactions.length === 0 && error === null ? h("p.empty", {}, "The record has no such transaction.") : transactions.map(renderTransaction),
     next !== null && h("div.actions", {}, renderPageLink("Later", `#/record?${nextQuery}`)),

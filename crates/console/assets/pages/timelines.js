@@ -5,6 +5,7 @@ import { h } from "../dom.js";
 import { formatDateTime, formatNumber } from "../format.js";
 import { renderTimelineGrid } from "../health.js";
 import {
+  isNodeReachable,
   linkIds,
   linkNode,
   linkObject,
@@ -96,14 +97,16 @@ async function renderTimeline({ overview, path, query }) {
   const until = Number(query.get("until")) || undefined;
   /** @type {Timeline} */
   const { location, replicas, page } = await fetchDocument(`timelines/${timeline}${until ? `?until=${until}` : ""}`);
-  const health = overview.unavailable_timelines.includes(timeline)
-    ? renderBadge("critical", "unavailable")
+  const isUnavailable = overview.unavailable_timelines.includes(timeline);
+  const health = isUnavailable
+    ? renderBadge("critical", overview.lost_timelines.includes(timeline) ? "lost" : "unavailable")
     : overview.under_replicated_timelines.includes(timeline)
       ? renderBadge("warning", "under-replicated")
       : renderBadge("good", "healthy");
   /** @param {Replica} replica */
-  const renderRole = ({ node, state }) => {
-    if (!state) return renderBadge("critical", "no answer");
+  const renderRole = ({ node, state, is_missing }) => {
+    if (is_missing) return renderBadge("warning", "no replica");
+    if (!state) return renderBadge("critical", isNodeReachable(node, overview) ? "up, but not serving" : "no answer");
     if (node === location.leader) return renderBadge("good", "leader");
     return state.learners.includes(node) ? renderBadge("info", "learner") : "follower";
   };
@@ -125,7 +128,7 @@ async function renderTimeline({ overview, path, query }) {
     renderPageLink("Latest", until !== undefined && `#/timelines/${timeline}`),
   ];
   const emptyText = !page
-    ? "No replica answers."
+    ? "No replica can be read."
     : page.turn_count === 0
       ? "This timeline has had no turn."
       : (page.error ?? "The record no longer has these turns.");
@@ -139,7 +142,13 @@ async function renderTimeline({ overview, path, query }) {
     h(
       "div.notices",
       {},
-      location.moving_to && renderBanner("info", "Moving to nodes ", linkIds(location.moving_to, linkNode), "."),
+      location.moving_to &&
+        renderBanner(
+          "info",
+          isUnavailable ? "Once a majority of its replicas is back, it moves to nodes " : "Moving to nodes ",
+          linkIds(location.moving_to, linkNode),
+          ".",
+        ),
     ),
     renderCard("Replicas", null, renderTable(replicaColumns, replicas, "")),
     renderCard("Turns", pager, renderTable(TURN_COLUMNS, turns.toReversed(), emptyText)),

@@ -69,7 +69,7 @@ export async function renderTransactions({ overview }) {
       "Prepared transactions",
       "Oldest first",
       renderTable(columns, prepared.items, "No transaction is prepared."),
-      renderListLimits(prepared),
+      renderListLimits(prepared, overview),
     ),
   ];
 }

@@ -57,6 +57,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
     }
     let mut hosted_timelines = BTreeMap::<NodeId, TimelineSet>::new();
     let (mut blocked_moves, mut tolerances) = (Vec::new(), BTreeSet::new());
+    let mut cut_host_links = BTreeSet::new();
     for (assignment, class) in partition_timelines(map, &answers, &idle_vats) {
         let timeline = class.first().expect("no class is empty");
         for node in
@@ -70,22 +71,30 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         assignment.hosts().iter().for_each(|&node| *hosted_timelines.entry(node.host()).or_default() |= &class);
         // The map does not say how far a move has come, so either configuration can be the one in force.
         let configurations = std::iter::once(assignment.replicas()).chain(assignment.destination());
-        let (mut has_majority, mut is_complete, mut is_lost) = (false, false, true);
+        let (mut is_complete, mut is_lost) = (false, true);
         let is_missing =
             |node: &&NodeId| answers.get(node).is_some_and(|answer| answer.missing_timelines.contains(timeline));
-        let compute_tolerance = |nodes| map.compute_tolerance(nodes, |node| is_working(timeline, node));
-        tolerances.extend(configurations.clone().map(compute_tolerance).max());
+        let cut_links = find_cut_links(assignment.hosts(), &answers);
+        cut_host_links.extend(
+            cut_links.iter().map(|(first, second)| (first.host().min(second.host()), first.host().max(second.host()))),
+        );
+        let compute_tolerance =
+            |nodes| map.compute_tolerance_with_cuts(nodes, |node| is_working(timeline, node), &cut_links);
+        let tolerance = configurations.clone().filter_map(compute_tolerance).max();
+        tolerances.insert(tolerance.unwrap_or_default());
         for nodes in configurations {
             let working_count = nodes.iter().filter(|&&node| is_working(timeline, node)).count();
-            has_majority |= working_count >= get_majority(nodes.len());
             is_lost &= nodes.iter().filter(is_missing).count() >= get_majority(nodes.len());
             is_complete |= working_count >= assignment.goal().len();
         }
-        if !has_majority {
+        if tolerance.is_none() {
             unavailable_timelines.extend(class.iter());
         }
         let mut host_answers = assignment.hosts().iter().filter_map(|node| answers.get(node));
-        if !is_complete || host_answers.clone().any(|answer| answer.lagging_timelines.contains(timeline)) {
+        if !is_complete
+            || tolerance.is_none()
+            || host_answers.clone().any(|answer| answer.lagging_timelines.contains(timeline))
+        {
             under_replicated_timelines.extend(class.iter());
         }
 
@@ -138,6 +147,7 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         under_replicated_timelines,
         lost_timelines,
         tolerated_failures: tolerances.into_iter().reduce(FailureTolerance::intersect).unwrap_or_default(),
+        cut_links: cut_host_links.into_iter().collect(),
         prepared_count: reports().map(|report| report.prepared_count).sum(),
         oldest_prepare_age_ms: reports().map(|report| report.oldest_prepare_age_ms).max().unwrap_or(0),
         leaderless_timeline_count,
@@ -149,6 +159,14 @@ pub fn build_status(map: &ClusterMap, seeds: &[NodeId], answers: Answers) -> Clu
         contended_cells,
         record: RecordReport::combine(&answers.values().map(|answer| answer.record).collect::<Vec<_>>()),
     }
+}
+
+/// Returns the pairs of `nodes` that have both answered, and of which one suspects the other. The lower one is first.
+fn find_cut_links(nodes: &[NodeId], answers: &BTreeMap<NodeId, Box<StatusAnswer>>) -> BTreeSet<(NodeId, NodeId)> {
+    let running_nodes = || nodes.iter().copied().filter(|node| answers.contains_key(node));
+    let pairs = running_nodes().flat_map(|node| running_nodes().map(move |peer| (node, peer)));
+    let suspicions = pairs.filter(|(node, peer)| answers[node].suspected_nodes.contains(peer));
+    suspicions.map(|(node, peer)| (node.min(peer), node.max(peer))).collect()
 }
 
 /// A host deletes an empty surplus shard when it starts, and the map follows only while the directory has a majority.

@@ -144,3 +144,20 @@ fn a_repair_replaces_each_destination_that_no_replica_reaches() {
         cluster.check_vats(&vats[..1]);
     }
 }
+
+#[test]
+fn a_cut_link_is_named_and_counts_against_the_tolerated_failures() {
+    let mut cluster = Cluster::start(3, 1);
+    cluster.create_vats(NodeId(1), 5, None);
+    cluster.wait_until_healthy(5 * SECOND);
+    cluster.cut_link(NodeId(2), NodeId(3));
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status();
+    assert_eq!((status.tolerated_failures, status.unavailable_timelines), (FailureTolerance::default(), Vec::new()));
+    assert_eq!(status.cut_links, [(NodeId(2), NodeId(3))]);
+
+    cluster.restore_links();
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status();
+    assert_eq!((status.tolerated_failures.node_count, status.cut_links), (1, Vec::new()));
+}

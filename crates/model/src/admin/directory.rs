@@ -225,6 +225,9 @@ pub struct ClusterStatus {
     pub lost_timelines: Vec<TimelineId>,
     #[serde(default)]
     pub tolerated_failures: FailureTolerance,
+    /// The pairs of running nodes with a common timeline, of which one does not hear the other.
+    #[serde(default)]
+    pub cut_links: Vec<(NodeId, NodeId)>,
     pub prepared_count: u64,
     pub oldest_prepare_age_ms: u64,
     /// Timelines that no reachable node leads, whether or not they have a majority.

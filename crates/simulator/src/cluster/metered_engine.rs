@@ -71,6 +71,10 @@ impl Engine for MeteredEngine {
         self.inner.get_class_name(class)
     }
 
+    fn is_method_declared(&self, class: vatline_model::ClassId, method: &str) -> bool {
+        self.inner.is_method_declared(class, method)
+    }
+
     fn is_field_declared(&self, column: &[u8]) -> bool {
         self.inner.is_field_declared(column)
     }

@@ -33,11 +33,11 @@ pub(crate) struct CallTimes {
 }
 
 impl CallTimes {
-    /// Only a method that `has_run` gets a new series, so that callers cannot fill the table with invented names.
-    pub fn choose_series(&mut self, class: ClassId, method: &str, path: CallPath, has_run: bool) -> SeriesId {
+    /// Only a method that `is_declared` gets a new series, so that callers cannot fill the table with invented names.
+    pub fn choose_series(&mut self, class: ClassId, method: &str, path: CallPath, is_declared: bool) -> SeriesId {
         if let Some(id) = self.find_series(Some(class), method, path) {
             id
-        } else if has_run && self.buckets_by_series.len() < MAX_SERIES_COUNT {
+        } else if is_declared && self.buckets_by_series.len() < MAX_SERIES_COUNT {
             self.add_series(Some(class), method, path)
         } else {
             self.find_series(None, OTHER_NAME, path).unwrap_or_else(|| self.add_series(None, OTHER_NAME, path))
@@ -114,10 +114,10 @@ mod tests {
 
     #[test]
     fn series_are_bounded_and_unknown_methods_create_none() {
-        for (has_run, expected_count) in [(false, 1), (true, MAX_SERIES_COUNT + 1)] {
+        for (is_declared, expected_count) in [(false, 1), (true, MAX_SERIES_COUNT + 1)] {
             let mut times = CallTimes::default();
             for index in 0..1000 {
-                let series = times.choose_series(ClassId(1), &format!("method{index}"), CallPath::Query, has_run);
+                let series = times.choose_series(ClassId(1), &format!("method{index}"), CallPath::Query, is_declared);
                 times.record_call(series, [index; 8]);
             }
             assert_eq!(times.buckets_by_series.len(), expected_count);

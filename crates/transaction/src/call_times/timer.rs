@@ -8,6 +8,8 @@ use vatline_model::admin::call_times::{CallPath, CallPhase, PhaseTimes};
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PhaseTimer {
     pub path: CallPath,
+    /// The answer to a message does not show this.
+    pub has_handler_failed: bool,
     phase: CallPhase,
     /// The time up to which `times` are complete. Executions can move it past the time of the step.
     counted_until_ns: u64,
@@ -16,7 +18,13 @@ pub(crate) struct PhaseTimer {
 
 impl PhaseTimer {
     pub fn new(now: Duration, path: CallPath) -> Self {
-        Self { path, phase: CallPhase::Queue, counted_until_ns: now.as_nanos() as u64, times: PhaseTimes::default() }
+        Self {
+            path,
+            has_handler_failed: false,
+            phase: CallPhase::Queue,
+            counted_until_ns: now.as_nanos() as u64,
+            times: PhaseTimes::default(),
+        }
     }
 
     pub fn enter_phase(&mut self, now: Duration, phase: CallPhase) {

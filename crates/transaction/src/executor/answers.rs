@@ -90,6 +90,7 @@ impl Executor {
             (Origin::Delivery, verdict) => {
                 counters.messages_delivered_total += 1;
                 counters.dead_letters_total += u64::from(verdict.is_err());
+                transaction.phase_timer.has_handler_failed = verdict.is_err();
                 ResponseBody::Done
             }
             (Origin::Outcome(_), _) => ResponseBody::Outcome { is_committed: false },

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use vatline_model::{
-    ErrorCode, InvocationKind,
+    InvocationKind,
     admin::call_times::{CallPath, CallPhase},
     client::ResponseBody,
 };
@@ -48,18 +48,20 @@ impl Transaction {
     /// Starts the last phase, which lasts until `answer` is durable. Returns `None` unless that is the verdict of a method, so
     /// that refusals and redirects do not hide slow commits.
     pub(super) fn end_timing(&mut self, context: &mut Context, answer: &ResponseBody) -> Option<CallTiming> {
-        let error = match answer {
-            ResponseBody::Committed { .. } | ResponseBody::QueryResult(_) | ResponseBody::Done => None,
-            ResponseBody::Aborted { failure, .. } => Some(failure.code),
+        let has_failed = match answer {
+            ResponseBody::Committed { .. } | ResponseBody::QueryResult(_) => false,
+            ResponseBody::Done => self.phase_timer.has_handler_failed,
+            ResponseBody::Aborted { .. } => true,
             _ => return None,
         };
         let (invocation, timer) = (&self.invocation, &mut self.phase_timer);
         matches!(invocation.kind, InvocationKind::Call | InvocationKind::Query).then_some(())?;
         timer.enter_phase(context.host.now.monotonic, CallPhase::Sync);
         let call_times = &mut context.services.call_times;
-        let has_run = error.is_none_or(|code| code == ErrorCode::ApplicationError);
-        let series = call_times.choose_series(invocation.target.class, &invocation.method, timer.path, has_run);
-        if error.is_some() {
+        let (class, method) = (invocation.target.class, &invocation.method);
+        let is_declared = !has_failed || context.host.engine.is_method_declared(class, method);
+        let series = call_times.choose_series(class, method, timer.path, is_declared);
+        if has_failed {
             call_times.record_failure(series);
         }
         Some((series, *timer))

@@ -68,6 +68,10 @@ impl Engine for DevelopmentEngine {
         self.engine.classify_object(row)
     }
 
+    fn is_method_declared(&self, class: vatline_model::ClassId, method: &str) -> bool {
+        self.engine.is_method_declared(class, method)
+    }
+
     fn is_field_declared(&self, column: &[u8]) -> bool {
         self.engine.is_field_declared(column)
     }
