@@ -148,7 +148,8 @@ impl<'r, 'a> Converter<'r, 'a> {
         let Some(name) = self.state.unused_returning_fields.take().pop() else { return Ok(()) };
         let field = self.describe_field(&name);
         Err(self.fail(format!(
-            "the deploy declares {field} again, which an earlier deploy removed, and `migrate` does not restore its value; \
+            "the deploy declares {field} or a property of it again, which an earlier deploy removed, and `migrate` does not \
+             restore its value; \
              assign it there, or confirm with `{}` that its initial value is right for every object",
             vatline_bundle::format_acceptance(&field)
         )))
