@@ -93,17 +93,25 @@ impl HttpConnector for Connector {
     }
 }
 
+/// Makes a failure of the body one of the request, which the library repeats.
+async fn buffer_response(response: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = response.into_parts();
+    let bytes = body.bytes().await.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?;
+    Ok(HttpResponse::from_parts(head, bytes.into()))
+}
+
 #[async_trait::async_trait]
 impl HttpService for Service {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let byte_count = request.body().content_length() as u64;
         if byte_count == 0 {
-            return self.download_client.execute(request).await;
+            // The library resumes the body of an object, but not that of a listing.
+            let is_listing =
+                request.uri().query().is_some_and(|query| query.split('&').any(|pair| pair == "list-type=2"));
+            let response = self.download_client.execute(request).await?;
+            return if is_listing { buffer_response(response).await } else { Ok(response) };
         }
-        let upload = async {
-            let (head, body) = self.upload_client.execute(request).await?.into_parts();
-            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
-        };
+        let upload = async { buffer_response(self.upload_client.execute(request).await?).await };
         let timeout = self.idle_timeout + Duration::from_secs(byte_count / MIN_UPLOAD_BYTES_PER_SECOND);
         tokio::time::timeout(timeout, upload).await.map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?
     }
@@ -191,6 +199,24 @@ mod tests {
         });
         store.put(&"object".into(), vec![7].into()).await.unwrap();
         server.join().unwrap()
+    }
+
+    #[tokio::test]
+    async fn truncated_list_response_is_repeated() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = build_store(create_mock_builder(&listener, ClientOptions::new()), IDLE_TIMEOUT).unwrap();
+        let body = "<ListBucketResult><CommonPrefixes><Prefix>log/</Prefix></CommonPrefixes></ListBucketResult>";
+        let server = thread::spawn(move || {
+            for byte_count in [body.len() / 2, body.len()] {
+                let mut stream = BufReader::new(listener.accept().unwrap().0);
+                stream.by_ref().lines().map(Result::unwrap).find(String::is_empty);
+                let head = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n", body.len());
+                stream.get_mut().write_all((head + &body[..byte_count]).as_bytes()).unwrap();
+            }
+        });
+        let listing = object_store::ObjectStore::list_with_delimiter(&store, None).await.unwrap();
+        assert_eq!(listing.common_prefixes, ["log".into()]);
+        server.join().unwrap();
     }
 
     #[tokio::test]

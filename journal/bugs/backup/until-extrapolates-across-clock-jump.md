@@ -13,7 +13,7 @@ An object from before TIME is wholly in the cut. In a later one, `wall_time.rs` 
 | Entry | Moves the cut to |
 |---|---|
 | Has a turn that arrived after TIME | Nothing |
-| Has only earlier turns | Its clock, but not beyond its leader's clock at TIME. The leader's own headers and the later turns of its term bound that |
+| Has only earlier turns | Its clock, but not beyond its leader's clock at TIME. The leader's own headers, [also after a change of leader](until-has-later-calls-after-leader-change.md), and the later turns of its term bound that |
 | Has no turn | Its clock, if the offsets of both headers around it date it before TIME, or if only a jump before TIME explains it |
 
 The printed time of `latest` is the earliest at which any node can have passed the cut. The checker allows no missing call. It accepts a later call only until

@@ -11,7 +11,9 @@
 //! - Every replica spools, so until its upload an entry has as many copies as it had in the logs.
 //! - A spool file is deleted only when the archive has all of its runs. Objects are never changed, and may overlap.
 
+mod clock_steps;
 mod format;
+mod former_leaders;
 mod identity;
 mod legacy;
 mod lookup;

@@ -66,7 +66,7 @@ pub(super) async fn follow_peers(shared: &Shared, store: &dyn ObjectStore, progr
 /// Returns the clock up to which the node's timelines are complete. One that is new here starts at `previous_clock`.
 fn update_report(shared: &Shared, progress: &mut Progress, previous_clock: Timestamp) -> Timestamp {
     // A leader uploads what the archive lacks together with its report, and the node has not read the older objects.
-    progress.update_clocks(|_| u64::MAX);
+    progress.update_clocks(|_| None);
     let clocks = progress.iter_hosted(shared.options.node).map(|(id, timeline)| {
         timeline.complete.clock = timeline.complete.clock.max(previous_clock);
         (timeline.complete.clock, id)

@@ -70,6 +70,8 @@ pub struct TimelineProgress {
     pub has_gap: bool,
     /// A majority has lost committed entries, so its later reports are of another history.
     pub is_rolled_back: bool,
+    /// The latest proof has fewer entries than the backup. It precedes the backup's end, or is of another history.
+    pub precedes_backup: bool,
 }
 
 impl TimelineProgress {
@@ -86,7 +88,7 @@ impl TimelineProgress {
         last_index < first_index || self.ranges.iter().any(|range| range.0 <= first_index && last_index <= range.1)
     }
 
-    fn find_report(&self, node: NodeId) -> Option<&ReplicaReport> {
+    pub fn find_report(&self, node: NodeId) -> Option<&ReplicaReport> {
         self.reports.iter().find(|(reporter, _)| *reporter == node).map(|(_, report)| report)
     }
 
@@ -119,13 +121,14 @@ impl TimelineProgress {
         self.reports.iter().filter_map(prove).max()
     }
 
-    /// `proof` counts if the archive has its entries after `base_index`.
-    fn add_proof(&mut self, proof: Proof, base_index: u64) {
+    /// `proof` counts if the archive has its entries after `base_index`, and it includes those before. Without that index it always counts.
+    fn add_proof(&mut self, proof: Proof, base_index: Option<u64>) {
         if proof.entry_index < self.proof.entry_index {
             self.is_rolled_back |= proof.point.time > self.proof.report_time;
         } else if !self.is_rolled_back {
-            self.has_gap = !self.has_entries(base_index.saturating_add(1), proof.entry_index);
-            if !self.has_gap {
+            self.has_gap = base_index.is_some_and(|base_index| !self.has_entries(base_index + 1, proof.entry_index));
+            self.precedes_backup = Some(proof.entry_index) < base_index;
+            if !self.has_gap && !self.precedes_backup {
                 (self.complete, self.proof) = (self.complete.unite(proof.point), proof);
             }
         }
@@ -162,6 +165,10 @@ impl Progress {
 
     pub fn for_node(node: NodeId) -> Self {
         Self { observer: Some(node), ..Self::default() }
+    }
+
+    pub fn get_history(&self) -> HistoryId {
+        self.history
     }
 
     /// Ignores the reports of `node` until its next full ones, because some of their changes are missing.
@@ -229,7 +236,7 @@ impl Progress {
     }
 
     /// Raises the `complete` point of each timeline. A proof counts if the archive has its entries after `get_base_index`.
-    pub fn update_clocks(&mut self, get_base_index: impl Fn(TimelineId) -> u64) {
+    pub fn update_clocks(&mut self, get_base_index: impl Fn(TimelineId) -> Option<u64>) {
         for (&id, timeline) in &mut self.timelines {
             if let Some(proof) = timeline.find_proof(&self.nodes) {
                 timeline.add_proof(proof, get_base_index(id));

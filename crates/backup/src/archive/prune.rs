@@ -15,7 +15,7 @@ use crate::{Location, Manifest, location::convert_error};
 
 /// Returns the number of deleted objects. Each series keeps its last full reports, so that its number is not used again.
 pub async fn prune_archive(location: &Location, manifest: &Manifest) -> Result<u64> {
-    let location = find_cluster_archive(location, manifest)?;
+    let location = find_cluster_archive(location, manifest).await?;
     let store = &*location.open_store()?;
     let mut ranges = Vec::new();
     // A rollback can lower the hybrid clock, also an undetected one, so the clock alone does not order an object and the backup.

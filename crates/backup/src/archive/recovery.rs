@@ -20,15 +20,15 @@ use vatline_model::{
 use vatline_replication::{HistoryRun, fold_entries};
 
 use super::{
-    format::{BlockRecord, Index, ObjectId, split_run},
+    clock_steps::{ClockCorrections, NodeHeaders, read_later_headers},
+    format::{BlockRecord, Index, LOG_DIRECTORY, ObjectId, split_run},
+    former_leaders::FormerLeaders,
     progress::{Point, Progress, get_predecessor},
-    series::{Series, read_blocks, read_index},
+    series::{PREFETCH_COUNT, Series, list_numbers, read_blocks, read_index},
     wall_time::{Interval, WallTimes},
 };
 use crate::{Location, Manifest, TimelineRecord};
 
-/// The indexes of each node that are read ahead.
-const PREFETCH_COUNT: usize = 8;
 /// Evaluating all timelines is worth it after one object for this many of them, and after each of the last objects.
 const TIMELINES_PER_OBJECT: usize = 4096;
 const FINAL_OBJECT_COUNT: usize = 256;
@@ -44,7 +44,7 @@ pub enum RecoveryTarget {
 pub struct Recovery {
     pub(super) location: Location,
     pub(super) store: Arc<dyn ObjectStore>,
-    /// Those with runs after the backup, each with the point that is restorable without it.
+    /// Those with runs that reach the end of the backup, each with the point that is restorable without it.
     pub(super) objects: Vec<(ObjectId, Point)>,
     /// The entry index of the proof of each timeline that has one.
     pub(super) proven_indexes: BTreeMap<TimelineId, u64>,
@@ -65,7 +65,7 @@ pub(super) fn format_time(time: Timestamp) -> impl std::fmt::Display {
 }
 
 /// Accepts the location of the nodes' configuration, or that of the backed-up cluster within it.
-pub(super) fn find_cluster_archive(location: &Location, manifest: &Manifest) -> Result<Location> {
+pub(super) async fn find_cluster_archive(location: &Location, manifest: &Manifest) -> Result<Location> {
     let origin = manifest
         .origin
         .as_ref()
@@ -74,22 +74,28 @@ pub(super) fn find_cluster_archive(location: &Location, manifest: &Manifest) -> 
         manifest.salvaged_timelines.is_empty(),
         "a salvage cannot be combined with an archive; use a complete backup"
     );
-    let is_cluster_location = location.to_string().trim_end_matches('/').ends_with(&origin.cluster_id);
-    Ok(if is_cluster_location { location.clone() } else { location.join(&origin.cluster_id) })
+    let nested_location = location.join(&origin.cluster_id);
+    let is_cluster_location = location.to_string().trim_end_matches('/').ends_with(&origin.cluster_id) && {
+        let nodes = list_numbers(&*nested_location.open_store()?, LOG_DIRECTORY.into()).await;
+        nodes.with_context(|| format!("cannot read {location}"))?.is_empty()
+    };
+    Ok(if is_cluster_location { location.clone() } else { nested_location })
 }
 
 impl Recovery {
     pub async fn plan(location: &Location, manifest: &Manifest, target: RecoveryTarget) -> Result<Self> {
-        let location = find_cluster_archive(location, manifest)?;
+        let location = find_cluster_archive(location, manifest).await?;
         if let (RecoveryTarget::BeforeDeploy(deploy), Some(code)) = (target, &manifest.code) {
             ensure!(code.number < deploy, "the backup already has deploy={}; use an earlier backup", code.number);
         }
         let store = location.open_store()?;
-        let mut planner = Planner::new(manifest, target);
-        planner.read_objects(&*store).await.with_context(|| format!("cannot read {location}"))?;
+        let planner = Planner::read_archive(&*store, manifest, target)
+            .await
+            .with_context(|| format!("cannot read {location}"))?;
         let (cut, time) = planner.choose_cut().with_context(|| format!("cannot restore from {location}"))?;
         let proven_indexes = planner.progress.timelines.iter().map(|(id, timeline)| (*id, timeline.proof.entry_index));
-        let has_entries = cut > manifest.cut;
+        // The replay must also verify that the archive continues the backup if no entry has followed it.
+        let has_entries = cut > manifest.cut || time > planner.times.get_backup_time();
         Ok(Self {
             manifest: planner.build_manifest(cut, time),
             backup_manifest: manifest.clone(),
@@ -125,6 +131,14 @@ struct Planner<'a> {
     earlier_histories: Vec<HistoryId>,
     /// Why the last invalid reports of each node were invalid, and the clock after which that has no effect.
     defects: BTreeMap<NodeId, (String, Timestamp)>,
+    /// Those that continue after the backup, each from the first object that is read.
+    series: Vec<Series>,
+    /// A series has objects before and after the backup's cut, so its reports can be from while the backup was taken.
+    has_enclosing_series: bool,
+    /// Only for [`RecoveryTarget::Time`].
+    node_headers: BTreeMap<NodeId, NodeHeaders>,
+    corrections: ClockCorrections,
+    former_leaders: FormerLeaders,
     /// The blocks that the plan needs and cannot decode, each with that error. The archive lacks them, unless a copy follows.
     damaged_blocks: Vec<(BlockRecord, String)>,
 }
@@ -148,13 +162,43 @@ impl<'a> Planner<'a> {
             earlier_histories: vec![HistoryId::default()],
             defects: BTreeMap::new(),
             damaged_blocks: Vec::new(),
+            series: Vec::new(),
+            has_enclosing_series: false,
+            node_headers: BTreeMap::new(),
+            corrections: ClockCorrections::default(),
+            former_leaders: FormerLeaders::default(),
         }
+    }
+
+    /// Starts again with corrected headers if the clocks have gone back around the target's time.
+    async fn read_archive(store: &dyn ObjectStore, manifest: &'a Manifest, target: RecoveryTarget) -> Result<Self> {
+        let mut planner = Self::new(manifest, target);
+        planner.read_objects(store).await?;
+        let RecoveryTarget::Time(time) = target else { return Ok(planner) };
+        let mut nodes = std::mem::take(&mut planner.node_headers);
+        read_later_headers(store, &mut nodes, &planner.series, planner.progress.get_history(), time).await?;
+        let corrections = ClockCorrections::compute(&nodes, time);
+        if !corrections.header_times.is_empty() {
+            for (id, header) in nodes.values_mut().flat_map(|node| &mut node.headers) {
+                corrections.correct_header(*id, header);
+            }
+            let target_clock = Some(corrections.min_cut.max(manifest.cut));
+            planner = Self { corrections, target_clock, ..Self::new(manifest, target) };
+            planner.read_objects(store).await?;
+        }
+        for &node in nodes.keys().filter(|node| planner.times.find_last_time(**node) <= Some(time)) {
+            planner.former_leaders.add_reports(&planner.progress, node, false);
+        }
+        planner.former_leaders.limit_clocks(&nodes, time);
+        Ok(planner)
     }
 
     /// Returns the cut once the archive is complete up to the target.
     fn find_complete_target(&self) -> Option<Timestamp> {
         let has_time = !matches!(self.target, RecoveryTarget::Time(time) if time > self.complete.time);
-        self.target_clock.filter(|&clock| has_time && clock <= self.complete.clock)
+        self.target_clock
+            .max(self.former_leaders.find_max_clock())
+            .filter(|&clock| has_time && clock <= self.complete.clock)
     }
 
     /// Merges the objects of all nodes in order of their clocks, until the archive is complete up to the target.
@@ -162,11 +206,15 @@ impl<'a> Planner<'a> {
         let mut ids_by_node = BTreeMap::<NodeId, Vec<ObjectId>>::new();
         for series in Series::list_all(store).await? {
             if let Some(first) = series.find_first_after(store, |header| header.clock <= self.manifest.cut).await? {
-                let sequences = first.get_full_predecessor().sequence..=series.last.sequence;
-                ids_by_node
-                    .entry(first.node)
-                    .or_default()
-                    .extend(sequences.map(|sequence| first.with_sequence(sequence)));
+                if first > series.first && !self.has_enclosing_series {
+                    // An object without a fence can be a spool file of an earlier process.
+                    let previous = read_index(store, first.with_sequence(first.sequence - 1)).await?;
+                    self.has_enclosing_series =
+                        matches!(previous, Some(Ok(index)) if index.header.fence > Timestamp(0));
+                }
+                let series = Series { first: first.get_full_predecessor(), ..series };
+                ids_by_node.entry(first.node).or_default().extend(series.iter_ids());
+                self.series.push(series);
             } else if let Some(Ok(Index { header, .. })) = read_index(store, series.last).await?
                 && header.time.0 / 1_000_000 < self.manifest.start_time_ms
             {
@@ -198,7 +246,8 @@ impl<'a> Planner<'a> {
                 }
                 self.defects.extend(defect.map(|defect| (node, (defect, last_clock))));
             }
-            let Some(((clock, id), (index, defect))) = heads.pop_first() else { break };
+            let Some(((clock, id), (mut index, defect))) = heads.pop_first() else { break };
+            self.corrections.correct_header(id, &mut index.header);
             last_clock = clock;
             if let Some(defect) = defect {
                 self.update_complete_point();
@@ -235,6 +284,12 @@ impl<'a> Planner<'a> {
     /// The inner error is damage, and the outer one can be transient.
     async fn add_object(&mut self, store: &dyn ObjectStore, id: ObjectId, index: &Index) -> Result<Result<()>> {
         let (header, had_current_reports) = (index.header, self.progress.has_current_reports(id.node));
+        let previous_time = self.times.find_last_time(id.node);
+        let is_passing_time =
+            matches!(self.target, RecoveryTarget::Time(time) if previous_time <= Some(time) && time < header.time);
+        if is_passing_time {
+            self.former_leaders.add_reports(&self.progress, id.node, false);
+        }
         if !self.progress.add_reports(id.node, index) {
             if !self.earlier_histories.contains(&header.history) {
                 let defect = "it continues after an accepted rollback, which needs a later backup";
@@ -245,14 +300,21 @@ impl<'a> Planner<'a> {
         if let Some((_, clock)) = self.defects.get_mut(&id.node).filter(|_| !had_current_reports) {
             *clock = header.clock;
         }
+        if is_passing_time {
+            self.former_leaders.add_reports(&self.progress, id.node, true);
+        }
+        if matches!(self.target, RecoveryTarget::Time(_)) {
+            self.node_headers.entry(id.node).or_default().headers.push((id, header));
+        }
         let interval = self.times.add_header(id.node, header);
         self.archive_time = interval.start.time;
-        let is_after_backup = |block: &BlockRecord| {
-            index.is_current(block)
-                && block.span.last_entry_index > self.manifest.get_position(block.timeline).entry_index
-        };
-        let mut blocks = Vec::from_iter(index.locate_blocks().filter(|(block, _)| is_after_backup(block)));
+        let get_base_index = |block: &BlockRecord| self.manifest.get_position(block.timeline).entry_index;
+        // The replay compares the digest of a run that ends where the backup does.
+        let reaches_backup =
+            |block: &BlockRecord| index.is_current(block) && block.span.last_entry_index >= get_base_index(block);
+        let mut blocks = Vec::from_iter(index.locate_blocks().filter(|(block, _)| reaches_backup(block)));
         self.objects.extend((!blocks.is_empty()).then_some((id, self.complete)));
+        blocks.retain(|(block, _)| block.span.last_entry_index > get_base_index(block));
         if let RecoveryTarget::Time(time) = self.target
             && header.time <= time
             && blocks.iter().any(|(block, _)| self.find_uncovered_time(block.timeline).is_some())
@@ -282,7 +344,9 @@ impl<'a> Planner<'a> {
         Ok(runs.into_iter().try_for_each(|(block, run)| {
             if let Some(time) = self.find_split_time(block, interval) {
                 let leader_term = self.progress.timelines[&block.timeline].find_leader_term(id.node);
-                self.target_clock = self.target_clock.max(Some(interval.find_required_clock(&run, leader_term, time)));
+                let add_former_entry = |term, clock| self.former_leaders.add_entry(block.timeline, term, clock);
+                let required_clock = interval.find_required_clock(&run, leader_term, time, add_former_entry);
+                self.target_clock = self.target_clock.max(Some(required_clock));
             }
             if block.timeline == TimelineId::DIRECTORY { self.add_directory_run(&run) } else { Ok(()) }
         }))
@@ -335,7 +399,7 @@ impl<'a> Planner<'a> {
     }
 
     fn update_complete_point(&mut self) {
-        self.progress.update_clocks(|timeline| self.manifest.get_position(timeline).entry_index);
+        self.progress.update_clocks(|timeline| Some(self.manifest.get_position(timeline).entry_index));
         let timeline_count = self
             .new_timelines
             .keys()
@@ -367,7 +431,10 @@ impl<'a> Planner<'a> {
     fn find_defect(&self) -> Option<String> {
         let defect =
             self.defects.values().filter(|(_, clock)| *clock > self.complete.clock).min_by_key(|(_, clock)| clock);
-        let rolled_back = self.progress.timelines.iter().find(|(_, timeline)| timeline.is_rolled_back);
+        let rolled_back =
+            self.progress.timelines.iter().find(|(_, timeline)| {
+                timeline.is_rolled_back || (timeline.precedes_backup && !self.has_enclosing_series)
+            });
         let timeline = self.limiting_timeline;
         let has_gap = self.progress.timelines.get(&timeline).is_some_and(|timeline| timeline.has_gap);
         let is_unreplaced = |(block, _): &&(BlockRecord, _)| !self.progress.has_entries(block.timeline, &block.span);

@@ -13,6 +13,8 @@ use super::format::{Index, LOG_DIRECTORY, ObjectId, get_head_bytes};
 use crate::location::convert_error;
 
 pub const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// The indexes of each node that are read ahead.
+pub const PREFETCH_COUNT: usize = 8;
 /// Most indexes fit in the first request.
 const FIRST_READ_BYTES: u64 = 128 << 10;
 
@@ -50,6 +52,10 @@ impl Series {
         }
         let ids = sequences.into_iter().map(|sequence| ObjectId { node, series, sequence });
         Ok(ids.clone().min().zip(ids.max()).map(|(first, last)| Self { first, last }))
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = ObjectId> {
+        (self.first.sequence..=self.last.sequence).map(|sequence| self.first.with_sequence(sequence))
     }
 
     /// Returns all series, in order of node and number.

@@ -11,11 +11,11 @@ use vatline_replication::{CaptureHeader, HistoryRun};
 
 use super::progress::Point;
 
-fn get_offset(header: &CaptureHeader) -> i64 {
+pub fn get_offset(header: &CaptureHeader) -> i64 {
     header.clock.0.wrapping_sub(header.time.0) as i64
 }
 
-fn add_offset(time: Timestamp, offset: i64) -> Timestamp {
+pub fn add_offset(time: Timestamp, offset: i64) -> Timestamp {
     Timestamp(time.0.saturating_add_signed(offset))
 }
 
@@ -43,21 +43,33 @@ impl Interval {
         if self.start.time <= self.end.time { time.max(self.start.time) } else { time }
     }
 
+    /// Returns a bound of the node's clock at `time`.
+    pub fn find_max_clock(&self, time: Timestamp) -> Timestamp {
+        add_offset(time, self.get_offset_range().1)
+    }
+
     /// Returns the lowest cut that has the calls of `run` that may have been acknowledged by `time`. `run` is in the object that
     /// ends the interval, and its uploader is the leader of `leader_term`.
     ///
     /// The time of a turn is that of its arrival. So a later one excludes its entry, and an earlier one only shows that the call
-    /// was in progress: the offsets limit how far that moves the cut.
-    pub fn find_required_clock(&self, run: &HistoryRun, leader_term: Option<u64>, time: Timestamp) -> Timestamp {
-        let (min_offset, max_offset) = self.get_offset_range();
-        let (earliest_clock, latest_clock) = (add_offset(time, min_offset), add_offset(time, max_offset));
+    /// was in progress: the offsets limit how far that moves the cut. The headers of the uploader may lack the jump of another leader,
+    /// so the result omits such calls of other terms, and `add_former_entry` receives their terms and clocks.
+    pub fn find_required_clock(
+        &self,
+        run: &HistoryRun,
+        leader_term: Option<u64>,
+        time: Timestamp,
+        mut add_former_entry: impl FnMut(u64, Timestamp),
+    ) -> Timestamp {
+        let min_offset = self.get_offset_range().0;
+        let (earliest_clock, latest_clock) = (add_offset(time, min_offset), self.find_max_clock(time));
         // The clock exceeds this only after a jump.
         let steady_clock = add_offset(self.end.time, min_offset);
         let entries = Vec::from_iter(run.entries());
         let (mut required_clock, mut term, mut leader_clock) = (Timestamp(0), None, Timestamp(u64::MAX));
         for entry in entries.iter().rev() {
             let Some(clock) = entry.clock else { continue };
-            // It bounds the clock that the entry's leader had at `time`. The headers of another node may lack its jump.
+            // It bounds the clock that the entry's leader had at `time`.
             if term.replace(entry.term) != Some(entry.term) {
                 leader_clock = if leader_term == Some(entry.term) { latest_clock } else { Timestamp(u64::MAX) };
             }
@@ -67,6 +79,10 @@ impl Interval {
             }
             let is_before_time = clock <= earliest_clock || (steady_clock < clock && clock <= latest_clock);
             required_clock = required_clock.max(match turn_time {
+                Some(turn_time) if turn_time <= time && leader_term != term => {
+                    add_former_entry(entry.term, clock.min(leader_clock));
+                    continue;
+                }
                 Some(turn_time) if turn_time <= time => clock.min(leader_clock),
                 None if is_before_time => clock,
                 _ => continue,
@@ -101,6 +117,10 @@ impl WallTimes {
     /// Makes the backup's time independent of further headers, so that all plans agree on it however far they read.
     pub fn freeze_backup_time(&mut self) {
         self.backup_time = Some(self.get_backup_time());
+    }
+
+    pub fn find_last_time(&self, node: NodeId) -> Option<Timestamp> {
+        Some(self.headers.get(&node)?.last()?.time)
     }
 
     /// Takes the objects of each `node` in order.

@@ -1,15 +1,12 @@
 //! A backup is a state that the cluster passed through, with everything that was acknowledged before it began.
 
 use super::{Evidence, atomicity, messages};
-use crate::history::{Account, Backup, Fault, History, Operation, Time};
+use crate::history::{Account, Backup, History, Operation, Time};
 
 /// The nodes' hybrid clocks differ until a message has spread a jump, so a later call can precede an earlier one in the cut.
 const CLOCK_SPREAD_MICROSECONDS: Time = 100_000;
-/// How far the cut of a recovery may be after the requested time, unless a node has failed or a clock has jumped near it.
+/// How far the cut of a recovery may be after the requested time.
 const RECOVERY_PRECISION_MICROSECONDS: Time = 1_000_000;
-/// The default `upload_interval`, plus a second in which a fault takes full effect.
-const FAULT_MARGIN_MICROSECONDS: Time = 2_000_000;
-const FAULTS_WITHOUT_NODE_FAILURE: [&str; 6] = ["move", "deploy", "backup", "recover", "rotate", "overload"];
 
 pub fn check_backups(evidence: &Evidence) -> Vec<String> {
     let describe = |(index, backup)| {
@@ -18,20 +15,14 @@ pub fn check_backups(evidence: &Evidence) -> Vec<String> {
     evidence.history.backups.iter().enumerate().flat_map(describe).collect()
 }
 
-/// Returns the latest start of a call in a recovery to `time`. The cut can extend to the commit of a call in progress.
-fn compute_latest_start<'a>(time: Time, restored_calls: impl Iterator<Item = &'a Operation>, faults: &[Fault]) -> Time {
+/// Returns the latest start of a call in a recovery to `time`. Within the precision, only a call in progress can move the cut.
+fn compute_latest_start<'a>(time: Time, restored_calls: impl Iterator<Item = &'a Operation>) -> Time {
     let ends = restored_calls.flat_map(|operation| {
         let commit_end = operation.find_commit().map_or(Time::MAX, |commit| commit.end);
         let exchanges = operation.exchanges.iter().filter(|exchange| exchange.start <= time);
         exchanges.map(move |exchange| exchange.end.min(commit_end))
     });
-    let latest_start = ends.fold(time, Ord::max) + CLOCK_SPREAD_MICROSECONDS;
-    let is_failure_near = faults.iter().any(|fault| {
-        !FAULTS_WITHOUT_NODE_FAILURE.contains(&fault.name.as_str())
-            && fault.start <= time + FAULT_MARGIN_MICROSECONDS
-            && time <= fault.repair.unwrap_or(fault.end) + FAULT_MARGIN_MICROSECONDS
-    });
-    if is_failure_near { latest_start } else { latest_start.min(time + RECOVERY_PRECISION_MICROSECONDS) }
+    (ends.fold(time, Ord::max) + CLOCK_SPREAD_MICROSECONDS).min(time + RECOVERY_PRECISION_MICROSECONDS)
 }
 
 fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
@@ -52,7 +43,7 @@ fn check_backup(live: &Evidence, backup: &Backup) -> Vec<String> {
     };
     let restored_calls = history.operations.iter().filter(|operation| restored.is_applied(operation.number));
     let (earliest, latest) = if backup.is_recovery {
-        (backup.start, compute_latest_start(backup.start, restored_calls, &live.history.faults))
+        (backup.start, compute_latest_start(backup.start, restored_calls))
     } else {
         (restored_calls.map(Operation::get_start).fold(backup.start, Ord::max), Time::MAX)
     };

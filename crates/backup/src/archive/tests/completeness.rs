@@ -16,7 +16,7 @@ fn find_complete_clock(reports: &[(u32, u64, u64, ReplicaRole)]) -> u64 {
         let header = CaptureHeader { fence: Timestamp(fence), is_full: true, ..CaptureHeader::default() };
         progress
             .add_index(NodeId(node), &Index { header, reports: vec![(TIMELINE, Some(report))], ..Index::default() });
-        progress.update_clocks(|_| 5);
+        progress.update_clocks(|_| Some(5));
     }
     progress.timelines[&TIMELINE].complete.clock.0
 }

@@ -12,6 +12,9 @@ use crate::{
     format::Origin,
 };
 
+mod clock_steps;
+mod histories;
+
 const ORIGIN_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: u64 = 3_600_000;
 const INTERVAL_MS: u64 = 1000;
@@ -47,6 +50,8 @@ struct Model {
     time_ms: u64,
     /// That of the hybrid clocks of all nodes.
     offset_ms: u64,
+    /// By how much the wall clocks of all nodes are ahead.
+    clock_error_ms: i64,
     history: HistoryId,
     vats: [Vat; 3],
     /// The next object of each running node.
@@ -64,6 +69,7 @@ impl Model {
             directory: TempDir::new().unwrap(),
             time_ms: 0,
             offset_ms: 0,
+            clock_error_ms: 0,
             history: HistoryId::default(),
             vats: Default::default(),
             next_ids: BTreeMap::new(),
@@ -90,6 +96,16 @@ impl Model {
 
     fn get_clock(&self) -> Timestamp {
         convert_ms(self.time_ms + self.offset_ms)
+    }
+
+    fn get_wall_time_ms(&self) -> u64 {
+        (ORIGIN_MS + self.time_ms).strict_add_signed(self.clock_error_ms)
+    }
+
+    fn run_with_clock_error(&mut self, duration_ms: u64, error_ms: i64) {
+        (self.clock_error_ms, self.offset_ms) = (error_ms, self.offset_ms.max(error_ms.max(0) as u64));
+        self.run_for(duration_ms);
+        self.clock_error_ms = 0;
     }
 
     fn build_run(&self, timeline: usize) -> HistoryRun {
@@ -128,7 +144,7 @@ impl Model {
             object: ObjectId([0; 12]),
             method: Key::from(&b"transfer"[..]),
             error: None,
-            details: encode_turn_time(ORIGIN_MS + self.time_ms - delay_ms)[..].into(),
+            details: encode_turn_time(self.get_wall_time_ms() - delay_ms)[..].into(),
         };
         self.vats[1..].iter_mut().for_each(|vat| vat.turns.push(turn.clone()));
         self.transfer_times_ms.push(self.time_ms);
@@ -139,7 +155,7 @@ impl Model {
         self.next_ids.insert(node, id.with_sequence(id.sequence + 1));
         let header = CaptureHeader {
             clock,
-            time: convert_ms(self.time_ms),
+            time: Timestamp(self.get_wall_time_ms() * 1_000_000),
             fence: Timestamp(clock.0 - 1),
             history: self.history,
             is_full: id.sequence == 0,
@@ -470,4 +486,17 @@ fn pruning_keeps_the_objects_after_a_rollback_that_has_lowered_the_clock() {
     assert_eq!(block_on(prune_archive(&location, model.manifest.as_ref().unwrap())).unwrap(), 0);
     model.take_backup();
     assert_eq!(block_on(prune_archive(&location, model.manifest.as_ref().unwrap())).unwrap(), 3 * 256);
+}
+
+#[test]
+fn a_location_that_ends_in_the_cluster_id_is_found_with_and_without_a_second_one() {
+    let mut model = Model::start_with_backup();
+    model.run_for(3000);
+    let directory = TempDir::new().unwrap();
+    let configured_path = directory.path().join(CLUSTER_ID);
+    fs::rename(model.directory.path(), &configured_path).unwrap();
+    for path in [configured_path.join(CLUSTER_ID), configured_path] {
+        let (location, manifest) = (Location::Directory(path), model.manifest.as_ref().unwrap());
+        assert!(block_on(Recovery::plan(&location, manifest, RecoveryTarget::Latest)).unwrap().time > convert_ms(4000));
+    }
 }

@@ -527,27 +527,27 @@ fn detects_defective_recovery() {
     }
 }
 
-/// Operation 1 is in progress at the requested time, and the recovery has operation 3, which begins 1.8 s after it.
+/// Operation 1 is in progress at the requested time, and the recovery has operation 4, which begins 0.8 s or 1.8 s after it.
 #[test]
 fn detects_recovery_that_a_slow_request_does_not_excuse() {
-    for defect in ["no fault", "no failed node", "distant fault", "earlier acknowledgement"] {
+    for defect in ["late cut", "late cut near a fault", "earlier acknowledgement"] {
         assert_detected("backups", |builder, is_corrupted| {
-            let (mut restored, has_defect) = (Builder::new(), |name| is_corrupted && name == defect);
+            let mut restored = Builder::new();
             for builder in [&mut *builder, &mut restored] {
                 (1..=3).for_each(|account| _ = builder.commit(transfer(&[(account, 0)], None)));
             }
             // Both timelines must commit after the fault.
             (4..=6).for_each(|_| _ = builder.commit(transfer(&[(1, 0), (3, 0)], None)));
             let exchanges = &mut builder.0.operations[0].exchanges;
-            if has_defect("earlier acknowledgement") {
+            if is_corrupted && defect == "earlier acknowledgement" {
                 exchanges.push(exchanges[0].clone());
             }
             exchanges.last_mut().unwrap().end = 4 * SECOND;
-            let start = if has_defect("distant fault") { 4 * SECOND } else { SECOND };
-            let name = if has_defect("no failed node") { "recover" } else { "kill-all" }.to_owned();
-            let fault = Fault { name, start, end: start + SECOND, ..Fault::default() };
-            builder.0.faults.extend((!has_defect("no fault")).then_some(fault));
-            let (start, accounts) = (SECOND + SECOND / 5, restored.finish().accounts);
+            let fault = Fault { name: "kill-all".into(), start: SECOND, end: 2 * SECOND, ..Fault::default() };
+            builder.0.faults.extend((defect == "late cut near a fault").then_some(fault));
+            let start =
+                SECOND / 5 + if is_corrupted && defect.starts_with("late cut") { 2 * SECOND } else { 3 * SECOND };
+            let accounts = restored.finish().accounts;
             builder.0.backups.push(Backup { start, is_recovery: true, accounts, ..Backup::default() });
         });
     }

@@ -1,0 +1,110 @@
+//! Which calls a recovery to a time has after steps of all wall clocks, and after a change of leader.
+
+use super::*;
+
+fn assert_exact_recovery(model: &Model, time_ms: u64, description: &str) {
+    let time = convert_ms(time_ms);
+    let expected = Ok((time, model.count_transfers(time)));
+    assert_eq!(model.recover(RecoveryTarget::Time(time)), expected, "{description}, time_ms={time_ms}");
+}
+
+#[test]
+fn a_time_after_the_clocks_were_ahead_has_all_earlier_transfers() {
+    // With the lowest error, the wrong clocks show some of the times too.
+    for (error_ms, step_count) in [(6000, 1), (HOUR_MS, 1), (HOUR_MS, 2), (10_000 * HOUR_MS, 1)] {
+        let mut model = Model::start_with_backup();
+        for _ in 0..step_count {
+            model.run_for(2000);
+            model.run_with_clock_error(4000, error_ms as i64);
+        }
+        let (start_ms, description) = (model.time_ms, format!("error_ms={error_ms}, step_count={step_count}"));
+        model.run_for(5000);
+        let early_manifest = model.manifest.clone();
+        model.take_backup();
+        model.run_for(6000);
+        for time_ms in (start_ms + 5020..start_ms + 9000).step_by(350) {
+            assert_exact_recovery(&model, time_ms, &description);
+        }
+        model.manifest = early_manifest;
+        for time_ms in (start_ms + 20..start_ms + 9000).step_by(350).chain([3020]) {
+            assert_exact_recovery(&model, time_ms, &description);
+        }
+    }
+}
+
+#[test]
+fn a_time_after_the_end_of_the_archive_is_an_error_although_the_clocks_have_skipped_it() {
+    let mut model = Model::start_with_backup();
+    model.run_with_clock_error(4000, HOUR_MS as i64);
+    model.run_for(5000);
+    let error = model.recover(RecoveryTarget::Time(convert_ms(20_000))).unwrap_err();
+    assert!(model.recover_to_named_time(&error) >= convert_ms(10_000), "{error}");
+}
+
+#[test]
+fn a_time_before_the_clocks_were_behind_has_no_later_transfers() {
+    for error_ms in [-5000, -(HOUR_MS as i64)] {
+        let mut model = Model::start_with_backup();
+        model.run_for(6000);
+        model.run_with_clock_error(4000, error_ms);
+        model.run_for(5000);
+        for time_ms in (3020..15_000).step_by(250) {
+            assert_exact_recovery(&model, time_ms, &format!("error_ms={error_ms}"));
+        }
+    }
+}
+
+#[test]
+fn clocks_that_stay_behind_do_not_affect_an_earlier_time() {
+    for is_restarted in [false, true] {
+        let mut model = Model::start_with_backup();
+        model.run_for(6000);
+        model.run_with_clock_error(4000, -(HOUR_MS as i64));
+        if is_restarted {
+            (1..=3).for_each(|node| model.start_node(node));
+            model.run_for(3000);
+        }
+        assert_exact_recovery(&model, 5020, &format!("is_restarted={is_restarted}"));
+    }
+}
+
+#[test]
+fn random_clock_steps_omit_no_transfer_of_a_time_with_correct_clocks() {
+    for seed in 0..30 {
+        let (mut rng, mut model, mut times_ms) = (Random::new(seed), Model::start_with_backup(), Vec::new());
+        for _ in 0..3 {
+            let error_ms = [3000, 20_000, HOUR_MS as i64][rng.draw(0..3) as usize] * [1, -1][rng.draw(0..2) as usize];
+            model.run_with_clock_error(rng.draw(1000..5000), error_ms);
+            times_ms.extend([(); 3].map(|()| model.time_ms + rng.draw(1000..3000)));
+            model.run_for(4000);
+        }
+        model.run_for(2000);
+        for time_ms in times_ms {
+            println!("seed={seed}, time_ms={time_ms}");
+            model.recover(RecoveryTarget::Time(convert_ms(time_ms))).unwrap();
+        }
+    }
+}
+
+/// A call that arrives at 4400 ms commits at 4590 ms as the last of term 1. The uploads after it report term 2.
+fn change_leader_after_slow_call() -> Model {
+    let mut model = Model::start_with_backup();
+    model.run_for(1900);
+    (1..=3).for_each(|node| model.upload_object(node, |_| {}));
+    model.time_ms += 190;
+    model.commit_transfer(190);
+    for node in [1, 2, 3, 1, 2, 3] {
+        model.time_ms += 100;
+        model.upload_object(node, |index| {
+            index.reports.iter_mut().flat_map(|(_, report)| report).for_each(|report| report.term = 2);
+        });
+    }
+    model
+}
+
+#[test]
+fn a_waiting_call_of_a_former_leader_does_not_move_the_cut() {
+    let model = change_leader_after_slow_call();
+    assert_exact_recovery(&model, 4500, "before the commit");
+    assert_exact_recovery(&model, 4600, "after the commit");
+}
