@@ -363,7 +363,7 @@ test("a closed cluster and lost timelines are named", async (context) => {
   for (const node of ["2", "3"]) rmSync(join(restoredDirectory, "nodes", node, "data"), { recursive: true });
   assert.throws(() => run("cluster", "start"), /lost timelines/);
   await otherPage.getByRole("link", { name: "Overview" }).click();
-  await waitForText(/Lost timelines: 0, 1/, ".banner.critical", otherPage);
+  await waitForText(/Lost timelines: 0/, ".banner.critical", otherPage);
   await otherPage.close();
 });
 

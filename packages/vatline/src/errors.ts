@@ -1,6 +1,7 @@
 // Errors of requests, grouped by what the caller does next.
 
 import type { CallFailure, ErrorCode } from "../types/index.js";
+import { shareErrorClass } from "./builds.js";
 
 export interface Failure extends CallFailure {
   /** The TypeScript stack trace of an error that arose in application code. */
@@ -24,6 +25,10 @@ export function parseRetryDelay({ code, message }: Failure): number | undefined 
 }
 
 export abstract class VatlineError extends Error {
+  static {
+    shareErrorClass(this, "VatlineError");
+  }
+
   readonly code: ErrorCode;
   /** Whether the same request, with the same id, can succeed later. */
   abstract readonly isRetryable: boolean;
@@ -36,6 +41,10 @@ export abstract class VatlineError extends Error {
 
 /** The transaction or query failed and had no effect. This is final for a call's id. */
 export class AbortedError extends VatlineError {
+  static {
+    shareErrorClass(this, "AbortedError");
+  }
+
   override readonly name = "AbortedError";
   readonly isRetryable = false;
   /** The stack trace inside the application, if the error arose there. It needs the operator's credential or `vatline dev`. */
@@ -55,6 +64,10 @@ export class AbortedError extends VatlineError {
 
 /** The request started nothing, nor did another call of this client with its id. If `isRetryable`, send it again later. */
 export class RefusedError extends VatlineError {
+  static {
+    shareErrorClass(this, "RefusedError");
+  }
+
   override readonly name = "RefusedError";
   readonly isRetryable = isTransient(this.code);
   /** How long an overloaded node asks the caller to wait before it sends the request again. */
@@ -66,6 +79,10 @@ export class RefusedError extends VatlineError {
  * `timeline_unavailable` or `overloaded` if the client gave up early on a key that another process may have sent.
  */
 export class TimeoutError extends VatlineError {
+  static {
+    shareErrorClass(this, "TimeoutError");
+  }
+
   override readonly name = "TimeoutError";
   readonly isRetryable = true;
   readonly id: string | undefined;
@@ -84,6 +101,10 @@ export class TimeoutError extends VatlineError {
  * Send it again or ask for its outcome, with the current ones.
  */
 export class UnresolvedError extends VatlineError {
+  static {
+    shareErrorClass(this, "UnresolvedError");
+  }
+
   override readonly name = "UnresolvedError";
   readonly isRetryable = false;
   readonly id: string;
@@ -96,6 +117,10 @@ export class UnresolvedError extends VatlineError {
 
 /** The call committed earlier, and the cluster no longer has its result. Do not repeat it under another id. */
 export class ResultExpiredError extends Error {
+  static {
+    shareErrorClass(this, "ResultExpiredError");
+  }
+
   override readonly name = "ResultExpiredError";
 
   constructor(readonly id: string) {

@@ -2,9 +2,10 @@
 
 import type { Ref } from "../types/index.js";
 import { createProxy } from "./api.js";
+import { shareWeakMap } from "./builds.js";
 import { formatToken, type Token } from "./token.js";
 
-const tokens = new WeakMap<object, Token>();
+const tokens = shareWeakMap<Token>("tokens");
 
 /** Returns a stub for `token` whose methods call `invoke`. */
 export function createStub<Stub>(token: Token, invoke: (method: string, args: unknown[]) => unknown): Stub {

@@ -4,6 +4,7 @@
 
 import type { Ref, WatchedRef } from "../types/index.js";
 import type { CallPreparer, PreparedCall, WatchOptions } from "./api.js";
+import { shareErrorClass } from "./builds.js";
 import { computeRetryDelay, sleepUnlessAborted, waitForCallback } from "./cancellation.js";
 import { VatlineError, isTransient } from "./errors.js";
 import type { ClaimedTask, TaskOutcome, TaskQueue, TaskReport } from "./tasks.js";
@@ -13,6 +14,10 @@ const MAX_BATCH_SIZE = 64;
 /** Throw it from a task handler to end the task as `failed`. After any other error, the task runs again. */
 export class TaskFailure extends Error {
   override readonly name = "TaskFailure";
+
+  static {
+    shareErrorClass(this, "TaskFailure");
+  }
 
   constructor(
     message: string,
@@ -157,7 +162,12 @@ export class TaskWorker<Input, Output> {
       await this.#commitCall(this.#failure.signal, () => this.#calls.reportTasks(reports));
     } catch (error) {
       if (reports.length > 1) return void (await Promise.all(reports.map((report) => this.#sendReports([report]))));
-      if (reports[0]!.outcome.status === "unknown") throw error;
+      const { outcome } = reports[0]!;
+      if (outcome.status === "unknown") throw error;
+      if (outcome.status === "failed" && outcome.data !== undefined) {
+        const message = `${outcome.message} (its data was omitted: ${(error as Error).message})`;
+        return this.#sendReports([{ ...reports[0]!, outcome: { status: "failed", message } }]);
+      }
       await this.#sendReports([{ ...reports[0]!, outcome: { status: "unknown" } }]);
       this.#handleTaskError(error, reports[0]!.id);
     }

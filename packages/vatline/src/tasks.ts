@@ -2,10 +2,12 @@
 //
 // A task is waiting for a timer, or ready. Claims, renewals and retries all make it wait. Only timers and the worker's calls use the
 // ready list, so the transactions that enqueue tasks conflict neither with each other nor with workers.
+//
+// The row of a task is written once. Its state has a small row of its own, so that no later step depends on the size of an input.
 
 import { Persistent, PersistentMap, cancelTimer, facet, getRef, revoke, send, sendLater, type Ref } from "vatline";
 
-/** `unknown` arrives at most once, at the timeout. Exactly one of the others follows. */
+/** `unknown` arrives at most once, at the timeout. Exactly one of the others follows, unless the task is cancelled. */
 export type TaskOutcome<Output> =
   | { status: "succeeded"; value: Output }
   | { status: "failed"; message: string; data?: unknown }
@@ -34,20 +36,32 @@ export interface TaskReport<Output> {
   outcome: TaskOutcome<Output>;
 }
 
+/** Its `attempt` and `waitId` are the state of a task that release 0.4.0 has stored, until that has a row. */
 interface Task<Input> extends ClaimedTask<Input> {
   replyTo: Ref | undefined;
   replyMethod: string;
   timeoutTimer: string | undefined;
   /** The timer that keeps a deploy from changing `replyMethod`. A task of release 0.4.0 has none. */
   reservationTimer?: string | undefined;
-  /** Identifies the only timer that may make the task ready. Absent while it is ready. */
   waitId: number | undefined;
 }
 
+interface TaskState {
+  id: string;
+  attempt: number;
+  /** Identifies the only timer that may make the task ready. Absent while it is ready. */
+  waitId: number | undefined;
+  /** Whether it waits for the end of a lease, and not for its first attempt or a retry. */
+  isLeased: boolean;
+}
+
 const MAX_BATCH_SIZE = 64;
+/** The result of a claim has three levels around each input. */
+const MAX_INPUT_DEPTH = 97;
 const MAX_LEASE_MS = 3_600_000;
 const MIN_RETRY_DELAY_MS = 100;
 const MAX_RETRY_DELAY_MS = 60_000;
+const DEPTH_MESSAGE = `the input of the task exceeds max_depth=${MAX_INPUT_DEPTH}`;
 /** 100 years. */
 const RESERVATION_DELAY_MS = 3_155_760_000_000;
 
@@ -60,21 +74,24 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   private readyIds = new PersistentMap<number, string>();
   private readyStart = 0;
   private readyEnd = 0;
+  #states?: PersistentMap<string, TaskState>;
 
   /** Returns the id of the task, which exists only if the transaction commits. The id is also its idempotency key. */
   enqueueTask(input: Input, options: TaskOptions = {}): string {
+    if (exceedsDepth(input, MAX_INPUT_DEPTH)) throw new RangeError(DEPTH_MESSAGE);
     const [id, { replyTo, replyMethod = "handleTaskOutcome", timeoutMs }] = [crypto.randomUUID(), options];
-    const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.getSelf(), timeoutMs).reportTimeout(id);
-    const reservationTimer = replyTo ? sendLater(this.getSelf(), RESERVATION_DELAY_MS).reserveVatlineMethod(replyTo, replyMethod) : undefined;
-    this.delayTasks([{ id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, reservationTimer, waitId: undefined }], 1);
+    const timeoutTimer = timeoutMs === undefined ? undefined : sendLater(this.#getSelf(), timeoutMs).reportTimeout(id);
+    const reservationTimer = replyTo ? sendLater(this.#getSelf(), RESERVATION_DELAY_MS).reserveVatlineMethod(replyTo, replyMethod) : undefined;
+    this.tasks.set(id, { id, input, attempt: 0, replyTo, replyMethod, timeoutTimer, reservationTimer, waitId: undefined });
+    this.#delayTasks([{ id, attempt: 0 }], 1, false);
     return id;
   }
 
   /** Deletes a task without an outcome. Returns false if a worker has ever claimed it, because it may then have an effect. */
   async cancelTask(id: string): Promise<boolean> {
-    const task = await this.tasks.get(id);
-    if (task?.attempt === 0) await this.deleteTask(task);
-    return task?.attempt === 0;
+    const [state] = await this.#loadStates([id]);
+    if (state?.attempt === 0) await this.#deleteTask((await this.tasks.get(id))!);
+    return state?.attempt === 0;
   }
 
   /** Returns the number of unfinished tasks. */
@@ -84,7 +101,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
 
   /** Returns a facet for `consumeTasks`. It cannot enqueue or cancel a task. */
   createWorkerFacet(): Promise<Ref<TaskQueue<Input, Output>>> {
-    return facet(this.getSelf(), ["getReadyPosition", "claimTasks", "renewLeases", "reportTasks"]);
+    return facet(this.#getSelf(), ["getReadyPosition", "claimTasks", "renewLeases", "reportTasks"]);
   }
 
   revokeWorkerFacet(workerFacet: Ref): Promise<void> {
@@ -101,47 +118,53 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     const entries = await this.readyIds.scan({ start: this.readyStart, limit: Math.min(maxCount, MAX_BATCH_SIZE) });
     for (const [position] of entries) this.readyIds.delete(position);
     this.readyStart += entries.length;
-    const tasks = (await this.loadTasks(entries.map(([, id]) => id))).map((task) => ({ ...task, attempt: task.attempt + 1 }));
-    this.delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
-    const hasMore = entries.length === Math.min(maxCount, MAX_BATCH_SIZE);
-    return { tasks: tasks.map(({ id, input, attempt }) => ({ id, input, attempt })), hasMore };
+    const states = await this.#loadStates(entries.map(([, id]) => id));
+    const [rows, tasks] = [await Promise.all(states.map(({ id }) => this.tasks.get(id))), [] as ClaimedTask<Input>[]];
+    for (const [index, { id, attempt }] of states.entries()) {
+      const task = rows[index]!;
+      // Release 0.4.0 accepted such an input.
+      if (attempt === 0 && exceedsDepth(task.input, MAX_INPUT_DEPTH)) await this.#finishTask(task, { status: "failed", message: DEPTH_MESSAGE });
+      else tasks.push({ id, input: task.input, attempt: attempt + 1 });
+    }
+    this.#delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS), true);
+    return { tasks, hasMore: entries.length === Math.min(maxCount, MAX_BATCH_SIZE) };
   }
 
   /** For workers. Returns the ids whose leases had not ended. */
   async renewLeases(leases: { id: string; attempt: number }[], leaseMs: number): Promise<string[]> {
     const attempts = new Map(leases.map(({ id, attempt }) => [id, attempt]));
-    const tasks = (await this.loadTasks([...attempts.keys()])).filter((task) => isLeased(task, attempts.get(task.id)));
-    this.delayTasks(tasks, Math.min(leaseMs, MAX_LEASE_MS));
-    return tasks.map(({ id }) => id);
+    const states = (await this.#loadStates([...attempts.keys()])).filter((state) => state.isLeased && state.attempt === attempts.get(state.id));
+    this.#delayTasks(states, Math.min(leaseMs, MAX_LEASE_MS), true);
+    return states.map(({ id }) => id);
   }
 
   /** For workers. The first result of a task counts, even if its lease has ended. */
   async reportTasks(reports: TaskReport<Output>[]): Promise<void> {
     for (const { id, attempt, outcome } of reports) {
-      const task = await this.tasks.get(id);
-      if (task && outcome.status !== "unknown") {
-        await this.deleteTask(task);
-        this.sendOutcome(task, outcome);
-      } else if (task && isLeased(task, attempt)) {
+      const [state] = await this.#loadStates([id]);
+      if (state && outcome.status !== "unknown") {
+        await this.#finishTask((await this.tasks.get(id))!, outcome);
+      } else if (state?.isLeased && state.attempt === attempt) {
         const delayMs = Math.min(MIN_RETRY_DELAY_MS * 2 ** attempt, MAX_RETRY_DELAY_MS);
-        this.delayTasks([task], (delayMs * (1 + Math.random())) / 2);
+        this.#delayTasks([state], (delayMs * (1 + Math.random())) / 2, false);
       }
     }
   }
 
   /** For the queue's own timers. */
   async endWait(ids: string[], waitId: number): Promise<void> {
-    for (const task of await this.loadTasks(ids)) {
-      if (task.waitId !== waitId) continue;
-      this.tasks.set(task.id, { ...task, waitId: undefined });
-      this.readyIds.set(this.readyEnd++, task.id);
+    for (const state of await this.#loadStates(ids)) {
+      if (state.waitId !== waitId) continue;
+      this.#storeState({ ...state, waitId: undefined, isLeased: false });
+      this.readyIds.set(this.readyEnd++, state.id);
     }
   }
 
   /** For the queue's own timers. */
   async reportTimeout(id: string): Promise<void> {
     const task = await this.tasks.get(id);
-    if (task) this.sendOutcome(task, { status: "unknown" });
+    // A message could arrive after a cancellation.
+    if (task?.replyTo) await (task.replyTo as unknown as Record<string, (...args: unknown[]) => unknown>)[task.replyMethod]!(id, { status: "unknown" });
   }
 
   /** For the queue's own messages. */
@@ -152,35 +175,51 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   /** For the queue's own timers. The engine turns one to this method into the reservation of `replyMethod`. */
   reserveVatlineMethod(_replyTo: Ref, _replyMethod: string): void {}
 
-  private sendOutcome({ id, replyTo, replyMethod, reservationTimer }: Task<Input>, outcome: TaskOutcome<unknown>): void {
+  async #finishTask(task: Task<Input>, outcome: TaskOutcome<unknown>): Promise<void> {
+    const { id, replyTo, replyMethod, reservationTimer } = task;
+    await this.#deleteTask(task);
     // Without a reservation the method may be gone. That must leave a dead letter, and not make the task run again.
-    if (replyTo) (reservationTimer === undefined ? send(this.getSelf()) : this).forwardOutcome(replyTo, replyMethod, id, outcome);
+    if (replyTo) (reservationTimer === undefined ? send(this.#getSelf()) : this).forwardOutcome(replyTo, replyMethod, id, outcome);
   }
 
-  private getSelf(): Ref<TaskQueue<Input, Output>> {
+  #getSelf(): Ref<TaskQueue<Input, Output>> {
     return getRef<TaskQueue<Input, Output>>(this);
   }
 
   /** Omits the tasks that have finished. */
-  private async loadTasks(ids: string[]): Promise<Task<Input>[]> {
-    return (await Promise.all(ids.map((id) => this.tasks.get(id)))).filter((task) => task !== undefined);
+  async #loadStates(ids: string[]): Promise<TaskState[]> {
+    const loadState = async (id: string): Promise<TaskState | undefined> => {
+      const state = await this.#states?.get(id);
+      const task = state ? undefined : await this.tasks.get(id);
+      return task ? { id, attempt: task.attempt, waitId: task.waitId, isLeased: task.attempt > 0 && task.waitId !== undefined } : state;
+    };
+    return (await Promise.all(ids.map(loadState))).filter((state) => state !== undefined);
   }
 
-  private delayTasks(tasks: Task<Input>[], delayMs: number): void {
-    if (tasks.length === 0) return;
-    const [ids, waitId] = [tasks.map(({ id }) => id), Math.random()];
-    for (const task of tasks) this.tasks.set(task.id, { ...task, waitId });
-    // Unlike a message, a timer locks no channel.
-    send(this.getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(ids, waitId);
+  #storeState(state: TaskState): void {
+    (this.#states ??= new PersistentMap()).set(state.id, state);
   }
 
-  private async deleteTask({ id, timeoutTimer, reservationTimer }: Task<Input>): Promise<void> {
+  #delayTasks(tasks: { id: string; attempt: number }[], delayMs: number, isLeased: boolean): void {
+    for (let start = 0; start < tasks.length; start += MAX_BATCH_SIZE) {
+      const [batch, waitId] = [tasks.slice(start, start + MAX_BATCH_SIZE), Math.random()];
+      for (const { id, attempt } of batch) this.#storeState({ id, attempt, waitId, isLeased });
+      // Unlike a message, a timer locks no channel.
+      send(this.#getSelf(), { delayMs: Math.max(delayMs, 1) }).endWait(batch.map(({ id }) => id), waitId);
+    }
+  }
+
+  async #deleteTask({ id, timeoutTimer, reservationTimer }: Task<Input>): Promise<void> {
     this.tasks.delete(id);
+    this.#states?.delete(id);
     if (timeoutTimer !== undefined) await cancelTimer(timeoutTimer);
     if (reservationTimer !== undefined) await cancelTimer(reservationTimer);
   }
 }
 
-function isLeased(task: Task<unknown>, attempt: number | undefined): boolean {
-  return task.attempt === attempt && task.waitId !== undefined;
+/** Returns whether an item of `value` is inside more than `maxDepth` containers. */
+function exceedsDepth(value: unknown, maxDepth: number): boolean {
+  if (typeof value !== "object" || value === null || value instanceof Date || value instanceof Uint8Array) return false;
+  const children = value instanceof Map ? [...value].flat() : value instanceof Set ? [...value] : Object.values(value);
+  return maxDepth === 0 || children.some((child) => exceedsDepth(child, maxDepth - 1));
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createRequire } from "node:module";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
@@ -12,7 +13,7 @@ import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Client, getToken, loadClientConfig, type PreparedCall } from "vatline/client";
+import { Client, VatlineError, getToken, loadClientConfig, type PreparedCall } from "vatline/client";
 
 import { BINARY, findFreePorts } from "./local-cluster.js";
 
@@ -60,6 +61,23 @@ test("a result that the application refuses is retried alone, and a stopped work
   };
   await client.consumeTasks(charges, handleTask, { signal: stop.signal, leaseMs: 200, onError: (error: any) => errorCodes.add(error.code) });
   assert.deepEqual([await Promise.all(orders.map(waitForFinalStatus)), [...errorCodes]], [["paid", "paid"], ["invalid_argument"]]);
+});
+
+test("a failure of the CommonJS build ends its task, although its data cannot be sent", async (context) => {
+  const commonjs = createRequire(import.meta.url)("vatline/client");
+  await shop.addStock(1);
+  context.after(() => shop.addStock(-1));
+  const [order, stop] = [await checkOut("declined"), new AbortController()];
+  const handleTask = () => {
+    stop.abort();
+    throw new commonjs.TaskFailure("declined", new Error("no funds"));
+  };
+  await client.consumeTasks(charges, handleTask, { signal: stop.signal, onError: (error) => assert.ifError(error) });
+  assert.equal(await waitForFinalStatus(order), "declined");
+  assert.equal(commonjs.getToken(order), getToken(order));
+
+  const error = new commonjs.RefusedError({ code: "overloaded", message: "" });
+  assert.deepEqual([error instanceof VatlineError, error instanceof class extends commonjs.RefusedError {}], [true, false]);
 });
 
 test("every order is charged under one key, while a worker and the queue's leader are killed", async (context) => {

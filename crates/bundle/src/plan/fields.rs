@@ -78,6 +78,8 @@ impl FieldDifferences {
                 false => &mut differences.possibly_undeclared_fields,
             };
             optional_fields.extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
+            // No application can give a built-in class a version, so the check of the stored values decides alone.
+            let change = change.filter(|_| !(field.is_built_in && earlier.is_some()));
             differences.changes.extend(change.map(|(predicate, action)| Change {
                 description: format!("{} {predicate}", class.describe_field(&field.name)),
                 action: action.into(),

@@ -1,11 +1,12 @@
 // The tagged JSON of the HTTP API.
 
+import { shareWeakMap } from "../builds.js";
 import type { Ref } from "../../types/index.js";
 import { RefusedError } from "../errors.js";
 
 const MAX_DEPTH = 100;
 
-export const tokens = new WeakMap<object, string>();
+export const tokens = shareWeakMap<string>("browserTokens");
 
 /** Returns the text that `BrowserClient.getRef` accepts. Whoever has it can use the object, so store it as a secret. */
 export function getToken(reference: Ref): string {
