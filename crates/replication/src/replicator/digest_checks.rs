@@ -205,6 +205,9 @@ impl Replicator {
     pub(super) fn record_conflict(&mut self, timeline: TimelineId, peer: ReplicaId) {
         self.load_replica(timeline);
         let replica = &self.replicas[&timeline];
+        // While the node has `peer`, it refuses the snapshot for a later voter.
+        let voter = replica.membership().find_member(peer.node).filter(|member| member.is_voter);
+        let peer = ReplicaId { serial: voter.map_or(0, |voter| voter.id.serial).max(peer.serial), ..peer };
         let peers = self.context.conflicts.0.entry((timeline, replica.member.id.serial)).or_default();
         if peers.contains(&peer) {
             return;

@@ -29,6 +29,11 @@ impl Replicator {
 
     pub(super) fn delete_replica(&mut self, timeline: TimelineId, membership: Arc<Membership>, successors: &[NodeId]) {
         let Some(replica) = self.replicas.get(&timeline) else { return };
+        // A later version from an earlier term than the last applied entry is of another history; see `crate::conflicts`.
+        let applied = &replica.log().applied;
+        if membership.version > applied.membership.version && membership.term < applied.term {
+            return;
+        }
         let tombstone = Tombstone { serial: replica.member.id.serial, membership };
         let has_copy = replica.get_live_leader(&self.context).is_some_and(|leader| successors.contains(&leader.node));
         self.insert_tombstone(timeline, tombstone.clone());

@@ -5,6 +5,7 @@ use vatline_model::Urgency;
 
 use crate::{disk_state::*, random_faults::check_seeds, *};
 
+const NODE_4: NodeId = NodeId(4);
 const OTHER_TIMELINE: TimelineId = TimelineId(1);
 
 fn run_steps(cluster: &mut Cluster, timeline: TimelineId, step_count: u64, steps_per_entry: u64) {
@@ -94,6 +95,40 @@ fn snapshot_overwrites_no_commit_that_it_lacks_even_at_cluster_version_1() {
     assert!(cluster.describe_replica(NODE_1, TIMELINE).turn_count > step_count);
     cluster.finalize_upgrade();
     wait_for_detection(&mut cluster);
+}
+
+/// In the other history node 2 has left and joined again, so node 3 would remove or overwrite its replica, and then have a majority.
+#[test]
+fn snapshot_for_a_later_replica_overwrites_no_commit_that_it_lacks() {
+    for is_finalized_first in [false, true] {
+        let [mut cluster, mut fork] = [(); 2].map(|()| start_idle_cluster(4, 2, |_| {}));
+        for (generation, ids) in [(1, [1, 3, 4]), (2, [1, 2, 3])] {
+            start_move(&mut fork, generation, &ids);
+            fork.run_for(ms(4_000));
+        }
+        let members = &fork.get_replicator(NODE_3).get_replica_status(TIMELINE).unwrap().membership.members;
+        assert!(members.iter().any(|member| member.id.node == NODE_2 && member.id.serial > 0), "{members:?}");
+        cluster.kill_node(NODE_3);
+        run_steps(&mut cluster, OTHER_TIMELINE, 200, 1);
+        // Like every rollback, the restart begins a later term.
+        cluster.kill_node(NODE_1);
+        cluster.start_node(NODE_1);
+        cluster.run_for(ms(3_000));
+        run_steps(&mut cluster, TIMELINE, 4, 4);
+        cluster.get_machine(NODE_3).disk = copy_disk(&mut fork, NODE_3);
+        let digest = cluster.describe_replica(NODE_2, TIMELINE).digest;
+        if is_finalized_first {
+            cluster.finalize_upgrade();
+        }
+        [NODE_1, NODE_4].into_iter().for_each(|node| cluster.kill_node(node));
+        cluster.start_node(NODE_3);
+        assert_leaderless(&mut cluster);
+        assert_eq!(cluster.describe_replica(NODE_2, TIMELINE).digest, digest);
+        cluster.finalize_upgrade();
+        cluster.start_node(NODE_1);
+        cluster.run_until(ms(20_000), |cluster| list_diverged_replicas(cluster) == [(NODE_3, TIMELINE)]);
+        commit_steps(&mut cluster);
+    }
 }
 
 #[test]

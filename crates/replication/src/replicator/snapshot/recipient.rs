@@ -162,19 +162,23 @@ impl Replicator {
             return Err(SnapshotReply::Refused);
         }
         self.load_replica(timeline);
+        // The snapshot would overwrite commits that it lacks, also if it is for a later replica of this node.
+        let has_conflict = self.replicas.get(&timeline).is_some_and(|replica| {
+            let is_outdated = replica.member.id == member.id && leader_term < replica.raft.term;
+            let own_summary = CommitSummary::new(&replica.log().applied);
+            replica.excludes(&self.context, sender)
+                || (replica.has_rows() && !is_outdated && CommitSummary::new(&state).contradicts(own_summary))
+        });
+        if has_conflict {
+            self.record_conflict(timeline, sender);
+            self.with_replica(timeline, |replica, context| replica.report_conflict(context, sender, true));
+            return Err(SnapshotReply::Refused);
+        }
         let mut hard_state = HardState { term: leader_term, vote: raft::INVALID_ID, commit_index: state.index };
         if let Some(replica) = self.replicas.get(&timeline).filter(|replica| replica.member.id == member.id) {
             let (old, applied) = (replica.get_hard_state(), &replica.log().applied);
             let has_entry = state.index <= applied.index || replica.log().get_term(state.index) == Some(state.term);
-            let is_contradicted = replica.has_rows()
-                && leader_term >= old.term
-                && CommitSummary::new(&state).contradicts(CommitSummary::new(applied));
-            if is_contradicted || replica.excludes(&self.context, sender) {
-                // The snapshot would overwrite commits that it lacks.
-                self.record_conflict(timeline, sender);
-                self.with_replica(timeline, |replica, context| replica.report_conflict(context, sender, true));
-                return Err(SnapshotReply::Refused);
-            } else if replica.has_rows() && has_entry {
+            if replica.has_rows() && has_entry {
                 return Err(SnapshotReply::Complete);
             } else if leader_term < old.term {
                 return Err(SnapshotReply::Refused);
