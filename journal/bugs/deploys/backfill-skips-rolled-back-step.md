@@ -15,6 +15,7 @@ The target generation had the declared version, but the upgrade ended at the cur
 
 The first plan over such a bundle is refused, and names two remedies (`crates/bundle/src/plan/legacy_objects.rs`). A confirmed hotfix appends a generation with the declared version to the history,
 so that its `migrate` runs on exactly the objects that are behind. A confirmed `migration resume` omits the step.
+The options of an ordinary deploy do not confirm the backfill that it starts first; the first version of the fix let them.
 
 Keeping both versions after the backfill was rejected by argument: the next deploy would have two source generations.
 

@@ -107,6 +107,9 @@ fn check_backfill(fixture: &Fixture, cluster: &TestCluster) {
     );
     if !fixture.initializer_options.is_empty() {
         cluster.assert_failure(&["migration", "resume", "--yes"], "did not record the initializers");
+        // The options of an ordinary deploy confirm nothing about the backfill that precedes it.
+        let path = fixture.get_path("deploy-5.ts");
+        cluster.assert_failure(&[&["deploy", &path], fixture.initializer_options].concat(), "did not record");
     }
     cluster.assert_failure(&[&["migration", "resume"], fixture.initializer_options].concat(), "not confirmed");
     assert_eq!(list_stored_versions(cluster)[2..], [1, 2, 2, 2, 2, 2, 2, 3, 3, 3]);

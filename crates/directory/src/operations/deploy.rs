@@ -526,7 +526,11 @@ impl Deployment {
                 if state.has_backfill() { DeployKind::Repair } else { DeployKind::Ordinary },
             ),
         };
-        let (accepted_changes, number) = (self.options.accepted_changes.clone(), self.get_number());
+        let (accepted_changes, number) = match self.candidate {
+            // Its options are those of the ordinary deploy that follows it.
+            Candidate::Legacy { is_confirmed: false } => (Vec::new(), self.get_number()),
+            _ => (self.options.accepted_changes.clone(), self.get_number()),
+        };
         let (sender, receiver) = mpsc::channel();
         vatline_model::run_in_background(move || {
             let plan = DeployPlan::new_with_required_acceptances(&DeployRequest {

@@ -1,4 +1,4 @@
-//! Objects that have missed deploys of `earlier_formats/account.ts` under an earlier release.
+//! Objects that have missed deploys of `earlier_formats/account.ts.in` under an earlier release.
 
 use vatline_bundle::{DeployMode, DeployPlan, request_conversion};
 use vatline_model::{DeployNumber, Reference, admin::directory::Application};
@@ -6,7 +6,7 @@ use vatline_model::{DeployNumber, Reference, admin::directory::Application};
 use super::install_stored_bundle;
 use crate::{backfills::describe_bundle, harness::*};
 
-const SOURCE: &str = include_str!("../../earlier_formats/account.ts");
+const SOURCE: &str = include_str!("../../earlier_formats/account.ts.in");
 const FIRST_RELEASE: [&[u8]; 3] = [
     include_bytes!("../../earlier_formats/account-0.1.0-1.bin"),
     include_bytes!("../../earlier_formats/account-0.1.0-2.bin"),

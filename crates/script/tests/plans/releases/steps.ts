@@ -9,6 +9,7 @@ enum Tier {
 
 export class Base extends Persistent {
   static version = 3;
+  // oxlint-disable-next-line no-unused-private-class-members
   #cents = 5;
   tier = Tier.Basic;
   visits = new Counter(0);
