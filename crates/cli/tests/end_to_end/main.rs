@@ -37,5 +37,6 @@ mod rotation;
 mod salvage;
 mod salvaged_generations;
 mod shards;
+mod stored_features;
 mod undecided;
 mod upgrades;

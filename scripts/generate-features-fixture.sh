@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Kills a node of release 0.4.0 with two shards, for the test `stored_features`. It then has idle vats, an index, a running job, a
+# pending timer, and three tasks: one leased, one ready, and one whose input no claim can return. Its backup precedes all
+# of those, and its archive has them.
+#
+# Usage: scripts/generate-features-fixture.sh VATLINE_0_4_0_BINARY BASE_PORT
+set -euo pipefail
+
+vatline=$(realpath "$1")
+base_port=$2
+fixture_directory=$(realpath "$(dirname "$0")/../crates/cli/tests/fixtures/features")
+# shellcheck source=scripts/fixture-functions.sh
+source "$(dirname "$0")/fixture-functions.sh"
+
+mkdir fixture
+"$vatline" cluster init --hosts 127.0.0.1 --base-port "$base_port"
+sed -i "1i shard_count = 2\nreplication.max_active_replica_count = 0\narchive.location = '$PWD/fixture/archive'\narchive.upload_interval = '100ms'" cluster/nodes/1/node.toml
+"$vatline" cluster start
+"$vatline" archive init
+"$vatline" deploy "$fixture_directory/app.ts"
+"$vatline" backup fixture/backup
+"$vatline" call root createItems
+queue=$("$vatline" call root enqueueTasks '["1"]')
+sleep 1
+"$vatline" call "$queue" claimTasks 1 30000
+"$vatline" call root enqueueTasks "['2', '$(printf '[%.0s' {1..98})$(printf ']%.0s' {1..98})']"
+until curl --silent "http://127.0.0.1:$((base_port + 1))/metrics" | grep -E '^vatline_replication_idle_replica_count [0-9]{2}'; do sleep 1; done
+"$vatline" call root startWork
+sleep 3
+"$vatline" call root getState --json | tr -d ' \n' | grep '"status":"running"'
+kill_cluster
+cp -r cluster/nodes/1/data cluster/cluster.key cluster/founding.toml cluster/root.token fixture
+XZ_OPT=-9 tar -cJf "$fixture_directory/release-0.4.0.tar.xz" --owner=0 --group=0 -C fixture .
