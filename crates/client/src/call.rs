@@ -147,10 +147,12 @@ impl PreparedCall {
         }
     }
 
-    /// Makes a call that repeats a numbered id end with [`Error::Unresolved`] at the refusal of a token. Otherwise it
-    /// is repeated until its timeout.
-    pub fn end_at_token_refusal(&mut self) {
-        self.is_token_refusal_final = matches!(self.id.get(), Some(TransactionId::Numbered { .. }));
+    /// Makes a call with the numbered id of another process end with [`Error::Unresolved`] at an overload, an outage or the
+    /// refusal of a token, like one with a key. Otherwise it is repeated until its timeout.
+    pub fn end_at_refusal(&mut self) {
+        if let Some(TransactionId::Numbered { .. }) = self.id.get() {
+            (self.progress, self.is_token_refusal_final) = (Arc::default(), true);
+        }
     }
 
     /// Sends the call, and repeats it through failovers until it has an answer or the timeout expires.

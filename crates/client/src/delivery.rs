@@ -56,7 +56,7 @@ pub(crate) struct Delivery<'a> {
     /// Each with whether its node had a detour.
     outstanding: SmallVec<[(Arc<Connection>, PendingResponse, bool); 1]>,
     copy_count: u32,
-    /// See [`crate::PreparedCall::end_at_token_refusal`].
+    /// See [`crate::PreparedCall::end_at_refusal`].
     pub is_token_refusal_final: bool,
     resend_time: Instant,
     /// When the last copy was sent or the last search for a slow leader's successor was joined.

@@ -41,8 +41,11 @@ use crate::{
     connection::{Connection, PendingResponse},
 };
 
-/// A held request that is unanswered for this long was lost.
-const HOLD_TIMEOUT: Duration = MAX_WATCH_HOLD_TIME.saturating_add(Duration::from_secs(5));
+/// How long a feed that has had a value first waits for an answer, before it takes the request for lost.
+const MIN_ANSWER_TIMEOUT: Duration = MAX_WATCH_HOLD_TIME.saturating_add(Duration::from_secs(5));
+/// Each expiry multiplies that time by this. On a slow link, a repeat only queues another answer behind the abandoned one.
+const ANSWER_TIMEOUT_FACTOR: u32 = 4;
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -78,6 +81,7 @@ struct Feed {
     /// A watch waits for a result that was dropped, so the next request reserves room for it.
     needs_reservation: AtomicBool,
     result_budget: Option<Arc<ResultBudget>>,
+    answer_timeout: Mutex<Duration>,
 }
 
 /// Ends its feed when the last watch is dropped.
@@ -168,6 +172,7 @@ impl Client {
                 is_resumed: AtomicBool::new(false),
                 needs_reservation: AtomicBool::new(false),
                 result_budget: options.result_budget.clone(),
+                answer_timeout: Mutex::new(MIN_ANSWER_TIMEOUT),
             });
             let handle = Arc::new(FeedHandle { task: tokio::spawn(feed.clone().run()).abort_handle(), feed });
             feeds.insert(query.clone(), Arc::downgrade(&handle));
@@ -293,10 +298,8 @@ impl Feed {
         loop {
             let reserved = self.reserve_dropped_result(&mut held).await;
             let join_count = self.join_count.load(Ordering::SeqCst);
-            let request = self.create_request(self.is_resumed.load(Ordering::SeqCst).then_some(ResultDigest::UNKNOWN));
-            let timeline = self.query.target.reference.timeline;
             // Its future is several times as large as the rest of the feed.
-            let result = Box::pin(self.client.send_to_leader(timeline, &request)).await.and_then(convert_response);
+            let result = Box::pin(self.fetch_result()).await;
             held.iter_mut().for_each(|held| held.is_overtaken = true);
             if result.is_ok() {
                 (retry_delay, outage_start) = (MIN_RETRY_DELAY, None);
@@ -320,7 +323,41 @@ impl Feed {
         }
     }
 
-    /// Waits for room if a watch has asked for a dropped result. Meanwhile, first values fail after the query's timeout.
+    /// Sends a request that is answered promptly. A feed that has had a value also takes a late answer.
+    async fn fetch_result(&self) -> WatchResult {
+        let timeline = self.query.target.reference.timeline;
+        if !self.is_resumed.load(Ordering::SeqCst) {
+            return convert_response(self.client.send_to_leader(timeline, &self.create_request(None)).await?);
+        }
+        let client = self.client.with_timeout(self.query.timeout.max(*self.answer_timeout.lock()));
+        let request = self.create_request(Some(ResultDigest::UNKNOWN));
+        let response = self.wait_beyond_timeout(client.send_to_leader(timeline, &request)).await;
+        if let Err(Error::Timeout { .. }) = response {
+            self.extend_answer_timeout();
+        }
+        convert_response(response?)
+    }
+
+    fn extend_answer_timeout(&self) {
+        let answer_timeout = &mut *self.answer_timeout.lock();
+        *answer_timeout = MAX_ANSWER_TIMEOUT.min(*answer_timeout * ANSWER_TIMEOUT_FACTOR);
+    }
+
+    /// While `future` is pending, first values fail after the query's timeout.
+    async fn wait_beyond_timeout<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        loop {
+            let join_count = self.join_count.load(Ordering::SeqCst);
+            if let Ok(output) = timeout(self.query.timeout.max(MIN_RETRY_DELAY), &mut future).await {
+                return output;
+            }
+            let error = Error::Timeout { id: None, timeout: self.query.timeout };
+            let refusal = Refusal { join_count, error, outage_duration: Duration::ZERO };
+            self.answers.send_modify(|answers| answers.refusal = Some(refusal));
+        }
+    }
+
+    /// Waits for room if a watch has asked for a dropped result.
     async fn reserve_dropped_result(&self, held: &mut Option<HeldRequest>) -> Option<OwnedSemaphorePermit> {
         let budget = self.result_budget.as_ref().filter(|_| self.needs_reservation.swap(false, Ordering::SeqCst))?;
         let byte_count = self.update_silently(|answers| answers.contents.is_none().then_some(answers.result_bytes))?;
@@ -330,15 +367,7 @@ impl Feed {
         }
         // Its answer would wait outside the budget.
         *held = None;
-        loop {
-            let join_count = self.join_count.load(Ordering::SeqCst);
-            if let Ok(permit) = timeout(self.query.timeout.max(MIN_RETRY_DELAY), &mut reservation).await {
-                return Some(permit);
-            }
-            let error = Error::Timeout { id: None, timeout: self.query.timeout };
-            let refusal = Refusal { join_count, error, outage_duration: Duration::ZERO };
-            self.answers.send_modify(|answers| answers.refusal = Some(refusal));
-        }
+        Some(self.wait_beyond_timeout(reservation).await)
     }
 
     /// Publishes `result` and its successors.
@@ -355,8 +384,11 @@ impl Feed {
                 Err(_) => None,
                 Ok((digest, _)) => Some(*digest),
             };
+            *self.answer_timeout.lock() = MIN_ANSWER_TIMEOUT;
+            // Nodes of different releases can give one result different digests, so watches compare those of the client.
+            let answer = result.map(|(_, contents)| (compute_digest(&contents), contents));
             let budget = self.result_budget.as_deref();
-            self.answers.send_modify(|answers| answers.publish_result(join_count, result, budget, reserved.take()));
+            self.answers.send_modify(|answers| answers.publish_result(join_count, answer, budget, reserved.take()));
             result = tokio::select! {
                 biased;
                 () = self.wait_for_join(join_count) => return Restart::Joined,
@@ -392,7 +424,10 @@ impl Feed {
                 biased;
                 response = &mut request.response => response.ok(),
                 _ = request.monitor.changed() => None,
-                () = sleep_until(request.deadline) => None,
+                () = sleep_until(request.deadline) => {
+                    self.extend_answer_timeout();
+                    None
+                }
             };
             let is_overtaken = held.take().is_some_and(|request| request.is_overtaken);
             match response {
@@ -409,7 +444,8 @@ impl Feed {
         let leader = self.client.shared.router.get_leader(self.query.target.reference.timeline)?;
         let first_hop = leader.get_first_hop()?;
         let response = leader.send_request(&self.create_request(Some(digest)))?;
-        let (monitor, deadline) = (self.client.monitor_connection(leader, first_hop), Instant::now() + HOLD_TIMEOUT);
+        let deadline = Instant::now() + *self.answer_timeout.lock();
+        let monitor = self.client.monitor_connection(leader, first_hop);
         Some(HeldRequest { digest, response, monitor, deadline, is_overtaken: false })
     }
 
@@ -440,6 +476,10 @@ impl Feed {
         let Query { target, method, arguments, timeout } = self.query.clone();
         RequestBody::Watch { target, method, arguments, timeout_ms: encode_timeout(timeout), known_digest }
     }
+}
+
+fn compute_digest(contents: &[u8]) -> ResultDigest {
+    ResultDigest(*blake3::hash(contents).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 fn convert_response(response: ResponseBody) -> WatchResult {

@@ -16,6 +16,6 @@
 
 **Failed attempt.** Without `is_first_copy`, a forged token first took the whole timeout, because the node repeats a numbered id through every refusal. It now answers that one at once, as unresolved.
 
-**Cost.** A call into an overload or an outage can take its whole timeout.
+**Cost.** A call into an overload or an outage took its whole timeout, until [a later fix](browser-calls-outlast-refusals.md).
 
 **Test.** "no repeated or replaced response makes a committed call look refused", in `browser.test.ts`. The stalled body is covered only by its script, because it takes 60 s.

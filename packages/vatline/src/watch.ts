@@ -3,6 +3,8 @@
 // A request without the digest of a result is answered promptly, so it finds the leader as a query does. One with it is held, and goes
 // only to that leader. Each request is sent when the reader asks for a value, so a slow reader skips values.
 
+import { createHash } from "node:crypto";
+
 import { computeRetryDelay, sleepUnlessAborted, waitForCallback } from "./cancellation.js";
 import type { Connection } from "./connection.js";
 import { convertFailedResponse, deliverRequest } from "./delivery.js";
@@ -10,8 +12,11 @@ import { RefusedError, VatlineError, parseRetryDelay } from "./errors.js";
 import { encodeWatch, type Invocation, type Response } from "./protocol.js";
 import type { Router } from "./router.js";
 
-/** A node holds a request for up to 30 s. */
-const HOLD_TIMEOUT_MS = 35_000;
+/** How long a watch that has had a value first waits for an answer. A node holds a request for up to 30 s. */
+const MIN_ANSWER_TIMEOUT_MS = 35_000;
+/** Each expiry multiplies that time by this. On a slow link, a repeat only queues another answer behind the abandoned one. */
+const ANSWER_TIMEOUT_FACTOR = 4;
+const MAX_ANSWER_TIMEOUT_MS = 3_600_000;
 const CONNECTION_CHECK_INTERVAL_MS = 100;
 /** That of no result. A watch that has had a value sends it for a prompt answer, so that it is not refused as a new watch. */
 const UNKNOWN_DIGEST = Buffer.alloc(16);
@@ -27,22 +32,25 @@ export class Watches {
 
   /** Yields results, each different from the one before. */
   async *readResults(invocation: Invocation, timeoutMs: number, signal: AbortSignal): AsyncGenerator<unknown> {
-    let digest: Buffer | undefined;
-    for (let failureCount = 0; !signal.aborted; ) {
-      const answer =
-        digest && failureCount === 0
-          ? await this.#waitForChange(invocation, timeoutMs, digest, signal)
-          : await this.#fetchResult(invocation, timeoutMs, digest !== undefined, signal);
+    let digest: Buffer | undefined, resultHash: string | undefined;
+    for (let [failureCount, answerTimeoutMs] = [0, MIN_ANSWER_TIMEOUT_MS]; !signal.aborted; ) {
+      const [startTime, isHeld] = [performance.now(), digest !== undefined && failureCount === 0];
+      const body = encodeWatch(invocation, timeoutMs, isHeld ? digest : digest && UNKNOWN_DIGEST);
+      const answer = isHeld
+        ? await this.#waitForChange(invocation, body, answerTimeoutMs, signal)
+        : await this.#fetchResult(invocation, body, Math.max(timeoutMs, digest ? answerTimeoutMs : 0), signal);
       if (signal.aborted || this.router.isClosed) return;
+      if (performance.now() - startTime >= answerTimeoutMs) answerTimeoutMs = Math.min(ANSWER_TIMEOUT_FACTOR * answerTimeoutMs, MAX_ANSWER_TIMEOUT_MS);
       if (answer instanceof Error) {
         if (!(digest && answer instanceof VatlineError && answer.isRetryable)) throw answer;
         const hintMs = answer instanceof RefusedError ? answer.retryDelayMs : undefined;
         await sleepUnlessAborted(Math.max(hintMs ?? 0, computeRetryDelay(++failureCount)), signal);
       } else if (answer?.type === "watch_result") {
-        failureCount = 0;
-        if (digest?.equals(answer.digest)) continue;
-        digest = Buffer.from(answer.digest);
-        yield this.decodeResult(answer.result);
+        [failureCount, answerTimeoutMs, digest] = [0, MIN_ANSWER_TIMEOUT_MS, Buffer.from(answer.digest)];
+        // Nodes of different releases can give one result different digests.
+        const previousHash: string | undefined = resultHash;
+        resultHash = createHash("sha256").update(answer.result).digest("base64");
+        if (resultHash !== previousHash) yield this.decodeResult(answer.result);
       } else if (answer?.type === "aborted") {
         throw convertFailedResponse(answer);
       } else if (answer?.type !== "done") {
@@ -52,20 +60,19 @@ export class Watches {
     }
   }
 
-  #fetchResult(invocation: Invocation, timeoutMs: number, hasValue: boolean, signal: AbortSignal): Promise<Response | Error | undefined> {
-    const body = encodeWatch(invocation, timeoutMs, hasValue ? UNKNOWN_DIGEST : undefined);
+  #fetchResult(invocation: Invocation, body: Buffer, timeoutMs: number, signal: AbortSignal): Promise<Response | Error | undefined> {
     const request = { timeline: invocation.target.timeline, body };
     return waitForCallback(Infinity, signal, (finish) => deliverRequest(this.router, request, timeoutMs).then(finish, finish));
   }
 
-  async #waitForChange(invocation: Invocation, timeoutMs: number, digest: Buffer, signal: AbortSignal) {
+  async #waitForChange(invocation: Invocation, body: Buffer, timeoutMs: number, signal: AbortSignal) {
     const { leader } = this.router.getRoute(invocation.target.timeline);
     if (!leader?.firstHop) return undefined;
     const interruptions = this.#monitorPath(leader, leader.firstHop);
     let interrupt = () => {};
-    const response = await waitForCallback<Response>(HOLD_TIMEOUT_MS, signal, (finish) => {
+    const response = await waitForCallback<Response>(timeoutMs, signal, (finish) => {
       interruptions.add((interrupt = finish));
-      if (!leader.sendRequest(encodeWatch(invocation, timeoutMs, digest), finish)) finish();
+      if (!leader.sendRequest(body, finish)) finish();
     });
     interruptions.delete(interrupt);
     return response;

@@ -133,3 +133,41 @@ test("a watch without answers does not make new watches time out", OPTIONS, asyn
   // From the second of these watches on, each replaces a request that lacks an answer.
   for (let index = 0; index < 3; index++) assert.equal((await client.watch(account, { timeoutMs: 3500 }).getBalance().next()).value, 1);
 });
+
+/** Makes the process a page in a secure context, whose `navigator.locks.request` is `request`. */
+function mockLocks(context: TestContext, request: (name: string, options: object, callback: (lock: null) => unknown) => Promise<unknown>): void {
+  for (const [name, value] of Object.entries({ origin: "https://shop.invalid", navigator: { locks: { request } } })) {
+    const original = Object.getOwnPropertyDescriptor(globalThis, name);
+    Object.defineProperty(globalThis, name, { value, configurable: true });
+    context.after(() => (original ? Object.defineProperty(globalThis, name, original) : Reflect.deleteProperty(globalThis, name)));
+  }
+}
+
+test("a watch gets values if the site may not use locks", OPTIONS, async (context) => {
+  mockLocks(context, () => Promise.reject(new DOMException("The request was denied.", "SecurityError")));
+  const { client, account } = createClient(context, 1, (request) => streamEvents(request, () => 1));
+  assert.equal((await client.watch(account).getBalance().next()).value, 1);
+});
+
+test("a client without a slot polls many watches in one request, and then frees the connection", OPTIONS, async (context) => {
+  mockLocks(context, async (_name, _options, callback) => callback(null));
+  let balance = 1;
+  const { client, account, requests } = createClient(context, 1, (request) =>
+    request.url.pathname === "/v1/query" ? Response.json({ result: balance }) : streamEvents(request, () => balance),
+  );
+  const watches = Array.from({ length: 500 }, () => client.watch(account).getBalance());
+  // A stream of the mock has only first values, so the second needs another request.
+  for (; balance <= 2; balance++) {
+    assert.deepEqual(new Set(await Promise.all(watches.map(async (values) => (await values.next()).value))), new Set([balance]));
+  }
+  assert.deepEqual(new Set(requests.map(({ url }) => url.pathname)), new Set(["/v1/watches"]));
+});
+
+test("a client without a slot queries each watch that its poll has left unanswered", OPTIONS, async (context) => {
+  mockLocks(context, async (_name, _options, callback) => callback(null));
+  const { client, account } = createClient(context, 1, (request) =>
+    request.url.pathname === "/v1/query" ? Response.json({ result: 1 }) : streamEvents(request, () => undefined),
+  );
+  const results = await Promise.all(Array.from({ length: 12 }, () => client.watch(account).getBalance().next()));
+  assert.deepEqual(new Set(results.map(({ value }) => value)), new Set([1]));
+});

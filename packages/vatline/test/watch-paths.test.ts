@@ -1,7 +1,7 @@
 // The held requests of the Node.js client's watches, against a mock connection.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { rootCertificates } from "node:tls";
 
@@ -49,4 +49,35 @@ test("a watch repeats its held request when the path to the leader changes", { t
   assert.equal((await nextValue).value, 2);
   // A full leader does not take the repeat for a new watch.
   assert.deepEqual(digests.at(-1), Buffer.concat([Buffer.of(1), Buffer.alloc(16)]));
+});
+
+function createResult(balance: number, digestByte = balance): Response {
+  return { type: "watch_result", digest: Buffer.alloc(16, digestByte), result: Buffer.of(0x80 + balance) };
+}
+
+/** The requests of the watch get `answers` in order, each after its delay. Further ones get none. */
+function createWatch(context: TestContext, timeoutMs: number, answers: [response: Response, delayMs: number][]) {
+  context.mock.method(Connection.prototype, "connect", async () => true);
+  context.mock.getter(Connection.prototype, "isReady", () => true);
+  const sendRequest: Connection["sendRequest"] = (body, handleResponse) => {
+    const topology = { nodes: NODES, firstTimeline: 1, replicas: [[1]] };
+    if (body[0] === TOPOLOGY_REQUEST_TYPE) setImmediate(handleResponse, { type: "topology", topology });
+    else if (body[0] !== WATCH_REQUEST_TYPE) setImmediate(handleResponse, { type: "done" });
+    else for (const [response, delayMs] of answers.splice(0, 1)) setTimeout(handleResponse, delayMs, response);
+    return true;
+  };
+  context.mock.method(Connection.prototype, "sendRequest", sendRequest);
+  const client = new Client({ seeds: NODES, ca_certificate: rootCertificates[0]! }, { timeoutMs });
+  context.after(() => client.close());
+  return client.watch(client.getRef<Account>(TOKEN), { signal: context.signal }).getBalance();
+}
+
+test("a watch that has had a value takes an answer that arrives after its timeout", { timeout: 30_000 }, async (context) => {
+  const values = createWatch(context, 3000, [[createResult(1), 0], [{ type: "interrupted", leader: undefined }, 0], [createResult(2), 4000]]);
+  assert.deepEqual([(await values.next()).value, (await values.next()).value], [1, 2]);
+});
+
+test("a watch omits an equal result with another digest", { timeout: 30_000 }, async (context) => {
+  const values = createWatch(context, 20_000, [[createResult(1), 0], [createResult(1, 9), 0], [createResult(2), 0]]);
+  assert.deepEqual([(await values.next()).value, (await values.next()).value], [1, 2]);
 });

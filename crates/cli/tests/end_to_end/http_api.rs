@@ -156,9 +156,13 @@ fn a_lost_majority_is_never_answered_as_final() {
         503,
         "timeline_unavailable",
     );
-    // Another gateway may have sent this key.
-    let keyed_call = json!({"ref": account, "method": "deposit", "args": [7], "id": "sent elsewhere"});
-    assert_error(cluster.post(leader, "/v1/call", keyed_call), 504, "timeline_unavailable");
+    // Another gateway may have sent this key, or this id of a browser.
+    for id in ["sent elsewhere", &format!("vts1_{}_0", "ab".repeat(16))] {
+        let answer =
+            cluster.post(leader, "/v1/call", json!({"ref": account, "method": "deposit", "args": [7], "id": id}));
+        assert_eq!(answer.1["id"], id);
+        assert_error(answer, 504, "timeline_unavailable");
+    }
 
     followers.iter().for_each(|&node| cluster.signal_node(node, Signal::CONT));
     wait_until(|| cluster.post(leader, "/v1/call", deposit.clone()).0 == 200);

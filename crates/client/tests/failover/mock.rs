@@ -67,6 +67,10 @@ pub struct State {
     pub expired_call_count: usize,
     /// The result of every watch. A request that is held is never answered.
     pub watched_value: u8,
+    /// Changes the digest of that result.
+    pub digest_salt: u8,
+    /// Each result of a watch takes this long, while other responses pass it.
+    pub watch_result_delay: Duration,
     pub held_request_count: usize,
     /// The addresses that the nodes advertise.
     pub seeds: Vec<Seed>,
@@ -160,8 +164,10 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
     };
     let time_ms = state.lock().read_clock();
     write_frame(&mut stream, &(welcome, FORWARDING_FEATURE, time_ms)).await?;
+    let (mut reader, writer) = tokio::io::split(stream);
+    let (writer, mut delayed_writes) = (Arc::new(tokio::sync::Mutex::new(writer)), JoinSet::new());
     loop {
-        let Request { request_id, body } = read_frame(&mut stream).await?;
+        let Request { request_id, body } = read_frame(&mut reader).await?;
         if state.lock().disconnecting_node.take_if(|other| *other == node).is_some() {
             return None;
         }
@@ -172,11 +178,17 @@ async fn serve_connection(node: u32, socket: TcpStream, acceptor: TlsAcceptor, s
         }
         let notifications = std::mem::take(&mut state.lock().notifications);
         for body in notifications.into_iter().map(ResponseBody::Topology) {
-            write_frame(&mut stream, &Response { request_id: 0, body }).await?;
+            write_frame(&mut *writer.lock().await, &Response { request_id: 0, body }).await?;
         }
         let answer = answer_request(node, body, &mut state.lock());
-        if let Some(body) = answer {
-            write_frame(&mut stream, &Response { request_id, body }).await?;
+        if let Some(body @ ResponseBody::WatchResult { .. }) = answer {
+            let (writer, delay) = (writer.clone(), state.lock().watch_result_delay);
+            delayed_writes.spawn(async move {
+                tokio::time::sleep(delay).await;
+                write_frame(&mut *writer.lock().await, &Response { request_id, body }).await
+            });
+        } else if let Some(body) = answer {
+            write_frame(&mut *writer.lock().await, &Response { request_id, body }).await?;
         }
     }
 }
@@ -237,7 +249,7 @@ fn answer_request(node: u32, request: RequestBody, state: &mut State) -> Option<
             ResponseBody::Done
         }
         (_, RequestBody::Watch { known_digest, .. }) => {
-            let digest = vatline_model::client::ResultDigest([state.watched_value; 16]);
+            let digest = vatline_model::client::ResultDigest([state.watched_value ^ state.digest_salt; 16]);
             if known_digest == Some(digest) {
                 state.held_request_count += 1;
                 return None;

@@ -132,7 +132,7 @@ pub async fn handle_call(
     if request.is_first_copy {
         call.mark_first_copy();
     } else {
-        call.end_at_token_refusal();
+        call.end_at_refusal();
     }
 
     let result = call.send_encoded().await;

@@ -10,12 +10,18 @@ interface LockManager {
 /** Runs `readStream` while it holds a slot of the host of `url`. Resolves to false if all are taken. */
 export async function runWithStreamSlot(url: string, readStream: () => Promise<void>): Promise<boolean> {
   const { navigator, origin } = globalThis as { navigator?: { locks?: LockManager }; origin?: string };
-  // A host without an origin has no such limit, and an opaque origin cannot use locks.
-  const locks = origin && origin !== "null" ? navigator?.locks : undefined;
+  // A host without an origin has no such limit.
+  const locks = origin ? navigator?.locks : undefined;
   if (!locks) return readStream().then(() => true);
   for (let slot = 0; slot < SLOT_COUNT; slot++) {
     let hasSlot = false;
-    await locks.request(`vatline ${new URL(url).origin} ${slot}`, { ifAvailable: true }, (lock) => (hasSlot = lock !== null) && readStream());
+    try {
+      await locks.request(`vatline ${new URL(url).origin} ${slot}`, { ifAvailable: true }, (lock) => (hasSlot = lock !== null) && readStream());
+    } catch (error) {
+      if (hasSlot) throw error;
+      // The browser denies locks to an opaque origin, and to a site whose cookies are blocked.
+      return readStream().then(() => true);
+    }
     if (hasSlot) return true;
   }
   return false;

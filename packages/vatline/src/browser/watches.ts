@@ -1,7 +1,7 @@
 // All watches of a client, on one request to `/v1/watches`. A browser opens only six connections to a host.
 //
 // The request is replaced when the watches change or it fails. Its first results are as fresh as a query, so nothing is lost. While
-// the nodes or the browser have no room for it, queries take its place.
+// the nodes have no room for it, queries take its place. While the browser has none, it ends after its first results, and is repeated.
 //
 // Invariant: one request at a time delivers values, and it was sent after the previous one had ended. So no value is older than the last.
 
@@ -22,6 +22,8 @@ const ANSWER_CHECK_INTERVAL_MS = 50;
 const SILENCE_TIMEOUT_MS = 8000;
 const POLL_INTERVAL_MS = 1000;
 const POLL_CONCURRENCY = 2;
+/** The queries in one poll of a client without a slot. Unlike an event stream, they leave their connections reusable. */
+const MAX_POLL_QUERY_COUNT = 8;
 /** A refusal starts polling only after this many failures, since another node may have room. */
 const MIN_POLL_FAILURE_COUNT = 2;
 
@@ -34,6 +36,8 @@ interface Watch {
   isSent?: boolean;
   /** The time from the start of a request to its first answer there. */
   latencyMs?: number;
+  /** When a query was last sent for it. */
+  queryTime?: number;
   /** Set after it has missed an answer. Until `endTime`, a missing answer neither delays nor causes a replacement. */
   grace?: { durationMs: number; endTime: number };
   wake?: () => void;
@@ -120,7 +124,7 @@ export class Watches {
       restartSilenceTimer(request);
       try {
         if (!(await runWithStreamSlot(url, () => this.#readEvents(request)))) {
-          await this.#pollWatches(request, watches);
+          await this.#pollWithoutSlot(request);
           minDelayMs = POLL_INTERVAL_MS;
         }
       } catch (error) {
@@ -165,7 +169,16 @@ export class Watches {
     }
   }
 
-  async #readEvents(request: WatchRequest): Promise<void> {
+  /** An event stream does not tell a slow query from an unavailable vat, so queries fetch the answers that it lacks. */
+  async #pollWithoutSlot(request: WatchRequest): Promise<void> {
+    if (request.watches.length > MAX_POLL_QUERY_COUNT) await this.#readEvents(request, true);
+    const unanswered = [...request.unanswered];
+    unanswered.sort((first, second) => (first.queryTime ?? 0) - (second.queryTime ?? 0));
+    await this.#pollWatches(request, unanswered.slice(0, MAX_POLL_QUERY_COUNT));
+  }
+
+  /** If `isPoll`, it closes the stream once the first answers have arrived, or have stopped for `POLL_INTERVAL_MS`. */
+  async #readEvents(request: WatchRequest, isPoll = false): Promise<void> {
     const { url, watches, controller } = request;
     const response = await this.transport.postJson(`${url}/v1/watches`, watches.map((watch) => watch.request), controller.signal);
     if (!response.ok) {
@@ -180,7 +193,15 @@ export class Watches {
     [request.hasHeaders, request.progressTime] = [true, performance.now()];
     const [reader, decoder] = [response.body!.getReader(), new TextDecoder()];
     let [partialLine, index] = ["", -1];
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    const readChunk = async () => {
+      if (!isPoll) return reader.read();
+      const closeStream = () => void reader.cancel().catch(() => {});
+      const remainingMs = request.progressTime + POLL_INTERVAL_MS - performance.now();
+      if (request.unanswered.size === 0 || remainingMs <= 0) closeStream();
+      const timer = setTimeout(closeStream, Math.max(0, remainingMs));
+      return reader.read().finally(() => clearTimeout(timer));
+    };
+    for (let chunk = await readChunk(); !chunk.done; chunk = await readChunk()) {
       restartSilenceTimer(request);
       const lines = decoder.decode(chunk.value, { stream: true }).split("\n");
       lines[0] = partialLine + lines[0];
@@ -201,6 +222,7 @@ export class Watches {
     const sendQueries = async () => {
       for (const watch of remaining) {
         if (!this.#watches.has(watch)) continue;
+        watch.queryTime = performance.now();
         const response = await this.transport.postJson(`${request.url}/v1/query`, watch.request, request.controller.signal);
         const [{ error, outcome }, data] = await Promise.all([readAnswer(response.clone()), response.text()]);
         restartSilenceTimer(request);
