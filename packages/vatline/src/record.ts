@@ -25,6 +25,8 @@ const DECISION_TIMEOUT_MS = 10_000;
 const ACTIVATION_TIMEOUT_MS = 2000;
 /** The time between two pages of idle vats in a search for the end, in which earlier ones become idle again. */
 const PAGE_INTERVAL_MS = 2000;
+/** How many backlogs get their current leaders at a time. */
+const LEADER_PAGE_SIZE = 1024;
 const POLL_INTERVAL_MS = 100;
 const PAGE_TURN_COUNT = 1000;
 const MAX_CONCURRENT_TIMELINES = 64;
@@ -157,6 +159,8 @@ type Verification = { valid: TurnId } | "diverged" | "unknown";
 interface Backlog extends LeaderEnd {
   /** The node that is asked first for the next page. */
   node: number;
+  /** When `leader` was asked for. After `ACTIVATION_TIMEOUT_MS`, the vat can be idle. */
+  pollTime: number;
 }
 
 interface Page {
@@ -281,6 +285,7 @@ export class RecordFollower {
       let turns: RecordedTurn[] = [];
       try {
         if (backlogs.length === 0) backlogs = await this.#findBacklogs();
+        await this.#refreshLeaders(backlogs);
         turns = await this.#readPages(backlogs);
         deadline = undefined;
       } catch (error) {
@@ -313,7 +318,8 @@ export class RecordFollower {
     const isCurrent = ({ timeline, last_turn }: LeaderEnd) =>
       this.#getPosition(timeline) === parseIndex(last_turn) && this.#getVerifiedTurn(timeline) === last_turn;
     const { found, activatedVats, readVats } = await this.#pollWithIdleVats(isConfirmed);
-    const backlogs = [...found.ends.values()].filter((end) => !isCurrent(end)).map((end) => ({ ...end, node: end.leader }));
+    const pollTime = performance.now();
+    const backlogs = [...found.ends.values()].filter((end) => !isCurrent(end)).map((end) => ({ ...end, node: end.leader, pollTime }));
     // Those without unread turns go first, since they may have diverged. Then follow those that soon become idle again.
     const getRank = (backlog: Backlog) => (this.#hasUnreadTurns(backlog) ? (activatedVats.has(backlog.timeline) ? 1 : 1 + backlog.timeline) : 0);
     if (backlogs.length > 0) return backlogs.toSorted((first, second) => getRank(first) - getRank(second));
@@ -337,6 +343,18 @@ export class RecordFollower {
       const awaitedVats = [...activatedVats].filter((vat) => !found.ends.has(vat));
       if (awaitedVats.length === 0 || performance.now() >= deadline) return { found, activatedVats, readVats };
       await this.#activateVats(awaitedVats);
+    }
+  }
+
+  /** If the next of `backlogs` may have become idle, it activates the first ones, and waits for their leaders. */
+  async #refreshLeaders(backlogs: Backlog[]): Promise<void> {
+    const [startTime, page] = [performance.now(), backlogs.slice(0, LEADER_PAGE_SIZE)];
+    if (page.slice(0, MAX_CONCURRENT_TIMELINES).every(({ pollTime }) => startTime < pollTime + ACTIVATION_TIMEOUT_MS)) return;
+    for (; ; await sleep(POLL_INTERVAL_MS)) {
+      const { ends } = await this.#pollEnds(false, page.map(({ timeline }) => timeline));
+      const pollTime = performance.now();
+      for (const backlog of page) Object.assign(backlog, { pollTime, leader: ends.get(backlog.timeline)?.leader ?? backlog.leader });
+      if (page.every(({ timeline }) => ends.has(timeline)) || pollTime >= startTime + ACTIVATION_TIMEOUT_MS) return;
     }
   }
 

@@ -114,6 +114,34 @@ test("a deposed leader neither ends the record nor verifies a page", async () =>
   }
 });
 
+test("a follower finds the new leaders of vats that have become idle during a slow batch", async (context) => {
+  const vats = Array.from({ length: 200 }, (_, index) => index + 1);
+  let [time, leaders] = [0, new Map(vats.map((vat) => [vat, 1]))];
+  context.mock.method(performance, "now", () => time++);
+  const answerRequest = (node: number, { directory, record }: any) => {
+    if (directory) return NODES.map((id) => ({ member: { id }, state: "active" }));
+    if (record.read) return { turns: [{ timeline: record.read.timeline, index: 1 }] };
+    if (record.verify_positions) {
+      return record.verify_positions.checks.map(({ timeline }: typeof TURN) => (leaders.get(timeline) === node ? { valid: formatTurnId(1) } : "unknown"));
+    }
+    const listed: number[] | undefined = record.find_ends.timelines;
+    const ends = (listed ?? vats).filter((vat) => leaders.get(vat) === node).map((timeline) => ({ timeline, leader: node, term: 1, last_turn: formatTurnId(1) }));
+    for (const vat of listed ?? []) leaders.set(vat, 2);
+    return { cluster_id: "mock", node, map_version: 1, timeline_count: vats.length + 1, ends };
+  };
+  const getConnection = (node: number) => ({
+    node,
+    exchange: async (body: Buffer) => createReply(answerRequest(node, JSON.parse(body.subarray(body.indexOf('{"')).toString()))),
+  });
+  const router = { getConnection, connectToNode: async () => true, chooseConnection: () => getConnection(1) };
+  const readVats: number[] = [];
+  for await (const { turns } of new RecordFollower(router as unknown as Router, {}).readBatches(0, undefined)) {
+    if (readVats.push(...turns.map(({ timeline }) => timeline)) >= vats.length) break;
+    [time, leaders] = [time + 20_000, new Map()];
+  }
+  assert.deepEqual(readVats, vats);
+});
+
 test("a cursor of release 0.3.0 gets epochs, and loses its witnesses", async () => {
   const cursor = { positions: { 1: 1 }, witnesses: { 1: "AA==" }, digests: [] };
   const [handleRead, getState] = [() => createReply({ turns: [{ ...TURN, index: 2 }] }), () => ({ turnCount: 2 })];

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use vatline_model::{
     ErrorCode, Failure, NodeId, TimelineId, TimelineSet,
     admin::{
@@ -31,6 +31,10 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const MAX_ACTIVATED_VAT_COUNT: usize = 4096;
 /// The time between two such pages in a search for the end, in which earlier ones become idle again.
 const PAGE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a reader waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s.
+pub(super) const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many vats a reader passes to [`Client::find_current_leaders`], so that it has used them before they are idle again.
+pub(super) const LEADER_PAGE_SIZE: usize = 1024;
 
 /// Every transaction that was acknowledged before the search for this end has its turn at or before `last_index`.
 #[derive(Clone, Copy)]
@@ -252,6 +256,23 @@ impl Client {
             self.poll_ends(Some(&vats), false, Some(map_node)).await?;
         }
         Ok(())
+    }
+
+    /// Activates `vats`, which may have become idle since a poll, and returns the leaders that they have within
+    /// [`ACTIVATION_TIMEOUT`]. Consecutive calls activate vats no faster than a search for the end.
+    pub(super) async fn find_current_leaders(
+        &self,
+        vats: &[TimelineId],
+    ) -> Result<BTreeMap<TimelineId, NodeId>, Error> {
+        let start_time = Instant::now();
+        let mut found = self.poll_ends(Some(vats), false, None).await?;
+        let idle_count = vats.len().saturating_sub(found.ends.len());
+        sleep_until(start_time + PAGE_INTERVAL * idle_count as u32 / MAX_ACTIVATED_VAT_COUNT as u32).await;
+        while found.ends.len() < vats.len() && start_time.elapsed() < ACTIVATION_TIMEOUT {
+            sleep(POLL_INTERVAL).await;
+            found = self.poll_ends(Some(vats), false, Some(found.map_node)).await?;
+        }
+        Ok(found.ends.into_iter().map(|(vat, end)| (vat, end.leader)).collect())
     }
 
     /// Returns the reply of any node, without ends.

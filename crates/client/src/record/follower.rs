@@ -22,16 +22,14 @@ use vatline_model::{
 use super::{
     FoundPage, MAX_CONCURRENT_TIMELINES, POLL_INTERVAL, RecordCursor, build_outage_error,
     end::{
-        ClusterEnds, DECISION_TIMEOUT, MAX_ACTIVATED_VAT_COUNT, POLL_TIMEOUT, RETRY_TIME, describe_missing_leader,
-        describe_unknown_end,
+        ACTIVATION_TIMEOUT, ClusterEnds, DECISION_TIMEOUT, LEADER_PAGE_SIZE, MAX_ACTIVATED_VAT_COUNT, POLL_TIMEOUT,
+        RETRY_TIME, describe_missing_leader, describe_unknown_end,
     },
 };
 use crate::{Client, Error};
 
 /// A read requests no further page after this much JSON.
 const MAX_READ_BYTES: usize = 4 << 20;
-/// How long a step waits for the leaders of the idle vats that it has activated. They stay active for 2.5 s.
-const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A timeline whose last turn is not that of the cursor.
 #[derive(Clone, Copy)]
@@ -39,6 +37,8 @@ struct Backlog {
     end: LeaderEnd,
     /// The node that is asked first for the next page.
     source_node: NodeId,
+    /// When its leader was asked for. After [`ACTIVATION_TIMEOUT`], the vat can be idle.
+    poll_time: Instant,
 }
 
 /// The next turns of a backlog, before their verification.
@@ -79,15 +79,31 @@ impl RecordFollower {
         if let Some((node, error)) = found.active_node_failure.filter(|_| self.timelines.is_none()) {
             return Err(build_outage_error(format!("cannot count the turns of node={node}: {error}")));
         }
-        let positions = backlogs.iter().map(|Backlog { end, .. }| (*end, self.cursor.get_position(end.timeline)));
-        let positions: Vec<_> = positions.filter(|(_, index)| *index > 0).collect();
-        let verified_turns = self.verify_positions(&positions).await?;
-        if let Some((end, _)) = positions.iter().find(|(end, _)| !verified_turns.contains_key(&end.timeline)) {
-            return Err(describe_missing_leader(end.timeline));
+        let started = backlogs.iter().filter(|backlog| self.cursor.get_position(backlog.end.timeline) > 0);
+        for page in Vec::from_iter(started.copied()).chunks(LEADER_PAGE_SIZE) {
+            self.verify_cursor(page.into()).await?;
         }
         self.backlogs.clear();
         backlogs.iter().for_each(|Backlog { end, .. }| self.cursor.set_position(end.timeline, end.last_turn));
         Ok(())
+    }
+
+    /// Has leaders verify the positions of the cursor in the timelines of `backlogs`, which may have become idle.
+    async fn verify_cursor(&self, mut backlogs: Vec<Backlog>) -> Result<(), Error> {
+        let start_time = Instant::now();
+        loop {
+            refresh_leaders(&self.client, &mut backlogs).await?;
+            let positions = backlogs.iter().map(|Backlog { end, .. }| (*end, self.cursor.get_position(end.timeline)));
+            let verified_turns = self.verify_positions(&Vec::from_iter(positions)).await?;
+            backlogs.retain(|backlog| !verified_turns.contains_key(&backlog.end.timeline));
+            match backlogs.first() {
+                None => return Ok(()),
+                Some(Backlog { end, .. }) if start_time.elapsed() >= DECISION_TIMEOUT => {
+                    return Err(describe_missing_leader(end.timeline));
+                }
+                Some(_) => sleep(POLL_INTERVAL).await,
+            }
+        }
     }
 
     /// Returns at most `limit` further turns, in order per timeline, or none if there is none within `wait_time`. It
@@ -171,8 +187,9 @@ impl RecordFollower {
             cursor.get_position(end.timeline) == end.last_turn.index
                 && cursor.get_verified_turn(end.timeline) == end.last_turn
         };
-        let mut backlogs: Vec<_> =
-            ends.values().filter(|end| !is_current(end)).map(|&end| Backlog { end, source_node: end.leader }).collect();
+        let poll_time = Instant::now();
+        let create_backlog = |&end: &LeaderEnd| Backlog { end, source_node: end.leader, poll_time };
+        let mut backlogs: Vec<_> = ends.values().filter(|end| !is_current(end)).map(create_backlog).collect();
         // Each HTTP request has a new follower, so an order by id would starve the last timelines. Those without unread turns
         // go first, since they may have diverged.
         backlogs.sort_by_key(|backlog| Some(Reverse(self.count_unread_turns(backlog))).filter(|count| count.0 > 0));
@@ -211,6 +228,15 @@ impl RecordFollower {
     async fn read_pages(&mut self, limit: usize) -> Result<(Vec<UnverifiedPage>, Option<Error>), Error> {
         let (mut pages, mut turn_count, mut byte_count, mut last_error) = (Vec::new(), 0, 0, None);
         while !self.backlogs.is_empty() && turn_count < limit && byte_count < MAX_READ_BYTES {
+            let is_outdated = |backlog: &Backlog| backlog.poll_time.elapsed() >= ACTIVATION_TIMEOUT;
+            if self.backlogs.iter().take(MAX_CONCURRENT_TIMELINES).any(is_outdated) {
+                // The vats of `pages` could become idle during the wait.
+                if turn_count > 0 {
+                    break;
+                }
+                let page_size = LEADER_PAGE_SIZE.min(self.backlogs.len());
+                refresh_leaders(&self.client, &mut self.backlogs.make_contiguous()[..page_size]).await?;
+            }
             let (mut requests, mut remaining_count) = (Vec::new(), limit - turn_count);
             while remaining_count > 0
                 && requests.len() < MAX_CONCURRENT_TIMELINES
@@ -290,6 +316,16 @@ impl RecordFollower {
         }
         Ok(verified_turns)
     }
+}
+
+/// A backlog whose vat finds no leader keeps its former one.
+async fn refresh_leaders(client: &Client, backlogs: &mut [Backlog]) -> Result<(), Error> {
+    let vats = Vec::from_iter(backlogs.iter().map(|backlog| backlog.end.timeline));
+    let (leaders, now) = (client.find_current_leaders(&vats).await?, Instant::now());
+    for Backlog { end, poll_time, .. } in backlogs {
+        (end.leader, *poll_time) = (leaders.get(&end.timeline).copied().unwrap_or(end.leader), now);
+    }
+    Ok(())
 }
 
 fn build_rollback_error(timeline: TimelineId) -> Error {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    pin::pin,
     sync::Mutex,
     time::Duration,
 };
@@ -20,7 +21,7 @@ use vatline_model::{
 
 use super::{
     FoundPage, MAX_CONCURRENT_NODES, MAX_CONCURRENT_TIMELINES, build_outage_error,
-    end::{RETRY_TIME, TimelineEnd, describe_missing_leader, describe_unknown_end},
+    end::{LEADER_PAGE_SIZE, RETRY_TIME, TimelineEnd, describe_missing_leader, describe_unknown_end},
 };
 use crate::{Client, Destination, Error};
 
@@ -137,14 +138,15 @@ impl TimelineScan {
 impl CallMatches {
     /// Adds the turns of `scans`. A gap that may be after `since` is an outage, and ends the reading unless `has_archive`.
     async fn read_scans(&mut self, scans: Vec<TimelineScan>, has_archive: bool) -> Result<(), Error> {
-        let reads = stream::iter(scans).map(|mut scan| async move {
+        let pages = stream::iter(scans).chunks(LEADER_PAGE_SIZE).then(refresh_leaders);
+        let reads = pages.flat_map(stream::iter).map(|mut scan| async move {
             let mut turns = Vec::new();
             while let Some(page) = Some(scan.read_turns(PAGE_TURN_COUNT).await?).filter(|page| !page.is_empty()) {
                 turns.extend(page);
             }
             Ok::<_, Error>((scan, turns))
         });
-        let mut results = reads.buffer_unordered(MAX_CONCURRENT_TIMELINES);
+        let mut results = pin!(reads.buffer_unordered(MAX_CONCURRENT_TIMELINES));
         while let Some((TimelineScan { request, gaps, .. }, turns)) = results.try_next().await? {
             self.turns.extend(turns);
             if let Some(gap) = gaps.first().filter(|_| request.filter.since.is_some()) {
@@ -159,6 +161,21 @@ impl CallMatches {
         }
         Ok(())
     }
+}
+
+/// Activates the vats of `scans` together, since each scan would otherwise wait for an election of its own.
+async fn refresh_leaders(mut scans: Vec<TimelineScan>) -> Vec<TimelineScan> {
+    let vats = Vec::from_iter(scans.iter().filter(|scan| scan.end.is_some()).map(|scan| scan.request.timeline));
+    if vats.len() > MAX_CONCURRENT_TIMELINES
+        && let Ok(leaders) = scans[0].client.find_current_leaders(&vats).await
+    {
+        for TimelineScan { request, end, .. } in &mut scans {
+            if let Some((end, leader)) = end.as_mut().zip(leaders.get(&request.timeline)) {
+                end.leader = *leader;
+            }
+        }
+    }
+    scans
 }
 
 /// An id is unique only for its target.

@@ -8,14 +8,15 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use serde_json::json;
 use vatline_client::{ErrorCode, Failure, RecordCursor, TimelineId};
-use vatline_model::TimelineSet;
 use vatline_model::admin::{
     AdminRequest,
     directory::DirectoryRequest,
-    record::{RecordPage, RecordRequest, ReplicaProgress, TurnFilter},
+    record::{RecordPage, RecordRequest, ReplicaProgress, TurnFilter, TurnId},
 };
+use vatline_model::{TimelineSet, Timestamp};
 
 use crate::{LED_BY_1, mock::MockCluster};
 
@@ -132,4 +133,107 @@ async fn search_for_the_end_confirms_each_activated_vat_once() {
     let mut follower = cluster.create_client().follow_record(RecordCursor::default(), None);
     follower.skip_to_end().await.unwrap();
     assert_eq!((follower.cursor().positions.len(), confirmation_count.load(Ordering::Relaxed)), (6000, 6000));
+}
+
+const ACTIVATED_VAT_COUNT: u32 = 100;
+
+#[derive(Default)]
+struct Activity {
+    /// Node 2 leads these.
+    activated_vats: TimelineSet,
+    /// The requests for epochs and the checks of positions that have found no leader.
+    idle_request_count: usize,
+}
+
+/// Node 1 reports each vat with two turns in a poll of all vats, but the vat is idle from then on. A poll that lists it activates it.
+async fn start_cluster_with_deactivated_vats() -> (MockCluster, Arc<Mutex<Activity>>) {
+    let cluster = MockCluster::start(LED_BY_1).await;
+    let (members, activity) = (cluster.describe_members(), Arc::new(Mutex::new(Activity::default())));
+    let shared_activity = activity.clone();
+    cluster.state.lock().admin_handler = Some(Box::new(move |node, request| {
+        let Activity { activated_vats, idle_request_count } = &mut *shared_activity.lock();
+        let mut check_leadership = |vat| {
+            let is_leader = node == 2 && activated_vats.contains(vat);
+            *idle_request_count += usize::from(!is_leader);
+            is_leader
+        };
+        Ok(match request {
+            AdminRequest::Directory(DirectoryRequest::ListMembers) => members.clone(),
+            AdminRequest::Directory(DirectoryRequest::Locate { timeline }) => {
+                activated_vats.insert(timeline);
+                json!({"timeline": timeline, "replicas": [1, 2, 3], "leader": 2})
+            }
+            AdminRequest::Record(RecordRequest::FindEnds { timelines, .. }) => {
+                let vats = match (node, &timelines) {
+                    (1, None) => Vec::from_iter((1..=ACTIVATED_VAT_COUNT).map(TimelineId)),
+                    (2, Some(listed)) => listed.iter().copied().filter(|vat| activated_vats.contains(*vat)).collect(),
+                    _ => Vec::new(),
+                };
+                activated_vats.extend(timelines.into_iter().flatten().filter(|_| node == 2));
+                let describe_end = |vat| json!({"timeline": vat, "leader": node, "term": node, "last_turn": "2-1", "pending_turn_count": 0});
+                let (ends, timeline_count) =
+                    (Vec::from_iter(vats.into_iter().map(describe_end)), ACTIVATED_VAT_COUNT + 1);
+                json!({"cluster_id": "mock", "node": node, "map_version": 1, "timeline_count": timeline_count, "ends": ends})
+            }
+            AdminRequest::Record(RecordRequest::VerifyPositions { checks }) => (checks.iter())
+                .map(|check| match check_leadership(check.timeline) {
+                    true => json!({"valid": TurnId { index: check.index, epoch: 1 }}),
+                    false => json!("unknown"),
+                })
+                .collect(),
+            AdminRequest::Record(RecordRequest::ListEpochs { timeline, .. }) => {
+                json!(check_leadership(timeline).then_some(["2-1"]))
+            }
+            AdminRequest::Record(RecordRequest::FindCall { .. }) => json!({"matches": [], "has_archive": false}),
+            AdminRequest::Record(RecordRequest::Read(request)) => {
+                let replica = Some(ReplicaProgress { turn_count: 2, pending_turn_count: 0 });
+                let mut page = json!(RecordPage { next_index: 3, replica, ..RecordPage::default() });
+                if request.filter.id.is_none() {
+                    page["turns"] = json!([{
+                        "timeline": request.timeline, "index": 2, "digest": "", "transaction": "", "clock": 0, "time": "", "root": 1,
+                        "object": "", "method": "", "error": null, "changes": [],
+                    }]);
+                }
+                page
+            }
+            _ => return Err(Failure::new(ErrorCode::InvalidRequest, "refused by the mock")),
+        })
+    }));
+    (cluster, activity)
+}
+
+/// It has read the first turn of each vat.
+fn create_lagging_cursor() -> RecordCursor {
+    let mut cursor = RecordCursor::default();
+    for vat in (1..=ACTIVATED_VAT_COUNT).map(TimelineId) {
+        cursor.positions.insert(vat, 1);
+        cursor.epochs.insert(vat, TurnId { index: 1, epoch: 1 });
+    }
+    cursor
+}
+
+#[tokio::test]
+async fn skip_to_end_verifies_a_cursor_in_vats_that_have_become_idle() {
+    let (cluster, _) = start_cluster_with_deactivated_vats().await;
+    let mut follower = cluster.create_client().follow_record(create_lagging_cursor(), None);
+    follower.skip_to_end().await.unwrap();
+    assert_eq!(Vec::from_iter(follower.cursor().positions.values().copied()), [2; ACTIVATED_VAT_COUNT as usize]);
+}
+
+#[tokio::test]
+async fn slow_follower_finds_the_new_leaders_of_its_backlogs() {
+    let (cluster, _) = start_cluster_with_deactivated_vats().await;
+    let mut follower = cluster.create_client().follow_record(create_lagging_cursor(), None);
+    // This step polls the ends, and leaves the backlogs of all vats but one.
+    assert!(follower.read_turns(1, Duration::ZERO).await.unwrap_err().is_retryable());
+    tokio::time::sleep(Duration::from_millis(2100)).await;
+    assert_eq!(follower.read_turns(10, Duration::ZERO).await.unwrap().len(), 10);
+}
+
+#[tokio::test]
+async fn search_of_a_period_activates_vats_in_pages() {
+    let (cluster, activity) = start_cluster_with_deactivated_vats().await;
+    let filter = TurnFilter { since: Some(Timestamp(1)), ..TurnFilter::default() };
+    let matches = cluster.create_client().find_calls("order", None, filter).await.unwrap();
+    assert_eq!((matches.outage, activity.lock().idle_request_count), (None, 0));
 }
