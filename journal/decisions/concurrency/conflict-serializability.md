@@ -53,7 +53,6 @@ Every commit of these 36,000 executions equals some order of whole jobs. `tests/
 
 ## Limits
 
-- The unit is one async call. Two calls that are not awaited at once, and that only their caller's local variables connect, are two units.
-  In `check(n).then(() => sell(n))`, another job's `check` may take effect before this `check`, and its `sell` after this `sell`.
-- Successful additions to a bounded `Counter` commute, whatever their signs. The bound holds at each step of the execution, although a serial order might have violated it.
+- Two calls that only their caller's local variables connect are two units. Those that a promise connects [can be one job](../../bugs/concurrency/split-job-oversells.md).
+- Additions to a bounded `Counter` abort only with [a proof](../../bugs/concurrency/additions-rely-on-interleaving.md) that each order violates a bound.
 - The writes of a failed `tryCall` still count as writes.

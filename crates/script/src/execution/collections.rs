@@ -90,7 +90,7 @@ impl Runner<'_> {
     ) -> JsResult<Operation> {
         let collection = self.require_attachment(receiver, MAP)?;
         let key = self.encode_map_key(&collection, key)?;
-        self.charge_read_key(key.len())?;
+        self.charge_lookup(&key)?;
         let operation = lookup(key);
         Ok(Operation::Collection { collection, operation })
     }
@@ -102,7 +102,7 @@ impl Runner<'_> {
         let key = self.encode_map_key(&collection, key)?;
         let cell = value.map(|value| self.encode_entry(&collection, value)).transpose()?;
         cell.as_ref().map_or(Ok(()), |cell| self.verify_written_entry(&collection, &key, cell))?;
-        self.charge_write(key.len() + cell.as_ref().map_or(0, |cell| cell.len()))?;
+        self.charge_replaceable_write(&key, VALUE_COLUMN, cell.as_ref().map_or(0, |cell| cell.len()))?;
         match value.zip(cell.as_ref()) {
             Some((value, cell)) => {
                 self.replace_entry_copies(&key, value, cell)?;

@@ -154,11 +154,10 @@ impl Runner<'_> {
             attachment.unbound_count.set(count);
             return Ok(());
         };
-        self.write_cell(
-            &attachment.owner.row,
-            &name.counter_column,
-            Some(CellValue::copy_from_slice(&encode_counter(count))),
-        )
+        let (row, cell) = (&attachment.owner.row, CellValue::copy_from_slice(&encode_counter(count)));
+        self.charge_replaceable_write(&row.key, &name.counter_column, cell.len())?;
+        self.turn().write_cell(row, &name.counter_column, Some(cell));
+        Ok(())
     }
 
     /// Adds without reading, so that it commutes with other transactions.
@@ -250,7 +249,7 @@ impl Runner<'_> {
         // A `tryCall` learns of a violated bound, which depends on the other additions.
         let access = if result.is_ok() { Access::Addition } else { Access::Read };
         self.record_access(access, || Location::Attachment(counter.index));
-        result
+        result.map(|()| self.record_counter_change(&counter, Some(delta)))
     }
 
     pub(super) fn set_counter(&self, receiver: &Value, value: &Value) -> JsResult<Value> {
@@ -261,6 +260,7 @@ impl Runner<'_> {
         self.as_legacy().report_counter_write(&counter);
         self.record_access(Access::Write, || Location::Attachment(counter.index));
         self.set_count(&counter, value)?;
+        self.record_counter_change(&counter, None);
         Ok(self.context.new_undefined())
     }
 

@@ -177,6 +177,12 @@ impl Host for Runner<'_> {
             .map_or(0, |frame| self.races.start_generator_step(frame, parent, generator))
     }
 
+    fn track_result(&self, source: u32, receiver: u32) {
+        if let Some(frame) = &*self.current_frame.borrow() {
+            self.races.record_dependency(frame, source, receiver);
+        }
+    }
+
     fn track_strand(&self, event: StrandEvent, strand: u32) -> u32 {
         self.current_frame.borrow().as_ref().map_or(0, |frame| self.races.handle_strand_event(frame, event, strand))
     }

@@ -39,6 +39,7 @@ mod timers;
 mod try_call;
 mod unawaited;
 mod upgrades;
+mod volume;
 
 use std::{
     cell::{Cell, RefCell, RefMut},
@@ -57,12 +58,12 @@ use vatline_model::{
 use self::{
     entry_copies::EntryCopies, objects::Instance, pinned_reads::WriteHistory, queued_writes::QueuedWrites,
     races::RaceDetector, scheduler::Frame, speculation::FieldSource, try_call::UndoLog, upgrades::Upgrades,
+    volume::Volume,
 };
 pub use self::{tables::Tables, upgrades::ClassUpgrades};
 use crate::{
     Limits,
     application::{Application, Class},
-    limits::{MAX_READ_KEY_BYTES, MAX_WRITTEN_BYTES},
     quickjs::{Context, JsResult, Resource, Thrown, Value},
     random::Generator,
     stack_trace,
@@ -110,8 +111,7 @@ pub struct Runner<'a> {
     has_copied_stateful_constant: Cell<bool>,
     /// By the identity of a changed value, the object whose flushed fields have it.
     changed_value_owners: RefCell<BTreeMap<usize, ObjectId>>,
-    written_bytes: Cell<usize>,
-    read_key_bytes: Cell<usize>,
+    volume: Volume,
     id_generator: Generator,
     /// One for each object, so that a speculation gets the numbers that the call will get.
     math_generators: RefCell<BTreeMap<ObjectId, Generator>>,
@@ -168,8 +168,7 @@ impl<'a> Runner<'a> {
             upgrades: Upgrades::default(),
             has_copied_stateful_constant: Cell::new(false),
             changed_value_owners: RefCell::default(),
-            written_bytes: Cell::new(0),
-            read_key_bytes: Cell::new(0),
+            volume: Volume::default(),
             id_generator: Generator::new(invocation.seed, 0),
             math_generators: RefCell::default(),
         }
@@ -316,30 +315,6 @@ impl<'a> Runner<'a> {
             return Err(self.fail(ErrorCode::ReadOnly, format!("a query cannot {}", describe_write())));
         }
         Ok(())
-    }
-
-    /// Counts `byte_count` toward the write volume and the heap.
-    fn charge_write(&self, byte_count: usize) -> JsResult<()> {
-        self.charge_heap(byte_count)?;
-        // A query's migrations are never sent or logged.
-        if !self.is_query() {
-            self.written_bytes.set(self.written_bytes.get() + byte_count);
-        }
-        if self.written_bytes.get() > MAX_WRITTEN_BYTES {
-            let message = format!("the transaction's writes and messages exceed max_written_bytes={MAX_WRITTEN_BYTES}");
-            return Err(self.fail(ErrorCode::LimitExceeded, message));
-        }
-        Ok(())
-    }
-
-    /// Counts a key that becomes part of the read set.
-    fn charge_read_key(&self, byte_count: usize) -> JsResult<()> {
-        self.read_key_bytes.update(|total_bytes| total_bytes + byte_count);
-        if self.read_key_bytes.get() > MAX_READ_KEY_BYTES && !self.is_query() {
-            let message = format!("the keys that the transaction reads exceed max_read_key_bytes={MAX_READ_KEY_BYTES}");
-            return Err(self.fail(ErrorCode::LimitExceeded, message));
-        }
-        self.charge_heap(byte_count)
     }
 
     fn charge_heap(&self, byte_count: usize) -> JsResult<()> {

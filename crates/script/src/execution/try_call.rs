@@ -85,6 +85,7 @@ impl Runner<'_> {
         let (outer_scope, entry_count) = (scope.replace(scope_count.get()), entries.borrow().len());
         let (caller, instance_count) = (self.current_frame.borrow().clone(), self.tables.instances.borrow().len());
         let caller_rejections = self.tables.rejections.take();
+        let written_bytes = self.volume.written_bytes.get();
         self.turn().create_savepoint();
         let heap_scope = self.application.snapshot.as_ref().map(Snapshot::begin_undo_scope);
 
@@ -101,6 +102,7 @@ impl Runner<'_> {
             let undone_entries = entries.borrow_mut().split_off(entry_count);
             undone_entries.into_iter().rev().try_for_each(|undo| undo(self))?;
             self.tables.undo_instances(instance_count);
+            self.volume.written_bytes.set(written_bytes);
             caller.iter().for_each(|caller| self.races.discard_inner_frames(caller));
             self.current_frame.replace(caller);
             self.unconstructed.take();

@@ -161,6 +161,13 @@ impl Budget {
         }
     }
 
+    /// Reverses [`Self::charge_heap`] for memory that the host has freed.
+    pub fn release_heap(&self, byte_count: usize) {
+        if !self.is_interrupted() {
+            self.heap_ceiling.update(|ceiling| ceiling.saturating_add(byte_count));
+        }
+    }
+
     /// Applies [`Limits::bigint_block_bytes`] for the rest of the execution.
     pub fn expect_bigints(&self) {
         self.max_block_bytes.set(self.limits.get().bigint_block_bytes);

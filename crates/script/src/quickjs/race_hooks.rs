@@ -4,13 +4,14 @@ use std::ffi::c_int;
 
 use rquickjs_sys as qjs;
 
-use super::{Atom, Context, Value};
+use super::{Atom, Context, Kind, Value};
 
 const ACCESS_WRITE: c_int = 1;
 const STRAND_FORK: c_int = 0;
 const STRAND_FORK_AWAITED: c_int = 1;
 const STRAND_ENTER: c_int = 2;
 const STRAND_FORK_STEP: c_int = 4;
+const STRAND_RECEIVE: c_int = 5;
 
 type StrandHook = unsafe extern "C" fn(*mut qjs::JSContext, c_int, u32, qjs::JSValue) -> u32;
 type AccessHook = unsafe extern "C" fn(*mut qjs::JSContext, qjs::JSValue, qjs::JSAtom, qjs::JSValue, c_int);
@@ -82,6 +83,12 @@ unsafe extern "C" fn track_strand(
         Ok(match event {
             STRAND_FORK | STRAND_FORK_AWAITED => host.start_strand(strand, &function, event == STRAND_FORK_AWAITED),
             STRAND_FORK_STEP => host.start_generator_step(strand, &function),
+            STRAND_RECEIVE => {
+                if let Kind::Number(source) = function.get_kind() {
+                    host.track_result(source as u32, strand);
+                }
+                0
+            }
             STRAND_ENTER => host.track_strand(StrandEvent::Enter, strand),
             _ => host.track_strand(StrandEvent::End, strand),
         })

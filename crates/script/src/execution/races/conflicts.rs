@@ -8,14 +8,26 @@
 //! A package can run an async generator as a job. So the steps that packages request of one generator also count as one
 //! unit against those of other generators. They do not against other code: a generator always alternates with its consumer.
 //!
+//! The strands of a [job](super::jobs) also count as one unit against their siblings, unless all conflicts between the
+//! branches of their parent agree with call order.
+//!
 //! Conflicts are never enumerated in pairs, so the graph is linear in the number of accesses.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use super::order::{Position, Strands};
+use super::{
+    jobs::{BranchFacts, Dependency, find_jobs},
+    order::{Position, Strands},
+};
+
+/// Estimates of what the search allocates for each edge, and for each access of the location that it is adding.
+const EDGE_BYTES: usize = 2 * size_of::<Edge>();
+const GROUPED_ACCESS_BYTES: usize = 128;
+/// The number of steps of the depth-first search between two checks of the limits.
+const STEPS_PER_CHECK: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
@@ -50,33 +62,82 @@ impl History {
         (self.0.capacity() - old_capacity) * size_of::<(Position, Access)>()
     }
 
-    fn has_conflict(&self) -> bool {
+    /// Returns false without a conflict, and for the accesses of one strand in call order, which add no constraint.
+    fn can_race(&self) -> bool {
+        let is_in_order = |first: Position, second: Position| first.strand == second.strand && first.time < second.time;
         self.0.windows(2).any(|pair| pair[0].1.conflicts_with(pair[1].1))
+            && !self.0.windows(2).all(|pair| is_in_order(pair[0].0, pair[1].0))
     }
 }
 
 /// Returns the indexes in `histories` of the locations of one race, in ascending order.
-pub fn find_race(strands: &Strands, histories: &[History]) -> Option<Vec<usize>> {
-    let mut graph = Graph::default();
-    for (location, history) in histories.iter().enumerate().filter(|(_, history)| history.has_conflict()) {
+///
+/// `is_within_limits` gets the number of bytes that the search needs at present. Once it returns false, the result is `None`.
+pub fn find_race(
+    strands: &Strands,
+    histories: &[History],
+    dependencies: &[Dependency],
+    is_within_limits: &dyn Fn(usize) -> bool,
+) -> Option<Vec<usize>> {
+    let iter_histories = || histories.iter().enumerate().filter(|(_, history)| history.can_race());
+    let (mut graph, mut facts) = (Graph::new(is_within_limits), BranchFacts::default());
+    // The strands between whose branches a conflict is against call order.
+    let mut reordering_strands = FxHashSet::default();
+    for (location, history) in iter_histories() {
+        graph.reserve_memory(history.0.len())?;
         for branches in group_branches(strands, history) {
-            if !follows_call_order(&branches) {
+            if !follows_call_order(&branches, |branch| branch.is_ordered) {
                 return Some(vec![location]);
             }
-            graph
-                .ordered_branches
-                .extend(branches.iter().filter(|branch| branch.is_ordered).map(|branch| branch.start));
-            graph.add_conflicts(&branches, location, |start| Some(Vertex::Branch { start_time: start.time }));
+            if !dependencies.is_empty() {
+                add_facts(&mut facts, &branches);
+                reordering_strands
+                    .extend((!follows_call_order(&branches, |_| true)).then_some(branches[0].start.strand));
+            }
+            // The links in call order imply the edges between ordered branches.
+            if !branches.iter().all(|branch| branch.is_ordered) {
+                graph
+                    .ordered_branches
+                    .extend(branches.iter().filter(|branch| branch.is_ordered).map(|branch| branch.start));
+                graph.add_conflicts(&branches, location, |start| Some(Vertex::Branch { start_time: start.time }));
+            }
             graph.add_conflicts(&branches, location, |start| {
                 Some(Vertex::Generator { parent_strand: start.strand, identity: strands.find_generator(start)? })
             });
         }
     }
     graph.link_ordered_branches();
-    let mut locations = graph.find_cycle()?;
-    locations.sort_unstable();
-    locations.dedup();
-    Some(locations)
+    graph.find_cycle().or_else(|| {
+        (!reordering_strands.is_empty() && is_within_limits(0)).then_some(())?;
+        find_jobs(strands, dependencies, &facts).iter().find_map(|jobs| {
+            let mut graph = Graph::new(is_within_limits);
+            for (location, history) in iter_histories() {
+                graph.reserve_memory(history.0.len())?;
+                for branches in group_branches(strands, history) {
+                    graph.add_conflicts(&branches, location, |start| {
+                        let start_time = *jobs.get(&start.time).unwrap_or(&start.time);
+                        (reordering_strands.contains(&start.strand) && strands.is_start(start))
+                            .then_some(Vertex::Branch { start_time })
+                    });
+                }
+            }
+            graph.find_cycle()
+        })
+    })
+}
+
+fn add_facts(facts: &mut BranchFacts, branches: &[Branch]) {
+    let mut all = Summary::default();
+    branches.iter().for_each(|branch| all.merge(branch.summary));
+    for Branch { start, summary, .. } in branches {
+        let has_later_conflict = summary.has_edge_to(all);
+        if has_later_conflict || all.has_edge_to(*summary) {
+            facts.conflicting_branches.insert(start.time);
+        }
+        if has_later_conflict && summary.iter().all(|(access, _)| access == Access::Read) {
+            facts.stale_readers.insert(start.time);
+        }
+    }
 }
 
 /// For each kind of access, the indexes of the first and the last within a subset of a [`History`].
@@ -145,13 +206,13 @@ fn group_branches(strands: &Strands, history: &History) -> Vec<Vec<Branch>> {
     groups
 }
 
-/// Returns whether each edge from or to an ordered branch agrees with the order of `branches`.
-fn follows_call_order(branches: &[Branch]) -> bool {
+/// Returns whether each edge from or to a branch that `is_ordered` agrees with the order of `branches`.
+fn follows_call_order(branches: &[Branch], is_ordered: impl Fn(&Branch) -> bool) -> bool {
     let (mut earlier, mut earlier_ordered) = (Summary::default(), Summary::default());
     branches.iter().all(|branch| {
-        let has_backward_edge = branch.summary.has_edge_to(if branch.is_ordered { earlier } else { earlier_ordered });
+        let has_backward_edge = branch.summary.has_edge_to(if is_ordered(branch) { earlier } else { earlier_ordered });
         earlier.merge(branch.summary);
-        if branch.is_ordered {
+        if is_ordered(branch) {
             earlier_ordered.merge(branch.summary);
         }
         !has_backward_edge
@@ -180,13 +241,23 @@ struct Edge {
     location: Option<usize>,
 }
 
-#[derive(Default)]
-struct Graph {
+struct Graph<'a> {
     edges: Vec<Edge>,
     ordered_branches: Vec<Position>,
+    is_within_limits: &'a dyn Fn(usize) -> bool,
 }
 
-impl Graph {
+impl<'a> Graph<'a> {
+    fn new(is_within_limits: &'a dyn Fn(usize) -> bool) -> Self {
+        Self { edges: Vec::new(), ordered_branches: Vec::new(), is_within_limits }
+    }
+
+    /// Returns `None` if time is up, or if the graph and a location with `access_count` accesses exceed the memory.
+    fn reserve_memory(&self, access_count: usize) -> Option<()> {
+        let graph_bytes = self.edges.len() * EDGE_BYTES + self.ordered_branches.capacity() * size_of::<Position>();
+        (self.is_within_limits)(graph_bytes + access_count * GROUPED_ACCESS_BYTES).then_some(())
+    }
+
     fn add_edge(&mut self, source: Vertex, target: Vertex, location: Option<usize>) {
         if source != target {
             self.edges.push(Edge { source, target, location });
@@ -230,8 +301,9 @@ impl Graph {
         }
     }
 
-    /// Returns the locations on one cycle, by a depth-first search.
+    /// Returns the locations on one cycle in ascending order, by a depth-first search.
     fn find_cycle(mut self) -> Option<Vec<usize>> {
+        self.reserve_memory(0)?;
         self.edges.sort_by_key(|edge| edge.source);
         let edges = &self.edges;
         let find_edges = |vertex| {
@@ -242,7 +314,12 @@ impl Graph {
         // Each vertex with the indexes of the edges that remain to be followed.
         let mut path: Vec<(Vertex, Range<usize>)> = Vec::new();
         let mut roots = edges.iter().map(|edge| edge.source);
+        let mut step_count = 0;
         loop {
+            step_count += 1;
+            if step_count % STEPS_PER_CHECK == 0 {
+                self.reserve_memory(0)?;
+            }
             let vertex = match path.last_mut().map(|(_, remaining)| remaining.next()) {
                 None => roots.next()?,
                 Some(Some(index)) => edges[index].target,
@@ -258,7 +335,7 @@ impl Graph {
                 }
                 Some(&depth) if depth < path.len() && path[depth].0 == vertex => {
                     let cycle = path[depth..].iter().map(|(_, remaining)| &edges[remaining.start - 1]);
-                    return Some(cycle.filter_map(|edge| edge.location).collect());
+                    return Some(Vec::from_iter(BTreeSet::from_iter(cycle.filter_map(|edge| edge.location))));
                 }
                 Some(_) => {}
             }
@@ -326,7 +403,11 @@ mod tests {
                 }
             }
             let expected = has_race_by_definition(&strands, &accesses);
-            assert_eq!(find_race(&strands, &histories).is_some(), expected, "case={case}, accesses={accesses:?}");
+            assert_eq!(
+                find_race(&strands, &histories, &[], &|_| true).is_some(),
+                expected,
+                "case={case}, accesses={accesses:?}"
+            );
             race_count += usize::from(expected);
         }
         assert!((case_count / 5..case_count * 4 / 5).contains(&race_count), "race_count={race_count}");

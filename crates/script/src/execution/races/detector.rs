@@ -7,7 +7,9 @@ use vatline_model::ObjectId;
 
 use super::{
     aliases::{Aliases, FieldCopy, FieldId},
+    bounds::{COUNTER_CHANGE_BYTES, CounterChange, find_violated_counters},
     conflicts::{Access, History, find_race},
+    jobs::{DEPENDENCY_BYTES, Dependency, is_relay},
     location::{Location, Member},
     order::{Position, Strand, Strands},
 };
@@ -29,10 +31,18 @@ pub struct RaceDetector<'a> {
     state: RefCell<Option<Box<State>>>,
 }
 
+/// The result of checking one frame. The locations are those of one race.
+pub enum Verdict {
+    Serializable,
+    Cycle(Vec<Location>),
+    ViolatedBounds(Vec<Location>),
+}
+
 #[derive(Default)]
 struct State {
     strands: Strands,
     time: u32,
+    counter_change_count: u32,
     aliases: Aliases,
     /// One for each frame that has started a strand or overtaken an operation, the innermost last.
     logs: Vec<FrameLog>,
@@ -52,6 +62,9 @@ struct FrameLog {
     overtaking_object: Option<ObjectId>,
     history_indexes: FxHashMap<Location, usize>,
     histories: Vec<History>,
+    dependencies: Vec<Dependency>,
+    /// Those of bounded counters that have not been undone, from the first one beside a running strand.
+    counter_changes: Vec<CounterChange>,
 }
 
 impl FrameLog {
@@ -94,6 +107,13 @@ impl State {
         self.enter_strand(strand);
         position
     }
+}
+
+/// Returns the depth of the outermost frame whose log gets the accesses of `frame`.
+fn get_min_log_depth(frame: &Frame) -> u32 {
+    // An upgrade precedes each use of its object, whichever strand causes it.
+    let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
+    upgrade.map_or(0, |frame| frame.depth)
 }
 
 /// Each `frame` parameter is the current frame, unless stated otherwise.
@@ -192,6 +212,42 @@ impl<'a> RaceDetector<'a> {
         next_strand.unwrap_or(0)
     }
 
+    /// Records that `receiver` gets the result of `source`; see [`Dependency`].
+    pub fn record_dependency(&self, frame: &Frame, source: u32, receiver: u32) {
+        self.with_log(frame, |state| {
+            let log_id = state.get_log().id;
+            let is_local = |id| is_relay(id) || state.strands.get_log_id(id) == Some(log_id);
+            let is_returned_to_parent = state.strands.get_start(source).is_some_and(|start| start.strand == receiver);
+            if is_local(source) && is_local(receiver) && !is_returned_to_parent {
+                self.context.budget().charge_heap(DEPENDENCY_BYTES);
+                state.get_log().dependencies.push(Dependency { source, receiver });
+            }
+        });
+    }
+
+    /// Records a successful change of a bounded counter. Returns its id, unless no log needs it.
+    pub fn record_counter_change(&self, frame: &Frame, counter: usize, delta: Option<i64>) -> Option<u32> {
+        let mut state = self.state.borrow_mut();
+        let state = state.as_mut()?;
+        state.counter_change_count += 1;
+        let (id, min_depth, mut is_recorded) = (state.counter_change_count, get_min_log_depth(frame), false);
+        for log in state.logs.iter_mut().filter(|log| log.frame_depth >= min_depth) {
+            if log.has_running_strand() || !log.counter_changes.is_empty() {
+                self.context.budget().charge_heap(COUNTER_CHANGE_BYTES);
+                log.counter_changes.push(CounterChange { id, position: log.position, counter, delta });
+                is_recorded = true;
+            }
+        }
+        is_recorded.then_some(id)
+    }
+
+    /// Forgets the change `id`, which is the last one that has not been undone.
+    pub fn undo_counter_change(&self, id: u32) {
+        for log in self.state.borrow_mut().iter_mut().flat_map(|state| &mut state.logs) {
+            log.counter_changes.pop_if(|change| change.id == id);
+        }
+    }
+
     pub fn get_running_strand(&self, frame: &Frame) -> u32 {
         self.with_log(frame, |state| state.get_log().position.strand).unwrap_or(0)
     }
@@ -286,9 +342,7 @@ impl<'a> RaceDetector<'a> {
     /// Returns whether `location` is new to a log.
     fn add_access(&self, frame: &Frame, location: &Location, access: Access) -> bool {
         let Some(state) = &mut *self.state.borrow_mut() else { return false };
-        // An upgrade precedes each use of its object, whichever strand causes it.
-        let upgrade = frame.iter_stack().take_while(|frame| frame.is_within_upgrade).find(|frame| frame.is_upgrade());
-        let (min_depth, mut is_new) = (upgrade.map_or(0, |frame| frame.depth), false);
+        let (min_depth, mut is_new) = (get_min_log_depth(frame), false);
         let location = &state.aliases.resolve_location(location);
         for log in state.logs.iter_mut().filter(|log| log.frame_depth >= min_depth) {
             if log.has_running_strand() || log.overtaking_object == Some(frame.instance.reference.object) {
@@ -310,16 +364,45 @@ impl<'a> RaceDetector<'a> {
         result
     }
 
-    /// Drops the log of `frame`, which has ended after all frames within it. Returns the locations of its race, if any.
+    /// Drops the log of `frame`, which has ended after all frames within it. Returns `None` if it has none.
+    ///
+    /// The search interrupts the execution if it exceeds a limit. For `read_headrooms`, see [`find_violated_counters`].
     #[inline]
-    pub fn finish_frame(&self, frame: &Frame) -> Option<Vec<Location>> {
+    pub fn finish_frame(&self, frame: &Frame, read_headrooms: impl Fn(usize) -> [i64; 2]) -> Option<Verdict> {
         self.with_log(frame, |state| {
-            let log = state.logs.pop()?;
-            let indexes = find_race(&state.strands, &log.histories)?;
-            let mut locations: FxHashMap<_, _> =
-                log.history_indexes.into_iter().map(|(location, index)| (index, location)).collect();
-            indexes.iter().map(|index| locations.remove(index)).collect()
-        })?
+            let log = state.logs.pop().expect("the frame has a log");
+            if let Some(indexes) = self.search_log(&state.strands, &log) {
+                let mut locations = Vec::from_iter(
+                    log.history_indexes
+                        .into_iter()
+                        .filter_map(|(location, index)| Some((indexes.binary_search(&index).ok()?, location))),
+                );
+                locations.sort_unstable_by_key(|(rank, _)| *rank);
+                return Verdict::Cycle(locations.into_iter().map(|(_, location)| location).collect());
+            }
+            let counters = find_violated_counters(&state.strands, &log.counter_changes, read_headrooms);
+            let freed_bytes =
+                log.dependencies.len() * DEPENDENCY_BYTES + log.counter_changes.len() * COUNTER_CHANGE_BYTES;
+            self.context.budget().release_heap(freed_bytes);
+            if counters.is_empty() {
+                return Verdict::Serializable;
+            }
+            Verdict::ViolatedBounds(counters.into_iter().map(Location::Attachment).collect())
+        })
+    }
+
+    /// Runs [`find_race`] within the limits of the execution.
+    fn search_log(&self, strands: &Strands, log: &FrameLog) -> Option<Vec<usize>> {
+        let (budget, charged_bytes) = (self.context.budget(), Cell::new(0));
+        let indexes = find_race(strands, &log.histories, &log.dependencies, &|byte_count| {
+            if byte_count > charged_bytes.get() {
+                budget.charge_heap(byte_count - charged_bytes.replace(byte_count));
+            }
+            budget.check_clock();
+            !budget.is_interrupted()
+        });
+        budget.release_heap(charged_bytes.get());
+        indexes
     }
 
     /// Drops the logs of the frames within `caller`, which have been undone.

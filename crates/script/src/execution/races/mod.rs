@@ -3,33 +3,43 @@
 //! Code runs once, in JavaScript's order. A **strand** is an async call or a callback of a promise, with all calls that it
 //! makes. An awaited call needs none unless another is running, and `patches/strands.patch` covers packages. Strands form a
 //! [tree](order). The [`RaceDetector`] records which position in that tree accesses which [`Location`], and searches for a
-//! [cycle of conflicts](conflicts) when the frame ends.
+//! [cycle of conflicts](conflicts) when the frame ends. It also checks the [bounds] of counters.
 //!
 //! An operation, such as a call through a reference, starts at its caller's next `await`, but its accesses belong to the
 //! position that submitted it. So the caller's accesses in between **overtake** it.
 //!
 //! # Invariants
-//! - The check reads no values, and never changes a result.
+//! - The check reads no values but those of bounded counters, and never changes a result.
 //! - A call that has no strands and overtakes no operation records nothing, unless it is nested in one that does.
 
 mod aliases;
+mod bounds;
 mod conflicts;
 mod detector;
+mod jobs;
 mod location;
 mod order;
 
-use vatline_model::{ErrorCode, FacetId, Reference};
+use vatline_model::{Bounds, ErrorCode, FacetId, Reference};
 
-use self::aliases::{FieldCopy, FieldId};
+use self::{
+    aliases::{FieldCopy, FieldId},
+    detector::Verdict,
+};
 pub use self::{conflicts::Access, detector::RaceDetector, location::Location, order::Position};
-use super::{Runner, objects::Instance, scheduler::Frame};
+use super::{Runner, counters::Attachment, objects::Instance, scheduler::Frame};
 use crate::{
     application::FieldName,
+    layout::Descriptor,
     quickjs::{JsResult, Value},
 };
 
 /// The number of locations that the message of a race names.
 const MAX_NAMED_LOCATION_COUNT: usize = 4;
+const CYCLE_EXPLANATION: &str = "their reads and writes interleave; await each function or call where it is made, as in a \
+    for...of loop, call the functions through getRef(this), or keep a sum in a Counter";
+const BOUNDS_EXPLANATION: &str = "their additions stay within the bounds only because they interleave; make the additions \
+    that depend on each other in one function, each after those that it needs";
 
 impl Runner<'_> {
     /// Records an access by the current frame.
@@ -79,11 +89,42 @@ impl Runner<'_> {
     /// Fails if the strands of `frame`, which has ended after all frames within it, have raced.
     #[inline]
     pub(super) fn check_races(&self, frame: &Frame) -> JsResult<()> {
-        self.races.finish_frame(frame).map_or(Ok(()), |locations| self.fail_on_race(frame, &locations))
+        match self.races.finish_frame(frame, |index| self.read_headrooms(index)) {
+            None => Ok(()),
+            Some(Verdict::Serializable) => self.context.check_interrupt(),
+            Some(Verdict::Cycle(locations)) => self.fail_on_race(frame, &locations, CYCLE_EXPLANATION),
+            Some(Verdict::ViolatedBounds(locations)) => self.fail_on_race(frame, &locations, BOUNDS_EXPLANATION),
+        }
+    }
+
+    /// Must follow each successful `add` of `delta` to `counter`, and each `set`, for which `delta` is `None`.
+    #[inline]
+    pub(super) fn record_counter_change(&self, counter: &Attachment, delta: Option<i64>) {
+        if counter.descriptor != (Descriptor::Counter { min: None, max: None })
+            && let Some(frame) = &*self.current_frame.borrow()
+            && let Some(id) = self.races.record_counter_change(frame, counter.index, delta)
+        {
+            self.record_undo(|| {
+                move |runner: &Runner| {
+                    runner.races.undo_counter_change(id);
+                    Ok(())
+                }
+            });
+        }
+    }
+
+    /// Returns the distances of the counter `index` from its `min` and `max`.
+    fn read_headrooms(&self, index: usize) -> [i64; 2] {
+        let counter = self.tables.attachments.borrow()[index].clone();
+        let bounds = counter.descriptor.get_bounds().filter(|_| !counter.owner.is_destroyed.get());
+        bounds.map_or([i64::MAX; 2], |Bounds { min, max }| {
+            let value = self.get_count(&counter);
+            [value.saturating_sub(min), max.saturating_sub(value)]
+        })
     }
 
     #[cold]
-    fn fail_on_race(&self, frame: &Frame, locations: &[Location]) -> JsResult<()> {
+    fn fail_on_race(&self, frame: &Frame, locations: &[Location], explanation: &str) -> JsResult<()> {
         let mut names = Vec::new();
         for location in locations.iter().take(MAX_NAMED_LOCATION_COUNT) {
             let name = self.races.run_unrecorded(|| location.describe(self))?;
@@ -92,8 +133,7 @@ impl Runner<'_> {
             }
         }
         let message = format!(
-            "concurrent async functions in {} race on {}: their reads and writes interleave; await each function or call \
-             where it is made, as in a for...of loop, call the functions through getRef(this), or keep a sum in a Counter",
+            "concurrent async functions in {} race on {}: {explanation}",
             self.describe_frame(frame),
             names.join(" and ")
         );

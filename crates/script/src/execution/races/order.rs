@@ -36,6 +36,16 @@ impl Strands {
         self.get(id).map(|strand| strand.log_id)
     }
 
+    /// Returns the position at which the strand `id` has been started, unless it is the root.
+    pub fn get_start(&self, id: u32) -> Option<Position> {
+        self.get(id).map(|strand| strand.start)
+    }
+
+    /// Returns whether a strand starts at `position`.
+    pub fn is_start(&self, position: Position) -> bool {
+        self.find_by_start(position).is_some()
+    }
+
     /// Returns whether an async call that is not awaited at once starts at `position`.
     pub fn is_concurrent_call(&self, position: Position) -> bool {
         self.find_by_start(position).is_some_and(|strand| strand.is_concurrent_call)
