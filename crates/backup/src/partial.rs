@@ -30,6 +30,8 @@ struct UndecidedTransaction {
 
 pub(crate) struct Classifier {
     salvaged: BTreeSet<TimelineId>,
+    /// See [`crate::SalvageReport::abandoned_timelines`].
+    abandoned: BTreeSet<TimelineId>,
     /// By tag.
     undecided: BTreeMap<String, UndecidedTransaction>,
 }
@@ -47,7 +49,12 @@ impl Classifier {
                 transaction.known_participants.extend(turn.known_participants.iter().chain([&timeline]));
             }
         }
-        Self { salvaged: salvaged.iter().copied().collect(), undecided }
+        Self { salvaged: salvaged.iter().copied().collect(), abandoned: BTreeSet::new(), undecided }
+    }
+
+    /// Any participant can lack its turn of a transaction that one of the salvaged timelines `abandoned` takes part in.
+    pub fn with_abandoned_timelines(self, abandoned: &[TimelineId]) -> Self {
+        Self { abandoned: abandoned.iter().copied().collect(), ..self }
     }
 
     pub fn needs_turn(&self, turn: &RecordedTurn) -> bool {
@@ -95,9 +102,13 @@ impl Classifier {
             !undecided_timelines.contains(other) && turns.iter().all(|turn| turn.timeline != *other)
         };
         let timestamp = turns.first().map(|turn| turn.timestamp);
-        let is_searched = |other: &TimelineId| unread_bounds.get(other).is_none_or(|bound| Some(*bound) < timestamp);
+        // A turn of release 0.1.0 has its timeline and index instead of a tag, so no other turn matches it.
+        let is_searched = |other: &TimelineId| {
+            !tag.contains('-') && unread_bounds.get(other).is_none_or(|bound| Some(*bound) < timestamp)
+        };
+        let can_lack_turn = if participants.is_disjoint(&self.abandoned) { &self.salvaged } else { &participants };
         let (missing_timelines, unknown_timelines): (BTreeSet<_>, BTreeSet<_>) =
-            participants.intersection(&self.salvaged).copied().filter(is_missing).partition(is_searched);
+            participants.intersection(can_lack_turn).copied().filter(is_missing).partition(is_searched);
         // Recoveries can disagree if an acceptor has lost entries, and the directory is an acceptor of every attempt.
         let has_salvaged_acceptor = has_salvaged_sequencer
             || self.salvaged.contains(&TimelineId::DIRECTORY)

@@ -126,13 +126,15 @@ pub(crate) async fn resolve_transactions(
         .or((!salvaged.is_empty()).then(Timestamp::default))
         .into_iter()
         .chain(first_use)
+        // The other timelines can have returned to any earlier time.
+        .chain((!abandoned_timelines.is_empty()).then(Timestamp::default))
         .min()
         .unwrap_or_default();
     let searched_since = Timestamp(start.0.saturating_sub(MAX_DECISION_DELAY.as_nanos() as u64));
 
     let create_classifier = |manifest: &Manifest, commit_rows: &[Vec<(Key, Row)>]| {
         let prepared_turns: Vec<_> = commit_rows.iter().map(|rows| decode_prepared_turns(rows)).collect();
-        Classifier::new(&manifest.salvaged_timelines, &prepared_turns)
+        Classifier::new(&manifest.salvaged_timelines, &prepared_turns).with_abandoned_timelines(&abandoned_timelines)
     };
     let classifier = &create_classifier(manifest, commit_rows);
     let search_timeline = |timeline| async move {

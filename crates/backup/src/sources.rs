@@ -193,7 +193,7 @@ impl CutTimeline {
     }
 
     /// Returns the best of the open logs, and whether it is abandoned. Such a log counts only if no node knows the timeline in
-    /// the current history, in which it may also be `is_uncreated`.
+    /// the current history, in which it may also be `is_uncreated`, or if a rollback would reinstate it.
     fn select_open_log(&self, mode: BackupMode, is_uncreated: bool) -> Option<(Source, bool)> {
         let is_reinstated = mode == BackupMode::RollbackPreview
             && self.open_logs.iter().all(|(_, origin)| origin.history.id == self.open_logs[0].1.history.id);
@@ -202,7 +202,7 @@ impl CutTimeline {
         let latest_abandoned =
             abandoned.into_iter().max_by_key(|(source, origin)| (origin.history.rollback_count, *source));
         let fallback = latest_abandoned.filter(|_| !is_uncreated).map(|(source, _)| (source, true));
-        current.into_iter().map(|(source, _)| (source, false)).max().or(fallback)
+        current.into_iter().map(|(source, origin)| (source, origin.is_abandoned)).max().or(fallback)
     }
 
     fn update_source(&mut self, states: &[(NodeId, CutState)], mode: BackupMode, is_relayed: impl Fn(NodeId) -> bool) {

@@ -526,6 +526,7 @@ impl Node {
 
     /// Makes the cluster use this node's configured address, and tells it of the node's archive.
     pub fn announce_profile(&mut self, profile: NodeProfile) {
+        self.replicator.set_shard_count(profile.shard_counts.running);
         self.directory.announce_profile(profile);
     }
 
@@ -568,6 +569,12 @@ impl Node {
         self.directory.begin_shutdown();
         self.replicator.begin_shutdown();
         self.deliver_timeline_events(now);
+    }
+
+    /// Passes the last log records of an orderly stop to `perform`. The driver may not use the node afterwards.
+    pub fn finish_shutdown(&mut self, perform: impl FnMut(Effect<'_>)) {
+        self.replicator.record_stop();
+        self.flush_log(perform);
     }
 
     /// Returns true when [`Self::begin_shutdown`] has handed over everything that another node can take.

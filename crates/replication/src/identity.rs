@@ -71,6 +71,12 @@ impl BootHistory {
         self.0[self.0.len() - 1].boot
     }
 
+    /// Returns the boot before the current one, with the record count that it ended at.
+    pub fn find_previous_boot(&self) -> Option<Witness> {
+        let [current, previous] = [0, 1].map(|age| self.0.iter().nth_back(age));
+        Some(Witness { boot: previous?.boot, record_count: current?.record_count })
+    }
+
     pub fn is_first_boot(&self) -> bool {
         self.get_current_boot().number == 1
     }

@@ -7,7 +7,7 @@ use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::{
-    TimelineId, Timestamp,
+    NodeId, TimelineId, Timestamp,
     admin::rollback::{HistoryId, Rollback},
     append_encoded,
 };
@@ -85,6 +85,25 @@ pub(crate) enum NodeMessage {
     },
     /// The time since the sender's last upload to the archive. It follows a heartbeat.
     UploadAge(Duration),
+    /// Only between the shards of one process, at any cluster version.
+    ShardCheck(ShardCheck),
+}
+
+/// See `replicator/disk_state/shard_checks.rs`. A reply states that the sender's peers have had the chance to object to its
+/// disk, and that it has stored `refutation`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ShardCheck {
+    pub request_id: u64,
+    pub is_reply: bool,
+    pub refutation: Option<Refutation>,
+}
+
+/// `peer` has witnessed writes that a shard's disk lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Refutation {
+    /// Counts the refutations of one process, from 1.
+    pub number: u32,
+    pub peer: NodeId,
 }
 
 /// See `replicator/digest_checks.rs`.

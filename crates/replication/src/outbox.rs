@@ -241,6 +241,7 @@ impl Message {
         match &self.0 {
             NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) | NodeMessage::Durability { .. } => true,
             NodeMessage::DigestProbe(_) | NodeMessage::DigestReply { .. } | NodeMessage::UploadAge(_) => true,
+            NodeMessage::ShardCheck(_) => true,
             NodeMessage::Replicas(bundle) => bundle.messages().all(is_routine),
             _ => false,
         }

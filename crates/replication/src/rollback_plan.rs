@@ -20,8 +20,11 @@ pub struct DiskDescription {
     pub(crate) incarnation: Incarnation,
     /// The earlier incarnations whose replicas the disk hosts after an acceptance.
     pub(crate) former_incarnations: Vec<Incarnation>,
-    /// A peer has witnessed writes that the withheld replicas lack. If that holds for no disk, all are states of one moment.
+    /// A peer has witnessed writes that the withheld replicas lack.
     pub(crate) is_refuted: bool,
+    pub(crate) copy_point: CopyPoint,
+    /// The cluster is so small that its hosts exchange heartbeats even if they share no timeline.
+    pub(crate) has_all_members_as_peers: bool,
     pub(crate) history: HistoryId,
     /// The hosted and the withheld replicas that have rows.
     pub(crate) log_groups: Vec<(LogAttributes, Vec<(TimelineId, LogEnd)>)>,
@@ -29,6 +32,19 @@ pub struct DiskDescription {
     pub(crate) removed_serials: BTreeMap<TimelineId, u32>,
     /// The ends of the latest logs of an earlier acceptance, until the disk's replicas have caught up with them.
     pub(crate) min_log_ends: BTreeMap<TimelineId, LogEnd>,
+}
+
+/// When the withheld replicas of a disk were last written.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CopyPoint {
+    /// The disk is trusted.
+    Current,
+    /// No node has run on them since a restore wrote them.
+    Restore,
+    /// At the orderly stop of a node. Any later write belongs to another boot, which the node's peers have witnessed.
+    Stop,
+    /// The node may have continued, and its peers witness that only up to a heartbeat later.
+    Unknown,
 }
 
 /// What many logs of a disk have in common.
@@ -63,6 +79,11 @@ pub struct RollbackPlan {
     /// The timelines that may lack a commit that another timeline has, because their majority needs a refuted disk, or
     /// because the latest log of an earlier acceptance is absent.
     pub incomplete_timelines: BTreeSet<TimelineId>,
+    /// The disks are proven to be states of one point in time. Otherwise any timeline that needs an untrusted disk can lack
+    /// a commit that another has.
+    pub is_single_point_in_time: bool,
+    /// The sets of hosts that have the logs of one timeline as its voters, and so witness each other.
+    host_groups: BTreeSet<Vec<NodeId>>,
 }
 
 impl RollbackPlan {
@@ -87,11 +108,35 @@ impl RollbackPlan {
             diverged_timelines: BTreeSet::new(),
             min_log_ends: BTreeMap::new(),
         };
-        let mut plan =
-            Self { acceptance, leaderless_timelines: BTreeSet::new(), incomplete_timelines: BTreeSet::new() };
-        let disks = disks.iter().map(|disk| (disk.node, disk)).collect();
-        logs.into_iter().for_each(|(timeline, logs)| plan.add_timeline(timeline, logs, &disks));
+        let mut plan = Self {
+            acceptance,
+            leaderless_timelines: BTreeSet::new(),
+            incomplete_timelines: BTreeSet::new(),
+            is_single_point_in_time: false,
+            host_groups: BTreeSet::new(),
+        };
+        let disks_by_node = disks.iter().map(|disk| (disk.node, disk)).collect();
+        logs.into_iter().for_each(|(timeline, logs)| plan.add_timeline(timeline, logs, &disks_by_node));
+        plan.is_single_point_in_time = plan.prove_single_point_in_time(disks);
         Some(plan)
+    }
+
+    /// Copies from different stops differ by a boot. If witnesses connect all hosts, one of them has seen such a boot.
+    fn prove_single_point_in_time(&self, disks: &[DiskDescription]) -> bool {
+        let disks: Vec<_> = disks.iter().filter(|disk| !disk.log_groups.is_empty()).collect();
+        disks.len() <= 1
+            || disks.iter().all(|disk| disk.copy_point == CopyPoint::Restore)
+            || (disks.iter().all(|disk| disk.copy_point != CopyPoint::Unknown)
+                && (disks.iter().all(|disk| disk.has_all_members_as_peers) || self.are_hosts_connected()))
+    }
+
+    fn are_hosts_connected(&self) -> bool {
+        let mut groups: Vec<_> = self.host_groups.iter().filter(|group| !group.is_empty()).collect();
+        let mut unvisited_hosts = groups.pop().cloned().unwrap_or_default();
+        while let Some(host) = unvisited_hosts.pop() {
+            unvisited_hosts.extend(groups.extract_if(.., |group| group.contains(&host)).flatten());
+        }
+        groups.is_empty()
     }
 
     fn add_timeline(&mut self, timeline: TimelineId, mut logs: Vec<Log>, disks: &BTreeMap<NodeId, &DiskDescription>) {
@@ -113,6 +158,9 @@ impl RollbackPlan {
             (disk.incarnation == member.incarnation || disk.former_incarnations.contains(&member.incarnation))
                 .then_some(disk)
         };
+        let voters = membership.members.iter().filter(|member| member.is_voter && find_disk(member).is_some());
+        let logging_nodes = voters.map(|member| member.id.node).filter(|&node| find_log(node).is_some());
+        self.host_groups.insert(logging_nodes.map(NodeId::host).collect());
         let is_removed = |member: &GroupMember| {
             let removed_serial = find_disk(member).and_then(|disk| disk.removed_serials.get(&timeline));
             removed_serial.is_some_and(|&serial| member.id.serial <= serial)

@@ -2,6 +2,7 @@
 
 use std::{fs, path::PathBuf, process::Command};
 
+use rustix::process::Signal;
 use serde_json::json;
 use vatline_value::parse_token;
 
@@ -13,6 +14,13 @@ const ACCEPT_COMMAND: [&str; 2] = ["node", "accept-rollback"];
 pub fn start_and_accept_rollback(cluster: &TestCluster) {
     cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
     cluster.run(&ACCEPT_COMMAND);
+}
+
+/// Likewise for the latest directories of nodes that were killed under load, whose undecided transactions count as uncertain.
+pub fn start_and_accept_killed_nodes(cluster: &TestCluster) {
+    cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    assert_eq!(report["search"]["partial_transactions"], json!([]));
 }
 
 /// Returns a cluster, and an account whose balance is 70.
@@ -235,11 +243,7 @@ fn return_to_copies(cluster: &TestCluster, nodes: &[u32]) {
 
 #[test]
 fn copies_from_two_stops_are_accepted_only_after_their_partial_transactions_are_listed() {
-    let (cluster, payer) = start_bank(2);
-    let payee = cluster.open_account(0);
-    for (account, node) in [(&payer, "1"), (&payee, "2")] {
-        cluster.run(&["timeline", "move", &parse_token(account).unwrap().reference.timeline.to_string(), "--to", node]);
-    }
+    let (cluster, payer, payee) = start_separate_accounts();
     cluster.run(&["cluster", "stop"]);
     save_copy(&cluster, 2);
     cluster.run(&["cluster", "start"]);
@@ -304,4 +308,58 @@ fn a_deleted_surplus_shard_does_not_make_its_node_unreachable() {
     assert!(cluster.run(&["status"]).contains("1 of 1 reachable"));
     cluster.run(&ACCEPT_COMMAND);
     assert_balance(&cluster, &account, 70);
+}
+
+/// Returns a cluster of two, a payer with a balance of 70 on node 1, and a payee on node 2.
+fn start_separate_accounts() -> (TestCluster, String, String) {
+    let (cluster, payer) = start_bank(2);
+    let payee = cluster.open_account(0);
+    for (account, node) in [(&payer, "1"), (&payee, "2")] {
+        cluster.run(&["timeline", "move", &parse_token(account).unwrap().reference.timeline.to_string(), "--to", node]);
+    }
+    (cluster, payer, payee)
+}
+
+/// The disk of a killed node cannot be told from a snapshot of a running one.
+#[test]
+fn the_search_is_omitted_only_after_an_orderly_stop() {
+    let (cluster, payer, _) = start_separate_accounts();
+    for is_killed in [false, true] {
+        if is_killed {
+            cluster.signal_node(2, Signal::KILL);
+        }
+        cluster.run(&["cluster", "stop"]);
+        [1, 2].into_iter().for_each(|node| change_mode(&cluster, node));
+        cluster.assert_failure(&["cluster", "start"], "vatline node accept-rollback");
+        let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+        assert_eq!(report["search"]["partial_transactions"], if is_killed { json!([]) } else { json!(null) });
+        assert_balance(&cluster, &payer, 70);
+        wait_until_trusted(&cluster);
+    }
+}
+
+#[test]
+fn a_second_rollback_lists_the_transactions_that_the_first_has_abandoned() {
+    let (cluster, payer, payee) = start_separate_accounts();
+    cluster.run(&["cluster", "stop"]);
+    save_copy(&cluster, 1);
+    cluster.run(&["cluster", "start"]);
+    cluster.run(&["call", &payer, "transfer", &payee, "10"]);
+    // A later commit makes the transfer's durable, which is otherwise listed as uncertain.
+    assert_balance(&cluster, &payee, 10);
+    cluster.run(&["call", &payee, "addNote", "paid"]);
+    cluster.run(&["cluster", "stop"]);
+    exchange_data_and_copy(&cluster, 1);
+    start_node(&cluster, 1);
+    cluster.allow_salvage();
+    cluster.run(&["node", "accept-rollback", "--without", "2"]);
+    start_node(&cluster, 2);
+    assert_withheld(&cluster, &payee, 2, "a rollback was accepted while the node was unreachable");
+
+    cluster.assert_failure(&ACCEPT_COMMAND, "Found 1 partial transaction(s)");
+    let report = cluster.run_json(&["node", "accept-rollback", "--accept-partial"]);
+    let missing_timelines = &report["search"]["partial_transactions"][0]["missing_timelines"];
+    assert_eq!(*missing_timelines, json!([parse_token(&payer).unwrap().reference.timeline]));
+    assert_balance(&cluster, &payer, 70);
+    assert_balance(&cluster, &payee, 10);
 }

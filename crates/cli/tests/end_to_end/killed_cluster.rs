@@ -82,7 +82,7 @@ fn install_cluster() -> (TestCluster, tempfile::TempDir) {
 #[test]
 fn data_directories_of_the_second_release_open_whole() {
     let (cluster, fixture) = install_cluster();
-    crate::disk_state::start_and_accept_rollback(&cluster);
+    crate::disk_state::start_and_accept_killed_nodes(&cluster);
     check_cluster(&cluster, fixture.path(), "data.serial");
 }
 

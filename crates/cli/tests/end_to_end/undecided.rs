@@ -53,7 +53,7 @@ fn attempts_in_the_data_directories_of_a_killed_cluster_are_decided() {
     let fixture = unpack_fixture(&cluster);
     let data_paths: Vec<_> = (1..=NODE_COUNT).map(|node| fixture.join(format!("data-{node}"))).collect();
     cluster.adopt_data_directories(fixture, &data_paths, "");
-    crate::disk_state::start_and_accept_rollback(&cluster);
+    crate::disk_state::start_and_accept_killed_nodes(&cluster);
     check_decisions(&cluster, fixture, "data.serial");
 }
 

@@ -231,6 +231,7 @@ impl Node {
 
     pub(super) fn poll_deploys(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {
         self.deploys.remove_expired(now);
+        self.forget_abandoned_deploys();
         self.poll_pending_deploy(now, perform);
         self.poll_leader_wait(now);
 
@@ -241,6 +242,19 @@ impl Node {
         deploys.is_code_overdue =
             deploys.code_missing_since.is_some_and(|time| now.monotonic >= time + MISSING_CODE_TIMEOUT);
         self.replicator.set_code_missing(self.deploys.is_code_overdue && self.has_announcements());
+    }
+
+    /// A node that has missed an accepted rollback discards its map, and the next one may have no deploy.
+    fn forget_abandoned_deploys(&mut self) {
+        let deploys = &mut self.deploys;
+        if (deploys.stored == DeployNumber(0) && deploys.pending.is_none()) || self.directory.get_root().is_some() {
+            return;
+        }
+        (deploys.stored, deploys.required, deploys.leader_wait) = (DeployNumber(0), DeployNumber(0), None);
+        let tickets = deploys.pending.take().into_iter().flat_map(|pending| pending.tickets);
+        tickets.for_each(|ticket| self.transactions.handle_deploy_check(ticket));
+        self.directory.set_installing(false);
+        self.update_announcement();
     }
 
     fn poll_pending_deploy(&mut self, now: Now, perform: &mut impl FnMut(Effect<'_>)) {

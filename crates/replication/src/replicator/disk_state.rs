@@ -11,11 +11,13 @@
 //! - A state is durable before any heartbeat reflects it.
 
 mod description;
+mod shard_checks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) use description::MIN_LOG_ENDS_KEY;
+pub(super) use description::{MIN_LOG_ENDS_KEY, STOPPED_BOOT_KEY};
 use serde::{Deserialize, Serialize};
+pub(super) use shard_checks::{PENDING_REFUTATION_KEY, ShardChecks};
 use vatline_model::{
     ErrorCode, Failure, Key, NodeId, TimelineId,
     admin::{
@@ -53,6 +55,9 @@ pub(super) struct StoredDiskState {
     unstored_count: usize,
     #[serde(skip)]
     pub has_unreported_revocation: bool,
+    /// The id of the last boot that has ended in [`Replicator::record_stop`]. It has its own node value.
+    #[serde(skip)]
+    pub stopped_boot_id: Option<u64>,
 }
 
 impl StoredDiskState {
@@ -165,6 +170,10 @@ impl Replicator {
 
     /// Starts a new incarnation, and withholds every replica.
     pub(super) fn distrust_disk(&mut self, state: DiskState) {
+        // These replicas are later than the stop of `former_history`.
+        if self.disk.state != DiskState::Trusted && self.count_replicas() > 0 {
+            self.store_stopped_boot(None);
+        }
         let removed = self.tombstones.iter().map(|(&timeline, tombstone)| (timeline, tombstone.serial));
         let replaced = self.replicas.values().filter(|replica| !replica.has_rows() && replica.member.id.serial > 0);
         self.disk.removed_serials.retain(|timeline, _| {
@@ -203,6 +212,9 @@ impl Replicator {
         self.set_disk_state(if matches!(self.disk.state, DiskState::Stale(_)) { self.disk.state } else { state });
         self.reset_returned_disk();
         self.log_boot();
+        if let DiskState::Stale(StaleReason::Peer(peer)) = state {
+            self.spread_refutation(peer);
+        }
         self.broadcast_heartbeat();
     }
 

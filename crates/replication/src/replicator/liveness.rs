@@ -7,7 +7,7 @@ use std::{borrow::Cow, collections::BTreeSet, mem, time::Duration};
 use rustc_hash::FxHashSet;
 use vatline_model::{ClusterVersion, NodeId, Now, TimelineId};
 
-use super::{Replicator, readiness::Consultation};
+use super::{Replicator, disk_state::ShardChecks, readiness::Consultation};
 use crate::{
     cluster_clock::ClusterClock,
     message::{Heartbeat, NodeMessage},
@@ -33,6 +33,7 @@ pub(super) struct Liveness {
     needs_clock_peers: bool,
     pub member_hosts: BTreeSet<NodeId>,
     pub consultation: Consultation,
+    pub shard_checks: ShardChecks,
     heartbeat_count: u64,
     /// The replicas that have not yet had their turn to inquire.
     inquiry_backlog: Vec<TimelineId>,
@@ -168,8 +169,12 @@ impl Replicator {
     }
 
     pub(super) fn update_own_health(&mut self) {
-        let is_ready = self.context.is_ready
-            || (self.boot_sequence <= self.context.outbox.durable_sequence && self.is_disk_checked());
+        let is_disk_checked = self.context.is_ready || self.is_disk_checked();
+        if is_disk_checked {
+            self.send_shard_replies();
+        }
+        let is_boot_durable = self.boot_sequence <= self.context.outbox.durable_sequence;
+        let is_ready = self.context.is_ready || (is_boot_durable && is_disk_checked && self.are_other_shards_checked());
         if is_ready {
             self.end_consultation();
         }
@@ -280,6 +285,7 @@ impl Replicator {
         }
         self.creations.handle_tick();
         self.tick_consultation();
+        self.send_shard_requests();
         self.tick_snapshots();
         self.tick_checkpoints();
         self.expire_pins();

@@ -120,6 +120,7 @@ impl Replicator {
         }
         match &message.0 {
             NodeMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(sender, heartbeat),
+            NodeMessage::ShardCheck(check) => return self.handle_shard_check(sender, *check),
             NodeMessage::ConfirmedTime(sample) => return self.liveness.clock.record_report(*sample),
             _ => {}
         }
@@ -131,7 +132,7 @@ impl Replicator {
         }
         match message.0 {
             NodeMessage::Durability { boot_id, record_count } => peer.witness_record_count(boot_id, record_count),
-            NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) => {}
+            NodeMessage::Heartbeat(_) | NodeMessage::ConfirmedTime(_) | NodeMessage::ShardCheck(_) => {}
             NodeMessage::UploadAge(age) => peer.last_upload_at = now.monotonic.checked_sub(age),
             _ if !self.context.is_ready => {}
             NodeMessage::Replicas(bundle) => self.inbox.push((sender, bundle)),

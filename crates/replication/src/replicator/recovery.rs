@@ -246,6 +246,9 @@ impl Replicator {
         let min_log_ends = all_values.remove(&Key::from(super::disk_state::MIN_LOG_ENDS_KEY)).unwrap_or_default();
         context.peers.min_log_ends =
             min_log_ends.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
+        let stopped_boot = all_values.remove(&Key::from(super::disk_state::STOPPED_BOOT_KEY)).unwrap_or_default();
+        let refuting_peer =
+            all_values.remove(&Key::from(super::disk_state::PENDING_REFUTATION_KEY)).unwrap_or_default();
         let conflicts = all_values.remove(&Conflicts::get_key()).unwrap_or_default();
         context.conflicts = conflicts.get_value().map(postcard::from_bytes).transpose()?.unwrap_or_default();
         idle.groups.keys().for_each(|membership| context.peers.watch_membership(membership));
@@ -284,6 +287,9 @@ impl Replicator {
                 .filter_map(|(key, row)| Some((key, bytes::Bytes::copy_from_slice(row.get_value()?))))
                 .collect(),
         };
+        replicator.disk.stopped_boot_id = stopped_boot.get_value().map(postcard::from_bytes).transpose()?;
+        replicator.liveness.shard_checks.pending_peer =
+            refuting_peer.get_value().map(postcard::from_bytes).transpose()?;
         replicator.context.peers.accepting_nodes.clone_from(&replicator.disk.accepting_nodes);
         for (timeline, (stored, is_changed)) in replicas {
             replicator.context.queues.dirty_replicas.extend(is_changed.then_some(timeline));

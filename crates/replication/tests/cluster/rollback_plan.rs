@@ -116,3 +116,63 @@ fn run_seed(seed: u64) {
 fn latest_running_replica_is_elected_exactly_if_the_plan_says_so() {
     check_seeds(run_seed);
 }
+
+/// Returns a copy of the disk of each node, which stays down.
+fn copy_after_exit(cluster: &mut Cluster, ids: &[u32], is_stop_recorded: bool) -> Vec<(NodeId, harness::Disk)> {
+    let nodes = get_nodes(ids);
+    if is_stop_recorded {
+        nodes.iter().for_each(|&node| cluster.get_replicator(node).record_stop());
+        cluster.run_for(ms(300));
+    }
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
+    nodes.into_iter().map(|node| (node, copy_disk(cluster, node))).collect()
+}
+
+fn is_single_point_in_time(cluster: &mut Cluster, copies: Vec<(NodeId, harness::Disk)>) -> bool {
+    copies.into_iter().for_each(|(node, disk)| install_copy(cluster, node, Some(disk)));
+    cluster.heal_faults();
+    cluster.run_for(ms(2_000));
+    cluster.plan_rollback().is_single_point_in_time
+}
+
+#[test]
+fn only_copies_from_one_orderly_stop_are_a_single_point_in_time() {
+    for (is_stop_recorded, has_second_stop) in [(true, false), (true, true), (false, false)] {
+        let mut cluster = start_idle_cluster(3, 1, |_| {});
+        let mut copies = copy_after_exit(&mut cluster, &[1, 2, 3], is_stop_recorded);
+        if has_second_stop {
+            cluster.heal_faults();
+            commit_steps(&mut cluster);
+            copies.splice(2.., copy_after_exit(&mut cluster, &[3], true));
+        }
+        assert_eq!(is_single_point_in_time(&mut cluster, copies), is_stop_recorded && !has_second_stop);
+    }
+}
+
+#[test]
+fn a_recorded_stop_does_not_cover_the_next_boot() {
+    let mut cluster = start_idle_cluster(3, 1, |_| {});
+    copy_after_exit(&mut cluster, &[1, 2, 3], true);
+    cluster.heal_faults();
+    commit_steps(&mut cluster);
+    let copies = copy_after_exit(&mut cluster, &[1, 2, 3], false);
+    assert!(!is_single_point_in_time(&mut cluster, copies));
+}
+
+#[test]
+fn stops_of_hosts_that_no_witness_connects_are_no_single_point_in_time() {
+    for (other_ids, expected) in [([3, 4, 5], true), ([4, 5, 6], false)] {
+        let mut cluster = Cluster::new(1, 6, |_| {});
+        cluster.create_timelines(1, &get_nodes(&[1, 2, 3]));
+        cluster.create_timelines(1, &get_nodes(&other_ids));
+        cluster.run_for(ms(2_000));
+        let ids = [1, 2, 3, 4, 5, 6];
+        let copies = copy_after_exit(&mut cluster, &ids, true);
+        copies.into_iter().for_each(|(node, disk)| install_copy(&mut cluster, node, Some(disk)));
+        for node in get_nodes(&ids) {
+            cluster.start_node(node);
+            cluster.get_replicator(node).set_members(&get_nodes(&ids), &[]);
+        }
+        assert_eq!(is_single_point_in_time(&mut cluster, Vec::new()), expected);
+    }
+}

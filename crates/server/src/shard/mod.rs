@@ -191,7 +191,14 @@ impl Shard {
     }
 
     /// Returns when the shard's files are closed.
-    pub fn close(self) {
+    pub fn close(mut self) {
+        if self.phase != Phase::Serving {
+            self.node.finish_shutdown(|effect| {
+                if let Effect::AppendLog(batch) = effect {
+                    self.disk.append_log(batch);
+                }
+            });
+        }
         self.inbox.close();
         drop((self.node, self.background, self.log));
         self.export.join();

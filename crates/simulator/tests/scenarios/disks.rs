@@ -4,13 +4,18 @@ use std::time::Duration;
 
 use vatline_model::{
     NodeId,
-    admin::{AdminRequest, directory::DirectoryRequest, rollback::HistoryId},
+    admin::{
+        AdminRequest,
+        directory::{DeployReply, DirectoryRequest},
+        rollback::HistoryId,
+    },
 };
 use vatline_simulator::{
     Simulation,
     checker::Violation,
     clients::Route,
     cluster::{ClusterOptions, Crash, DataDirectory},
+    get_deploy_request,
     scenario::run_two_old_copies_scenario,
     workload::Step,
 };
@@ -197,4 +202,29 @@ fn current_copies_of_all_disks_lose_nothing_at_any_step_once_they_are_accepted()
         }
         simulation.wait_for_task(interruption.task, TIMEOUT).map(drop)
     });
+}
+
+#[test]
+fn node_that_has_missed_a_rollback_to_before_the_first_deploy_makes_no_node_unready() -> TestResult {
+    let (mut simulation, nodes) = (Simulation::new(1, ClusterOptions::new(3)), [1, 2].map(NodeId));
+    simulation.run_for(Duration::from_secs(3))?;
+    let copies = nodes.map(|node| (node, simulation.cluster.duplicate_disk(node, false)));
+    simulation.request_admin::<DeployReply>(Route::AnyNode, &get_deploy_request(0))?;
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.cluster.list_nodes().for_each(|node| simulation.cluster.crash_node(node, Crash::Process));
+    for (node, copy) in copies {
+        simulation.cluster.replace_disk(node, copy);
+        simulation.cluster.start_node(node);
+    }
+    simulation.run_for(Duration::from_secs(3))?;
+    let disks = nodes.map(|node| simulation.request_admin(Route::Node(node), &AdminRequest::DescribeDisk).unwrap());
+    let plan = vatline_replication::RollbackPlan::new(HistoryId(1), &disks).unwrap();
+    let request = AdminRequest::AcceptRollback(plan.acceptance);
+    nodes.into_iter().try_for_each(|node| simulation.request_admin::<()>(Route::Node(node), &request))?;
+    simulation.cluster.start_node(NodeId(3));
+    simulation.run_for(TIMEOUT)?;
+    for node in simulation.cluster.list_nodes() {
+        assert!(simulation.cluster.get_report(node).unwrap().is_ready, "node={node}");
+    }
+    Ok(())
 }

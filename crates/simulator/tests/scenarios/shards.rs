@@ -1,12 +1,12 @@
 //! Placement on hosts with several shards.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{ClusterStatus, DirectoryRequest, Progress},
+        directory::{ClusterStatus, DeployReply, DirectoryRequest, Progress},
     },
 };
 use vatline_node::select_shard_index;
@@ -14,7 +14,10 @@ use vatline_simulator::{
     Simulation,
     clients::Route,
     cluster::{ClusterOptions, Crash, DataDirectory},
+    get_deploy_request,
 };
+
+use crate::support::*;
 
 fn start_hosts(host_count: u32, shard_count: u8) -> Simulation {
     let mut options = ClusterOptions { shard_count, ..ClusterOptions::new(host_count) };
@@ -117,4 +120,75 @@ fn lost_host_is_one_failure_and_a_drain_empties_every_shard() {
     assert!(simulation.request_admin::<Progress>(Route::Node(lost_host), &request).unwrap().is_complete);
     assert!(has_replica(&placement, lost_host) && !has_replica(&placement, drained_host));
     simulation.verify().unwrap();
+}
+
+/// Returns a vat and its hosts. Its shard on the first of those shares no timeline with a fourth host.
+fn find_vat_without_other_witnesses(simulation: &Simulation) -> (TimelineId, [NodeId; 3]) {
+    let placement = &simulation.clients.placement;
+    let list_hosts = |shards: &[NodeId]| BTreeSet::from_iter(shards.iter().map(|shard| shard.host()));
+    let mut vats = (0..).map(TimelineId).zip(placement).skip(1);
+    let found = vats.find_map(|(vat, replicas)| {
+        let mut shared = placement.iter().filter(|others| others.contains(&replicas[0]));
+        let hosts = [0, 1, 2].map(|index| replicas[index].host());
+        shared.all(|others| list_hosts(others) == list_hosts(replicas)).then_some((vat, hosts))
+    });
+    found.expect("a vat is alone on a shard")
+}
+
+/// The witnesses are either reachable at the start, or only after the host has become ready.
+#[test]
+fn refutation_of_one_shard_withholds_the_votes_of_all() -> TestResult {
+    for is_refutation_late in [false, true] {
+        let mut simulation = start_hosts(5, 8);
+        wait_for_placement(&mut simulation);
+        let (vat, hosts @ [restored, lagging, current]) = find_vat_without_other_witnesses(&simulation);
+        let witnesses = Vec::from_iter(simulation.cluster.list_nodes().filter(|host| !hosts.contains(host)));
+        simulation.cluster.crash_node(lagging, Crash::Process);
+        let snapshot = simulation.cluster.duplicate_disk(restored, true);
+        let (_, task) = simulation.submit_call(vat, vec![append(vat, 0)]);
+        expect_commit(&mut simulation, task)?;
+        simulation.request_admin::<DeployReply>(Route::Node(current), &get_deploy_request(1))?;
+        simulation.run_for(Duration::from_millis(500))?;
+
+        [restored, current].into_iter().for_each(|host| simulation.cluster.crash_node(host, Crash::Process));
+        simulation.cluster.replace_disk(restored, snapshot);
+        if is_refutation_late {
+            witnesses.iter().for_each(|&host| simulation.cluster.set_paused(host, true));
+            simulation.cluster.start_node(restored);
+            simulation.run_for(Duration::from_secs(5))?;
+            witnesses.iter().for_each(|&host| simulation.cluster.set_paused(host, false));
+            simulation.run_for(Duration::from_secs(2))?;
+        }
+        [restored, lagging].into_iter().for_each(|host| simulation.cluster.start_node(host));
+        let (_, task) = simulation.submit_call(vat, vec![append(vat, 0)]);
+        simulation.run_for(Duration::from_secs(5))?;
+        assert_eq!(simulation.clients.get_task(task).result, None, "is_refutation_late={is_refutation_late}");
+        simulation.verify()?;
+        assert_eq!(get_length(&mut simulation, vat, 0)?, 2);
+
+        // The refutation is not applied again.
+        simulation.cluster.crash_node(restored, Crash::Process);
+        simulation.verify()?;
+        for shard in simulation.cluster.list_shards(restored) {
+            assert_eq!(simulation.cluster.get_report(shard).unwrap().replication.old_disk_detections_total, 0);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_shard_is_ready_while_another_waits_for_its_peers() -> TestResult {
+    let (mut simulation, host) = (start_hosts(3, 2), NodeId(1));
+    wait_for_placement(&mut simulation);
+    let is_ready = |simulation: &Simulation| simulation.cluster.get_node(host).unwrap().replicator().is_ready();
+    simulation.cluster.crash_node(host, Crash::Process);
+    // The shard's first heartbeat waits for its boot record.
+    simulation.cluster.get_machine(host.with_shard(1)).sync_delay = Duration::from_millis(400);
+    simulation.cluster.start_node(host);
+    simulation.run_for(Duration::from_millis(200))?;
+    assert!(!is_ready(&simulation));
+    simulation.cluster.get_machine(host.with_shard(1)).sync_delay = Duration::ZERO;
+    simulation.run_for(Duration::from_secs(1))?;
+    assert!(is_ready(&simulation));
+    simulation.verify()
 }

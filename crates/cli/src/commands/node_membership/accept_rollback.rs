@@ -71,9 +71,10 @@ pub async fn run(Arguments { omitted_node_ids, accepts_partial, cluster }: Argum
         eprint!("{}", format_withheld_votes(&status));
         let mut plan = plan_rollback(&client, &status, &timelines).await?;
         // Only vats take part in transactions, and only after a deploy.
-        plan.incomplete_timelines.retain(|timeline| *timeline != TimelineId::DIRECTORY && timelines.contains(timeline));
-        if !plan.incomplete_timelines.is_empty() && status.deploy != DeployNumber(0) {
-            search_report = check_partial_transactions(&client, &plan.incomplete_timelines, accepts_partial).await?;
+        let mut vats = timelines.iter().copied().filter(|timeline| *timeline != TimelineId::DIRECTORY);
+        let is_mixed = vats.clone().any(|vat| plan.incomplete_timelines.contains(&vat));
+        if (is_mixed || (!plan.is_single_point_in_time && vats.next().is_some())) && status.deploy != DeployNumber(0) {
+            search_report = check_partial_transactions(&client, &timelines, is_mixed, accepts_partial).await?;
             // The search can take minutes.
             plan = plan_rollback(&client, &status, &timelines).await?;
         }
@@ -163,16 +164,18 @@ async fn plan_rollback(
 }
 
 /// Lists the transactions that the rollback leaves partial, and fails if there can be any, unless `accepts_partial`.
-/// Returns `None` if the search has failed.
+/// `is_mixed` is whether the disks are known to be from different times. Returns `None` if the search has failed.
 async fn check_partial_transactions(
     client: &Client,
-    incomplete_timelines: &BTreeSet<TimelineId>,
+    timelines: &BTreeSet<TimelineId>,
+    is_mixed: bool,
     accepts_partial: bool,
 ) -> anyhow::Result<Option<SalvageReport>> {
     eprintln!(
-        "The data directories are from different times, so timelines {} can lack commits that others have. Searching the \
+        "The data directories {} from different times, so timelines {} can lack commits that others have. Searching the \
          record for partial transactions.",
-        format_timelines(incomplete_timelines)
+        if is_mixed { "are" } else { "are not known to be from one orderly stop, and may be" },
+        format_timelines(timelines)
     );
     let report = match search_partial_transactions(client, describe_run).await {
         Ok(None) => return Ok(None),
@@ -188,7 +191,7 @@ async fn check_partial_transactions(
         }
         warn_of_partial_transactions(report);
         ensure!(
-            report.unchecked_stream_timelines.is_empty(),
+            report.unchecked_stream_timelines.is_empty() || !is_mixed,
             "nothing was changed, because timelines {} would apply calls on hot objects without their predecessors, which \
              release 0.3.0 did not record; {SALVAGE_REMEDY}",
             format_timelines(&report.unchecked_stream_timelines)
@@ -197,7 +200,8 @@ async fn check_partial_transactions(
     ensure!(
         accepts_partial || report.as_ref().is_some_and(SalvageReport::are_transactions_whole),
         "nothing was changed, because the rollback can leave transactions partial. Add `--accept-partial` and repair them \
-         afterwards, {SALVAGE_REMEDY}"
+         afterwards, {SALVAGE_REMEDY}{}",
+        if is_mixed { "" } else { ". If these directories are the latest ones, `--accept-partial` loses nothing" }
     );
     Ok(report)
 }

@@ -15,12 +15,43 @@ use vatline_model::{
     },
 };
 
-use crate::{DiskDescription, Membership, Replicator, message::LogPosition, rollback_plan::LogAttributes};
+use crate::{
+    DiskDescription, Membership, Replicator,
+    identity::BootHistory,
+    message::LogPosition,
+    replicator::liveness::MIN_CLOCK_PEER_COUNT,
+    rollback_plan::{CopyPoint, LogAttributes},
+};
 
 /// The node value that holds [`crate::peers::Peers::min_log_ends`]. Release 0.4.0 ignores it.
 pub const MIN_LOG_ENDS_KEY: &[u8] = b"\x7fmin-log-ends";
+/// The node value that holds [`super::StoredDiskState::stopped_boot_id`]. Release 0.4.0 ignores it.
+pub const STOPPED_BOOT_KEY: &[u8] = b"\x7fstopped-boot";
 
 impl Replicator {
+    /// Notes that a copy with this record lacks nothing of the current boot. The driver may only write the log afterwards.
+    pub fn record_stop(&mut self) {
+        if self.get_disk_state() == DiskState::Trusted {
+            self.store_stopped_boot(Some(self.boot_history.get_current_boot().id));
+        }
+    }
+
+    pub(super) fn store_stopped_boot(&mut self, boot_id: Option<u64>) {
+        if std::mem::replace(&mut self.disk.stopped_boot_id, boot_id) != boot_id {
+            let encoded = boot_id.map(|id| postcard::to_stdvec(&id).expect("an id is serializable"));
+            self.put_node_value(Key::from(STOPPED_BOOT_KEY), encoded.map(Into::into));
+        }
+    }
+
+    fn get_copy_point(&self) -> CopyPoint {
+        match self.disk.former_history.as_ref().and_then(BootHistory::find_previous_boot) {
+            _ if self.get_disk_state() == DiskState::Trusted => CopyPoint::Current,
+            Some(last) if last.record_count == 0 => CopyPoint::Restore,
+            Some(last) if Some(last.boot.id) == self.disk.stopped_boot_id => CopyPoint::Stop,
+            _ => CopyPoint::Unknown,
+        }
+    }
+
     pub fn describe_disk(&self) -> DiskDescription {
         let mut log_groups = IndexMap::<_, Vec<_>, FxBuildHasher>::default();
         let mut add_log = |timeline, serial, end: LogPosition, committed: &Membership, pending_membership| {
@@ -58,6 +89,8 @@ impl Replicator {
             incarnation: self.get_incarnation(),
             former_incarnations: self.disk.former_incarnations.clone(),
             is_refuted: self.disk.is_refuted(),
+            copy_point: self.get_copy_point(),
+            has_all_members_as_peers: self.liveness.member_hosts.len() <= 1 + MIN_CLOCK_PEER_COUNT,
             history: self.get_history_id(),
             log_groups: log_groups.into_iter().collect(),
             removed_serials,
