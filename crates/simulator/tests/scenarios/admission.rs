@@ -193,3 +193,25 @@ fn backlog_of_the_log_pauses_a_vat_only_after_a_few_small_turns() -> TestResult 
     simulation.cluster.set_disk_stalled(leader, false);
     simulation.verify()
 }
+
+#[test]
+fn reserve_for_a_backlog_of_the_log_shrinks_with_the_memory_budget() -> TestResult {
+    let mut simulation = start_cluster_with(|settings| {
+        settings.replication.max_unsynced_bytes = 1;
+        settings.transaction.memory = MemoryBudget::new(256 << 20, || 0);
+    })?;
+    let leader = simulation.find_leader(A)?;
+    simulation.cluster.set_disk_stalled(leader, true);
+    let count_commits =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.single_timeline_commits_total);
+    simulation.submit_call(A, vec![append(A, 0)]);
+    simulation.run_for(Duration::from_millis(20))?;
+    let initial_count = count_commits(&simulation);
+    (0..400).for_each(|_| _ = simulation.submit_call(A, vec![read(A, 1)]));
+    simulation.run_for(Duration::from_millis(20))?;
+    // A vat alone gets a third of 512 KiB, and a turn takes over 1 KiB.
+    let commit_count = count_commits(&simulation) - initial_count;
+    assert!((150..171).contains(&commit_count), "commit_count={commit_count}");
+    simulation.cluster.set_disk_stalled(leader, false);
+    simulation.verify()
+}

@@ -71,6 +71,9 @@ use crate::{
     wire::TaskId,
 };
 
+/// Limits the log's reserve to this share of the shard's memory. The margin in which followers accept its entries is a share too.
+const LOG_RESERVE_DIVISOR: usize = 512;
+
 /// BLAKE3 computes 16 blocks at once for about the price of two.
 const SEED_BUFFER_BYTES: usize = 1024;
 
@@ -131,7 +134,9 @@ impl Executor {
             guesses: Guesses::default(),
             limits: Limits::default(),
             large_commit_bytes: ByteShare::default(),
-            log_reserve: ByteReserve::new(scheduling::LOG_RESERVE_BYTES),
+            log_reserve: ByteReserve::new(
+                scheduling::LOG_RESERVE_BYTES.min(settings.memory.get_shard_bytes() / LOG_RESERVE_DIVISOR),
+            ),
             long_queries: Default::default(),
             scan_results: Vec::new(),
         }
