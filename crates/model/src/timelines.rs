@@ -213,6 +213,12 @@ pub trait Timelines {
     /// election precedes those for which nothing waits.
     fn activate_timeline(&mut self, _timeline: TimelineId) {}
 
+    /// Returns true if no deploy that this node does not require can have returned by the monotonic `time`, unless it has
+    /// missed a majority of `timeline`. The next heartbeats of a majority make it true for any past `time`.
+    fn has_deploy_lease(&self, _timeline: TimelineId, _time: Duration) -> bool {
+        true
+    }
+
     /// Returns true if the local replica has no leader only because nothing has needed one.
     fn is_idle(&self, _timeline: TimelineId) -> bool {
         false

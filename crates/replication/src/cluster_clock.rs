@@ -8,6 +8,9 @@
 //!
 //! The time is **confirmed** once the clocks of two hosts have supported it. Until then nothing irreversible relies on
 //! one clock alone (see [`ClusterClock::get_reached_time`]), and a tie is broken by a peer whose time is confirmed.
+//!
+//! A slewed clock takes its monotonic clock along, so of two hosts each sees the other drift. A node with one peer therefore
+//! relies on no time that this peer has not reached.
 
 use std::time::Duration;
 
@@ -25,10 +28,14 @@ pub(crate) struct ClockSample {
 }
 
 impl ClockSample {
+    /// Returns a lower bound of the recipient's monotonic time at the creation of this sample, if the sender had one.
+    pub fn get_recipient_time(&self) -> Option<Duration> {
+        u64::try_from(self.recipient_monotonic_us).ok().filter(|&bound_us| bound_us > 0).map(Duration::from_micros)
+    }
+
     /// Returns the delay of this sample plus that of the last one in the other direction, given its monotonic `arrival`.
     pub fn compute_round_trip(&self, arrival: Duration) -> Option<Duration> {
-        let lower_bound_us = u64::try_from(self.recipient_monotonic_us).ok().filter(|&bound_us| bound_us > 0)?;
-        arrival.checked_sub(Duration::from_micros(lower_bound_us))
+        arrival.checked_sub(self.get_recipient_time()?)
     }
 }
 
@@ -73,6 +80,8 @@ impl OffsetBounds {
 
 struct PeerClock {
     wall: OffsetBounds,
+    /// The time that the peer uses: that of its report, or else `wall`.
+    time: OffsetBounds,
     /// A lower bound of the peer's monotonic clock minus this node's.
     monotonic_offset_us: i64,
     silent_tick_count: u32,
@@ -91,6 +100,11 @@ pub(crate) struct ClusterClock {
     is_confirmed: bool,
     /// The confirmed time that a peer has reported since the last count.
     reported: Option<OffsetBounds>,
+    /// A report precedes the sample with the same monotonic time.
+    last_report: Option<ClockSample>,
+    /// The time of the only other host, if the last count that had a sample had no second one. It moves like `agreed`.
+    only_peer_offset_us: Option<i64>,
+    is_only_peer_far: bool,
     /// The greatest lower bound of a peer's clock at the last count that had a sample.
     latest_peer_offset_us: Option<i64>,
 }
@@ -111,10 +125,14 @@ impl ClusterClock {
         if agreed_time.abs_diff(now.wall) > max_error { agreed_time } else { now.wall }
     }
 
-    /// Like [`Self::get_wall_time`], but an unconfirmed time is at most `max_error` ahead of some peer's clock.
-    pub fn get_reached_time(&self, now: Now, max_error: Duration) -> Duration {
+    /// Like [`Self::get_wall_time`], but an unconfirmed time is at most `max_error` ahead of some peer's clock. If
+    /// `do_peers_report`, which tells a step of a peer's clock from a drift, so is any time of that of an only peer.
+    pub fn get_reached_time(&self, now: Now, max_error: Duration, do_peers_report: bool) -> Duration {
         let wall = self.get_wall_time(now, max_error);
-        let peer_offset_us = self.latest_peer_offset_us.filter(|_| !self.is_confirmed);
+        let peer_offset_us = match self.is_confirmed {
+            true => self.only_peer_offset_us.filter(|_| do_peers_report),
+            false => self.latest_peer_offset_us,
+        };
         peer_offset_us.map_or(wall, |offset_us| wall.min(apply_offset(now, offset_us).saturating_add(max_error)))
     }
 
@@ -140,7 +158,7 @@ impl ClusterClock {
 
     /// Takes the result of a peer's [`Self::create_report`]. It takes effect at the next [`Self::count_votes`].
     pub fn record_report(&mut self, sample: ClockSample) {
-        self.reported = Some(self.compute_bounds(sample));
+        (self.reported, self.last_report) = (Some(self.compute_bounds(sample)), Some(sample));
     }
 
     fn compute_bounds(&self, sample: ClockSample) -> OffsetBounds {
@@ -155,7 +173,9 @@ impl ClusterClock {
     /// `now` must follow the arrival of `sample`. It takes effect at the next [`Self::count_votes`].
     pub fn record_sample(&mut self, sender: NodeId, sample: ClockSample) {
         let monotonic_offset_us = sample.monotonic_us - convert_to_us(self.now.monotonic);
-        let peer = PeerClock { wall: self.compute_bounds(sample), monotonic_offset_us, silent_tick_count: 0 };
+        let report = self.last_report.take().filter(|report| report.monotonic_us == sample.monotonic_us);
+        let (wall, time) = (self.compute_bounds(sample), self.compute_bounds(report.unwrap_or(sample)));
+        let peer = PeerClock { wall, time, monotonic_offset_us, silent_tick_count: 0 };
         self.peers.insert(sender, peer);
     }
 
@@ -171,7 +191,7 @@ impl ClusterClock {
         *self = Self { now: self.now, ..Self::default() };
     }
 
-    /// The time agreed so far breaks a tie, so of two clocks the one that stepped loses. If that time is not confirmed,
+    /// The time agreed so far breaks a tie, so of two clocks the one that left its monotonic clock loses. If that time is not confirmed,
     /// a peer's report replaces it. Each host has one clock.
     pub fn count_votes(&mut self, own_node: NodeId, max_error: Duration) {
         let mut peers: Vec<_> = self.peers.iter().filter(|(node, _)| node.host() != own_node.host()).collect();
@@ -184,7 +204,7 @@ impl ClusterClock {
         let reported = self.reported.take().filter(|_| !self.is_confirmed);
         let mut votes: Vec<_> = peers.iter().map(|(_, peer)| peer.wall).chain([own_vote]).collect();
         if votes.len().is_multiple_of(2) {
-            votes.push(reported.unwrap_or(OffsetBounds::from_time(self.get_wall_time(self.now, max_error), self.now)));
+            votes.push(reported.unwrap_or(self.agreed.map_or(own_vote, |agreed| own_vote.clamp_to(agreed))));
         }
         let median_index = votes.len() / 2;
         let min_us = votes.select_nth_unstable_by_key(median_index, |vote| vote.min_us).1.min_us;
@@ -198,6 +218,15 @@ impl ClusterClock {
         self.is_confirmed |= (has_third_vote && median.is_narrow(max_error))
             || (wall == self.now.wall && peers.iter().any(|(_, peer)| peer.wall.is_near(time, max_error)));
         self.latest_peer_offset_us = peers.iter().map(|(_, peer)| peer.wall.min_us).max();
+        self.only_peer_offset_us = (peers.len() == 1).then(|| {
+            let OffsetBounds { min_us, max_us } = peers[0].1.time;
+            self.only_peer_offset_us.unwrap_or(time.min_us).clamp(min_us, max_us)
+        });
+        let distance_us = self.only_peer_offset_us.map_or(0, |offset_us| offset_us.abs_diff(time.min_us));
+        let is_only_peer_far = self.is_confirmed && Duration::from_micros(distance_us) > max_error;
+        if !std::mem::replace(&mut self.is_only_peer_far, is_only_peer_far) && is_only_peer_far {
+            tracing::warn!(distance_ms = distance_us / 1000, "the wall clock differs from the only peer's clock");
+        }
         if peers.len() >= 2 {
             self.first_agreement.get_or_insert(Now { wall, ..self.now });
         }
@@ -341,6 +370,30 @@ mod tests {
             let mut cluster = Cluster::new(2);
             cluster.exchange_samples(&[ORIGIN; 2], DELAY);
             assert!(cluster.exchange_samples(&[wrong_origin, ORIGIN], DELAY) <= 2 * DELAY);
+        }
+    }
+
+    #[test]
+    fn slewed_clock_reaches_no_time_before_its_only_peer() {
+        let mut clocks = [ClusterClock::default(), ClusterClock::default()];
+        for step in 1..2000 {
+            let time = Duration::from_millis(125) * step;
+            let slew = time.saturating_sub(Duration::from_secs(5)).mul_f64(0.08);
+            let (sender, recipient) = (step as usize % 2, 1 - step as usize % 2);
+            let set_time = |clocks: &mut [ClusterClock; 2], time: Duration| {
+                clocks[0].now = Now { monotonic: time + slew, wall: ORIGIN + time + slew };
+                clocks[1].now = Now { monotonic: time, wall: ORIGIN + time };
+            };
+            set_time(&mut clocks, time);
+            let report = clocks[sender].create_report(NodeId(recipient as u32), MAX_ERROR);
+            let sample = clocks[sender].create_sample(NodeId(recipient as u32));
+            set_time(&mut clocks, time + DELAY);
+            let clock = &mut clocks[recipient];
+            report.into_iter().for_each(|report| clock.record_report(report));
+            clock.record_sample(NodeId(sender as u32), sample);
+            clock.count_votes(NodeId(recipient as u32), MAX_ERROR);
+            let error = clock.get_reached_time(clock.now, MAX_ERROR, true).abs_diff(ORIGIN + time);
+            assert!(error < MAX_ERROR * 3 / 2, "error={error:?} of node={recipient} at time={time:?}");
         }
     }
 

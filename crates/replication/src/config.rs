@@ -139,6 +139,11 @@ impl Config {
         }
     }
 
+    /// See [`vatline_model::Timelines::has_deploy_lease`]. Two heartbeats can be two ticks apart.
+    pub(crate) fn get_deploy_lease_duration(&self) -> Duration {
+        Duration::from_secs(1) + self.tick_interval.max(Duration::from_millis(250)) * 3
+    }
+
     /// Returns a description of the first invalid setting.
     pub(crate) fn find_invalid_setting(&self) -> Option<String> {
         let Self { node, tick_interval, election_delay, suspicion_tick_count, .. } = self;

@@ -58,6 +58,7 @@ pub(crate) struct Context {
     /// For the small entries of other leaders while the disk is overrun, so that large writers do not stop quiet timelines.
     overrun_reserve: ByteReserve,
     pub fence_ceiling: FenceCeiling,
+    pub started_at: Duration,
     /// The delivery of the message that is being handled, which its acceptance takes too.
     pub reply_delivery: Delivery,
     pub events: VecDeque<TimelineEvent>,
@@ -155,6 +156,7 @@ impl Context {
             followers: Followers::default(),
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             fence_ceiling,
+            started_at: now,
             reply_delivery: Delivery::Immediate,
             events: VecDeque::new(),
             counters: ReplicationReport::default(),

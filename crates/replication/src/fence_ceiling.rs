@@ -5,13 +5,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use vatline_model::{Key, Row, Timestamp};
+use vatline_model::{Key, Now, Row, Timestamp};
 use vatline_storage::LogSequence;
 
 use crate::{outbox::Outbox, record::Record};
 
-/// How far a new ceiling is above the highest fence. A node that restarts and votes within this time advances the clock of
-/// the new leader by the remainder.
+/// How far a new ceiling is above the highest fence. A node that restarts within this time waits for the remainder.
 const CEILING_LEAD: Duration = Duration::from_millis(500);
 
 pub(crate) struct FenceCeiling {
@@ -52,6 +51,12 @@ impl FenceCeiling {
         }
         let required = self.unsynced.iter().find(|(_, ceiling)| self.durable < fence && fence <= *ceiling);
         required.map(|(sequence, _)| *sequence).unwrap_or_default()
+    }
+
+    /// Returns true if the clocks of the cluster have passed the ceiling that this node found at `started_at`. An earlier vote
+    /// would move the new leader's clock ahead of the others, whose later transactions would then get lower timestamps.
+    pub fn has_elapsed(&self, now: Now, started_at: Duration) -> bool {
+        now.wall >= Duration::from_nanos(self.highest_fence.0) || now.monotonic >= started_at + CEILING_LEAD
     }
 
     /// Returns true if `durable` has risen.

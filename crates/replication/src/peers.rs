@@ -46,6 +46,10 @@ pub(crate) struct Peer {
     /// The heartbeat of the last tick, and the deferred messages, wait for the next other message or the next tick.
     pub is_heartbeat_deferred: bool,
     pub round_trip: Option<Duration>,
+    /// The peer required no deploy that this node lacks until this monotonic time, or a later one.
+    pub deploy_lease_start: Option<Duration>,
+    /// Its current frame announces a deploy that this node has not stored.
+    pub has_later_deploy: bool,
     pub health: HealthReport,
     /// When the peer last uploaded to the archive, on this node's monotonic clock.
     pub last_upload_at: Option<Duration>,
@@ -73,6 +77,11 @@ impl Peer {
         self.heartbeat_number = heartbeat.number;
         self.echo = heartbeat.challenge;
         self.round_trip = heartbeat.clock.compute_round_trip(now);
+        if !self.has_later_deploy {
+            // The bound is after `now` if the peer's clock runs faster.
+            let start = heartbeat.clock.get_recipient_time().map(|time| time.min(now));
+            self.deploy_lease_start = self.deploy_lease_start.max(start);
+        }
         self.health = heartbeat.health;
         self.reports_unhealthy = !heartbeat.is_healthy;
         self.is_starting = heartbeat.is_starting;

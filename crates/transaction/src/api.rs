@@ -79,6 +79,14 @@ impl ClientRequest {
             Self::Acknowledge { .. } | Self::Admin(_) => None,
         }
     }
+
+    /// Subtracts the `wait_time` that the request has spent before its handling. The timeout of a watch is that of each
+    /// of its executions.
+    pub(crate) fn reduce_timeout(&mut self, wait_time: Duration) {
+        if let Self::Call { timeout, .. } | Self::Query { timeout, .. } = self {
+            *timeout = timeout.saturating_sub(wait_time);
+        }
+    }
 }
 
 #[derive(Debug)]

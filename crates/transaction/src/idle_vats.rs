@@ -15,12 +15,23 @@ const MAX_WAIT_TIME: Duration = Duration::from_millis(250);
 const MAX_HELD_VAT_COUNT: usize = 4096;
 const MAX_REQUESTS_PER_VAT: usize = 16;
 
-type Requests = Vec<(Requester, ClientRequest)>;
+struct HeldRequest {
+    requester: Requester,
+    request: ClientRequest,
+    arrived_at: Duration,
+}
+
+impl HeldRequest {
+    fn end_wait(mut self, now: Duration) -> (Requester, ClientRequest) {
+        self.request.reduce_timeout(now.saturating_sub(self.arrived_at));
+        (self.requester, self.request)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct HeldRequests {
     /// Each with the end of its wait.
-    vats: BTreeMap<TimelineId, (Duration, Requests)>,
+    vats: BTreeMap<TimelineId, (Duration, Vec<HeldRequest>)>,
     next_poll_at: Duration,
 }
 
@@ -29,8 +40,8 @@ impl HeldRequests {
         if self.vats.is_empty() { Duration::MAX } else { self.next_poll_at }
     }
 
-    pub fn take_requests(&mut self, vat: TimelineId) -> Requests {
-        self.vats.remove(&vat).unwrap_or_default().1
+    pub fn take_requests(&mut self, now: Duration, vat: TimelineId) -> Vec<(Requester, ClientRequest)> {
+        self.vats.remove(&vat).unwrap_or_default().1.into_iter().map(|held| held.end_wait(now)).collect()
     }
 }
 
@@ -85,7 +96,7 @@ impl Transactions {
             if let Some((_, requests)) =
                 held.get_mut(&vat).filter(|(_, requests)| requests.len() < MAX_REQUESTS_PER_VAT)
             {
-                return requests.push((requester, request));
+                return requests.push(HeldRequest { requester, request, arrived_at: host.now.monotonic });
             }
         }
         self.handle_request(host, requester, request);
@@ -103,7 +114,8 @@ impl Transactions {
                 || ![LeaderStatus::Electing, LeaderStatus::Known(own_node)]
                     .contains(&host.timelines.get_leader_status(vat))
         });
-        for (requester, request) in Vec::from_iter(ended.flat_map(|(_, (_, requests))| requests)) {
+        for held in Vec::from_iter(ended.flat_map(|(_, (_, requests))| requests)) {
+            let (requester, request) = held.end_wait(now);
             self.handle_request(host, requester, request);
         }
     }

@@ -174,7 +174,7 @@ impl Transactions {
                 self.sequencers.handle_leadership_gain(&mut leader, &mut self.services, host);
                 assert!(self.leaders.insert(timeline, leader).is_none(), "timeline={timeline} was gained twice");
                 self.migrations.handle_leadership_gain(timeline);
-                self.inputs.requests.splice(..0, self.held_requests.take_requests(timeline));
+                self.inputs.requests.splice(..0, self.held_requests.take_requests(host.now.monotonic, timeline));
                 self.services.router.announce_leadership(host, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {

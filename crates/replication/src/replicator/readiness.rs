@@ -51,11 +51,12 @@ impl Replicator {
         self.context.peers.watch_nodes(check.consulted_nodes.iter().copied());
     }
 
-    /// Returns true if every peer that could object to the disk has had the chance.
+    /// Returns true if every peer that could object to the disk has had the chance, and the fences on it are in the past.
     pub(super) fn is_disk_checked(&self) -> bool {
         let peers = &self.context.peers;
         peers.iter().all(|(node, peer)| !peer.is_watched || peer.boot.is_some() || peers.is_suspected(node))
             && self.list_unanswered_required_nodes().is_empty()
+            && self.context.fence_ceiling.has_elapsed(self.liveness.clock.now, self.context.started_at)
     }
 
     pub(super) fn end_consultation(&mut self) {

@@ -242,6 +242,17 @@ impl Timelines for Replicator {
         }
     }
 
+    fn has_deploy_lease(&self, timeline: TimelineId, time: Duration) -> bool {
+        let Context { peers, config, .. } = &self.context;
+        let duration = config.get_deploy_lease_duration();
+        let has_granted = |node| {
+            let start = peers.get(node).and_then(|peer| peer.deploy_lease_start);
+            node == config.node || start.is_some_and(|start| time < start + duration)
+        };
+        let replica = self.replicas.get(&timeline);
+        replica.is_some_and(|replica| replica.membership().is_majority(|member| has_granted(member.id.node)))
+    }
+
     fn is_idle(&self, timeline: TimelineId) -> bool {
         self.replicas
             .get(&timeline)
@@ -278,7 +289,8 @@ impl Timelines for Replicator {
     }
 
     fn get_reached_time(&self, now: Now) -> Duration {
-        self.liveness.clock.get_reached_time(now, self.context.config.max_clock_error)
+        let do_peers_report = self.context.active_version >= vatline_model::ClusterVersion::SECOND;
+        self.liveness.clock.get_reached_time(now, self.context.config.max_clock_error, do_peers_report)
     }
 
     fn get_wall_time(&self, now: Now) -> Duration {

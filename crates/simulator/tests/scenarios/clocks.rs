@@ -105,3 +105,40 @@ fn two_clocks_that_differ_from_their_start_fire_a_timer_when_both_have_reached_i
     }
     Ok(())
 }
+
+#[test]
+fn clock_that_runs_fast_fires_no_timer_early_while_another_node_is_down() -> TestResult {
+    for wrong_host in [1, 2].map(NodeId) {
+        let mut simulation = start_hosts(3, 1, 3)?;
+        let due_time = simulation.time() + Duration::from_secs(40);
+        [A, B, C].into_iter().try_for_each(|timeline| set_timer(&mut simulation, timeline, Duration::from_secs(40)))?;
+        simulation.cluster.crash_node(NodeId(3), Crash::Process);
+        simulation.run_for(Duration::from_secs(3))?;
+        let mut origin = WALL_CLOCK_ORIGIN;
+        while simulation.time() + Duration::from_millis(300) < due_time {
+            origin += Duration::from_millis(8);
+            simulation.set_wall_clock_origin(wrong_host, origin);
+            simulation.run_for(Duration::from_millis(100))?;
+        }
+        [A, B, C].into_iter().try_for_each(|timeline| check_timeline(&mut simulation, timeline))?;
+        simulation.run_for(Duration::from_secs(1))?;
+        for timeline in [A, B, C] {
+            assert_eq!(get_length(&mut simulation, timeline, 1)?, 1, "timeline={timeline}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn step_of_the_only_peers_clock_delays_no_timer() -> TestResult {
+    let mut simulation = start_hosts(3, 1, 1)?;
+    let leader = simulation.find_leader(A)?;
+    let others = Vec::from_iter(simulation.cluster.list_nodes().filter(|&node| node != leader));
+    simulation.cluster.crash_node(others[0], Crash::Process);
+    set_timer(&mut simulation, A, Duration::from_secs(10))?;
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.set_wall_clock_origin(others[1], WALL_CLOCK_ORIGIN - CLOCK_ERROR);
+    simulation.run_for(Duration::from_millis(5200))?;
+    assert_eq!(get_length(&mut simulation, A, 1)?, 1);
+    Ok(())
+}

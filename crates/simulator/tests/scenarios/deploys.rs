@@ -237,3 +237,30 @@ fn call_and_handler_commit_if_only_their_discarded_execution_needs_a_lost_timeli
     }
     Ok(())
 }
+
+#[test]
+fn upgrade_that_needs_a_lost_timeline_aborts_only_a_call_that_still_requires_it() -> TestResult {
+    let mut simulation = start_cluster()?;
+    let placement = simulation.clients.placement.clone();
+    let [own_hosts, lost_hosts] = [A, C].map(|timeline| &placement[timeline.0 as usize]);
+    lost_hosts.iter().filter(|node| !own_hosts.contains(node)).for_each(|&node| simulation.cluster.isolate_node(node));
+    simulation.run_for(TIMEOUT)?;
+    let fallback_access = create_outdated_object(&mut simulation, get_field(A, 1), vec![read(C, 0)])?;
+    let Step::IfUnequal { steps: fallback_steps, .. } = &fallback_access else { unreachable!() };
+    let Step::RequireUpgrades(fallback_upgrades) = &fallback_steps[0] else { unreachable!() };
+    for index in 2..=4 {
+        // Only an execution that finds this object outdated reaches the fallback.
+        let mut access = create_outdated_object(&mut simulation, get_field(A, index), vec![read(B, 0)])?;
+        let Step::IfUnequal { steps, .. } = &mut access else { unreachable!() };
+        let Step::RequireUpgrades(upgrades) = &mut steps[0] else { unreachable!() };
+        upgrades.extend(fallback_upgrades.clone());
+        // The need for the lost timeline makes the call continue on a snapshot, where a failure is final.
+        let listings = Vec::from_iter(upgrades.iter().cloned().map(Step::ListUpgrade));
+        steps.splice(..0, listings.into_iter().chain([read(C, 0)]));
+        let task = simulation.submit_call(A, vec![access, append(A, 10)]).1;
+        expect_commit(&mut simulation, task)?;
+    }
+    let task = simulation.submit_call(A, vec![fallback_access, append(A, 10)]).1;
+    assert_eq!(wait_for_errors(&mut simulation, &[task])?, [Some(ErrorCode::TimelineUnavailable)]);
+    Ok(())
+}

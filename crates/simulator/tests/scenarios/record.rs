@@ -2,20 +2,24 @@
 
 use std::time::Duration;
 
-use vatline_model::{Key, KeyRange, KeySpace, Row, TimelineId, Timelines, Timestamp, TurnView};
+use vatline_model::{Key, KeyRange, KeySpace, NodeId, Row, TimelineId, Timelines, Timestamp, TurnView};
 use vatline_simulator::{
     Simulation,
-    cluster::{Crash, WALL_CLOCK_ORIGIN},
+    cluster::{ClusterOptions, Crash, WALL_CLOCK_ORIGIN},
 };
 
 use crate::support::*;
 
-fn get_last_turn_time(simulation: &mut Simulation, timeline: TimelineId) -> Duration {
+fn read_last_turn<T>(simulation: &mut Simulation, timeline: TimelineId, read: impl Fn(&TurnView) -> T) -> T {
     let leader = simulation.find_leader(timeline).unwrap();
     let replicator = simulation.cluster.get_machine(leader).get_node().unwrap().replicator();
     let history = replicator.copy_recent_history(timeline, 0, Timestamp(0), usize::MAX).unwrap();
     let batches = history.sealed_runs.iter().chain([&history.open_run]).flat_map(|run| run.turn_batches());
-    Duration::from_nanos(batches.flat_map(|batch| TurnView::decode_all(batch.turns)).last().unwrap().get_time().0)
+    read(&batches.flat_map(|batch| TurnView::decode_all(batch.turns)).last().unwrap())
+}
+
+fn get_last_turn_time(simulation: &mut Simulation, timeline: TimelineId) -> Duration {
+    Duration::from_nanos(read_last_turn(simulation, timeline, |turn| turn.get_time().0))
 }
 
 /// Returns the epoch that starts at each of the first turns of [`A`], according to its leader.
@@ -70,4 +74,30 @@ fn turns_have_the_agreed_time_during_and_after_a_clock_error() -> TestResult {
     };
     let origin = WALL_CLOCK_ORIGIN + error;
     [origin - error, origin + error, origin].into_iter().try_for_each(|leader_origin| check_call(leader_origin, origin))
+}
+
+#[test]
+fn clocks_of_sequential_calls_ascend_after_a_quick_restart() -> TestResult {
+    let mut simulation = Simulation::new(1, ClusterOptions::new(3));
+    simulation.deploy(3)?;
+    let mut previous = Timestamp::default();
+    for node in [1, 2, 3, 1, 2, 3].map(NodeId) {
+        simulation.run_for(Duration::from_secs(5))?;
+        // A query makes the replicas log a ceiling of their fences, which is ahead of the clock.
+        [A, B, C].into_iter().try_for_each(|vat| get_length(&mut simulation, vat, 0).map(drop))?;
+        simulation.cluster.crash_node(node, Crash::Process);
+        simulation.cluster.start_node(node);
+        let end_time = simulation.time() + Duration::from_secs(2);
+        for vat in [A, B, C].into_iter().cycle() {
+            let (_, task) = simulation.submit_call(vat, vec![append(vat, 0)]);
+            expect_commit(&mut simulation, task)?;
+            let clock = read_last_turn(&mut simulation, vat, |turn| turn.timestamp);
+            assert!(clock > previous, "clock={clock:?} follows previous={previous:?} after the restart of node={node}");
+            previous = clock;
+            if simulation.time() > end_time {
+                break;
+            }
+        }
+    }
+    Ok(())
 }

@@ -79,7 +79,12 @@ impl Executor {
         if transaction.is_execution_outdated(context.host) {
             transaction.discard_results();
         }
-        if !context.host.has_required_deploy() && transaction.invocation.kind != InvocationKind::DryRun {
+        // A query hears from a majority before it answers, but the entry of a call cannot be withdrawn.
+        let may_follow_deploy =
+            claim.is_some() && !context.host.timelines.has_deploy_lease(root, transaction.started_at);
+        if (may_follow_deploy || !context.host.has_required_deploy())
+            && transaction.invocation.kind != InvocationKind::DryRun
+        {
             return self.suspend(context, transaction, Phase::Sleeping);
         }
         if let Some(commit) = transaction.as_call_mut().and_then(|call| call.pending_commit.take()) {

@@ -184,7 +184,8 @@ impl Executor {
             epoch,
             invocation: Invocation { kind: invocation_kind, target: reference, method, arguments, wall_time_ms, seed },
             started_at: context.host.now.monotonic,
-            deadline: context.host.now.monotonic.saturating_add(timeout),
+            // The last instant within `timeout`, so that a request without any time left is not executed.
+            deadline: context.host.now.monotonic.saturating_add(timeout).saturating_sub(Duration::from_nanos(1)),
             phase_timer: kind.create_phase_timer(context.host.now.monotonic),
             reads: Reads::new(!matches!(kind, Kind::Call(_))),
             kind,

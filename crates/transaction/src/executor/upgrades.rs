@@ -7,7 +7,7 @@
 use std::{io::Read, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use vatline_model::{ErrorCode, InvocationKind, SessionId, client::ResponseBody};
+use vatline_model::{ErrorCode, Failure, InvocationKind, SessionId, client::ResponseBody};
 
 use super::{Call, Executor, Kind, Origin, Phase, Target, Transaction};
 use crate::{
@@ -31,6 +31,10 @@ pub(super) struct Upgrades {
     session: SessionId,
     started_count: u64,
     running_count: usize,
+    /// An upgrade has committed or failed, so the next execution can require other ones.
+    has_verdict: bool,
+    /// That of an upgrade which needs a lost timeline.
+    unavailability: Option<Failure>,
 }
 
 impl Executor {
@@ -54,7 +58,8 @@ impl Executor {
         self.release_reservations(context, &mut requester);
         let mut session = SessionId([0; 16]);
         self.seeds.read_exact(&mut session.0).expect("the output of BLAKE3 is endless");
-        let upgrades = Upgrades { pending: arguments.into_iter(), session, started_count: 0, running_count: 0 };
+        let (pending, has_verdict, unavailability) = (arguments.into_iter(), false, None);
+        let upgrades = Upgrades { pending, session, started_count: 0, running_count: 0, has_verdict, unavailability };
         self.continue_upgrades(context, requester, Box::new(upgrades));
     }
 
@@ -77,16 +82,23 @@ impl Executor {
         };
         upgrades.running_count -= 1;
         match answer {
-            ResponseBody::Committed { .. } => {}
+            ResponseBody::Committed { .. } => upgrades.has_verdict = true,
             ResponseBody::Refused(failure) => return self.refuse(context, requester, failure),
-            // It is no verdict on the object, so a message must wait.
+            // It is no verdict on the object, so a message must wait. The upgrades that can make it needless precede it, and have started.
             ResponseBody::Aborted { failure, .. } if failure.code == ErrorCode::TimelineUnavailable => {
-                return self.fail(context, requester, failure);
+                (upgrades.pending, upgrades.unavailability) = (Default::default(), Some(failure));
             }
             ResponseBody::Aborted { failure, .. } => {
+                upgrades.has_verdict = true;
                 Arc::make_mut(&mut requester.reads.cache.failed_upgrades).insert(arguments, failure);
             }
             _ => return self.interrupt(context, requester),
+        }
+        if upgrades.running_count == 0
+            && !upgrades.has_verdict
+            && let Some(failure) = upgrades.unavailability
+        {
+            return self.fail(context, requester, failure);
         }
         match requester.check_deadline(context.host) {
             Ok(()) => self.continue_upgrades(context, requester, upgrades),
