@@ -139,11 +139,14 @@ fn find_vat_without_other_witnesses(simulation: &Simulation) -> (TimelineId, [No
 #[test]
 fn refutation_of_one_shard_withholds_the_votes_of_all() -> TestResult {
     for is_refutation_late in [false, true] {
-        let mut simulation = start_hosts(5, 8);
+        // With the default delay, no repair gives the vat a replica on a fourth host.
+        let mut simulation = Simulation::new(1, ClusterOptions { shard_count: 8, ..ClusterOptions::new(5) });
+        simulation.deploy(30)?;
         wait_for_placement(&mut simulation);
         let (vat, hosts @ [restored, lagging, current]) = find_vat_without_other_witnesses(&simulation);
         let witnesses = Vec::from_iter(simulation.cluster.list_nodes().filter(|host| !hosts.contains(host)));
         simulation.cluster.crash_node(lagging, Crash::Process);
+        simulation.run_for(Duration::from_millis(500))?;
         let snapshot = simulation.cluster.duplicate_disk(restored, true);
         let (_, task) = simulation.submit_call(vat, vec![append(vat, 0)]);
         expect_commit(&mut simulation, task)?;
