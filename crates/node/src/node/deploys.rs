@@ -7,26 +7,25 @@
 //! - A message that can carry rows, votes or acknowledgements is handled only when the disk has the deploy of its frame. So
 //!   a node requires the deploy of all that it has stored or read, also after a restart.
 //! - The required deploy is on the disk, so it never makes a node depend on a peer or on the directory.
-//! - A node confirms an installation only when the leaders that it follows require that deploy. An entry of earlier code
-//!   could otherwise be proposed after the deploy's reply, and be committed by this node's acknowledgement.
+//! - A node confirms an installation only when each peer requires that deploy or has lost its lease from this node (see
+//!   [`Timelines::has_deploy_lease`](vatline_model::Timelines::has_deploy_lease)). An entry of earlier code could otherwise be
+//!   proposed after the deploy's reply, and be committed by this node's acknowledgement, even in a later term.
 
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use vatline_model::{ClusterVersion, DeployNumber, LeaderStatus, NodeId, Now, TimelineId, Timelines};
+use vatline_model::{ClusterVersion, DeployNumber, NodeId, Now};
 use vatline_storage::LogSequence;
 
 use super::Node;
 use crate::{Effect, frame::Message};
 
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The delay after a failed load doubles from the first to the second.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(8);
-/// A vat that has elected no leader within this time counts as unavailable, and no longer delays a confirmation.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A node that lacks the required code for longer is degraded and unready.
 const MISSING_CODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A held message is lost after this time, or if the held frames exceed this size. Its sender repeats it.
@@ -48,10 +47,11 @@ struct PendingDeploy {
     tickets: Vec<u64>,
 }
 
-/// The vats whose leaders may not require the installed deploy yet.
-struct LeaderWait {
-    vats: Vec<TimelineId>,
-    election_deadline: Duration,
+/// The peers that have a lease, and may not require the installed deploy yet.
+struct LeaseWait {
+    holders: Vec<NodeId>,
+    /// Their leases have ended by then.
+    deadline: Duration,
     next_poll_at: Duration,
 }
 
@@ -80,7 +80,7 @@ pub(super) struct Deploys {
     /// The latest announcement of each peer.
     announcements: FxHashMap<NodeId, DeployNumber>,
     pending: Option<PendingDeploy>,
-    leader_wait: Option<LeaderWait>,
+    lease_wait: Option<LeaseWait>,
     unknown: Option<UnknownDeploy>,
     held_frames: VecDeque<HeldFrame>,
     held_bytes: usize,
@@ -106,7 +106,7 @@ impl Deploys {
 
     pub fn get_deadline(&self) -> Duration {
         let load_deadline = self.pending.as_ref().map_or(Duration::MAX, |pending| pending.next_poll_at);
-        load_deadline.min(self.leader_wait.as_ref().map_or(Duration::MAX, |wait| wait.next_poll_at))
+        load_deadline.min(self.lease_wait.as_ref().map_or(Duration::MAX, |wait| wait.next_poll_at))
     }
 
     /// Keeps `messages`, from a frame of `byte_count` bytes, until `deploy` is stored.
@@ -161,6 +161,7 @@ impl Node {
 
     pub(super) fn handle_announcement(&mut self, now: Now, sender: NodeId, deploy: DeployNumber) {
         self.deploys.announcements.insert(sender, deploy);
+        self.replicator.set_peer_deploy_stored(sender, self.deploys.is_stored(deploy));
         if self.deploys.is_stored(deploy) {
             return self.require_deploy(deploy);
         }
@@ -181,7 +182,7 @@ impl Node {
         let deploys = &mut self.deploys;
         // The map of a node that has missed an accepted rollback is replaced by one with earlier deploys.
         (deploys.stored, deploys.required) = (deploys.stored.min(deploy), deploys.required.min(deploy));
-        deploys.leader_wait = None;
+        deploys.lease_wait = None;
         deploys.pending = Some(PendingDeploy {
             deploy,
             bundle,
@@ -233,7 +234,7 @@ impl Node {
         self.deploys.remove_expired(now);
         self.forget_abandoned_deploys();
         self.poll_pending_deploy(now, perform);
-        self.poll_leader_wait(now);
+        self.poll_lease_wait(now);
 
         let (is_code_missing, is_ready) = (self.is_code_missing(), self.deploys.has_served || self.is_ready());
         let deploys = &mut self.deploys;
@@ -250,7 +251,7 @@ impl Node {
         if (deploys.stored == DeployNumber(0) && deploys.pending.is_none()) || self.directory.get_root().is_some() {
             return;
         }
-        (deploys.stored, deploys.required, deploys.leader_wait) = (DeployNumber(0), DeployNumber(0), None);
+        (deploys.stored, deploys.required, deploys.lease_wait) = (DeployNumber(0), DeployNumber(0), None);
         let tickets = deploys.pending.take().into_iter().flat_map(|pending| pending.tickets);
         tickets.for_each(|ticket| self.transactions.handle_deploy_check(ticket));
         self.directory.set_installing(false);
@@ -279,26 +280,20 @@ impl Node {
         self.directory.set_installing(true);
         // No code precedes the first deploy.
         let has_earlier_code = deploy > DeployNumber(1) && self.has_announcements();
-        let vats = if has_earlier_code { self.replicator.list_active_vats() } else { Vec::new() };
-        let (election_deadline, next_poll_at) = (now.monotonic + ELECTION_TIMEOUT, now.monotonic);
+        let (holders, duration) =
+            if has_earlier_code { self.replicator.list_deploy_lease_holders() } else { Default::default() };
+        let (deadline, next_poll_at) = (now.monotonic + duration, now.monotonic);
         self.deploys.pending = None;
-        self.deploys.leader_wait = Some(LeaderWait { vats, election_deadline, next_poll_at });
+        self.deploys.lease_wait = Some(LeaseWait { holders, deadline, next_poll_at });
     }
 
-    fn poll_leader_wait(&mut self, now: Now) {
-        let Deploys { leader_wait, announcements, required, .. } = &mut self.deploys;
-        let Some(wait) = leader_wait.as_mut().filter(|wait| now.monotonic >= wait.next_poll_at) else { return };
-        wait.next_poll_at = now.monotonic + LEADER_POLL_INTERVAL;
-        wait.vats.retain(|&vat| match self.replicator.get_leader_status(vat) {
-            LeaderStatus::Known(leader) => {
-                leader != self.id && announcements.get(&leader).is_none_or(|announced| announced < required)
-            }
-            // The previous leader may still be proposing entries, until those of a successor displace them.
-            LeaderStatus::Electing => now.monotonic < wait.election_deadline && !self.replicator.is_idle(vat),
-            LeaderStatus::NoQuorum | LeaderStatus::NotHosted => false,
-        });
-        if wait.vats.is_empty() {
-            *leader_wait = None;
+    fn poll_lease_wait(&mut self, now: Now) {
+        let Deploys { lease_wait, announcements, required, .. } = &mut self.deploys;
+        let Some(wait) = lease_wait.as_mut().filter(|wait| now.monotonic >= wait.next_poll_at) else { return };
+        wait.next_poll_at = now.monotonic + LEASE_POLL_INTERVAL;
+        wait.holders.retain(|holder| announcements.get(holder).is_none_or(|announced| announced < required));
+        if wait.holders.is_empty() || now.monotonic >= wait.deadline {
+            *lease_wait = None;
             self.directory.set_installing(false);
         }
     }

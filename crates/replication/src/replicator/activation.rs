@@ -72,12 +72,6 @@ fn is_recovering(context: &Context, replica: &Replica) -> bool {
 }
 
 impl Replicator {
-    /// Returns the vats whose replica on this node is not idle.
-    pub fn list_active_vats(&self) -> Vec<TimelineId> {
-        let active = self.replicas.values().filter(|replica| !replica.is_idle());
-        active.map(|replica| replica.timeline).filter(|&timeline| timeline != TimelineId::DIRECTORY).collect()
-    }
-
     /// Gets `timeline` a leader soon, and keeps it for a few seconds. Call it on each of its nodes, for a bounded number of
     /// timelines at a time.
     pub fn keep_active(&mut self, timeline: TimelineId) {

@@ -10,6 +10,7 @@ mod checkpoint;
 mod comparison;
 mod creation;
 mod deactivation;
+mod deploy_leases;
 mod digest_checks;
 mod disk_state;
 mod history;

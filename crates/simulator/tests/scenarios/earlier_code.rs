@@ -406,3 +406,38 @@ fn leader_that_hears_nothing_during_a_deploy_commits_no_later_call_with_earlier_
     assert_eq!(fixture.commit_call(A)?, 2);
     Ok(())
 }
+
+/// The followers elect no successor, so they later accept whatever the leader has proposed in its term.
+#[test]
+fn paused_leader_whose_followers_lack_a_quorum_commits_no_later_call_with_earlier_code() -> TestResult {
+    for seed in 0..12 {
+        let mut fixture = Fixture::start(seed)?;
+        let directory = fixture.get_hosts(TimelineId::DIRECTORY);
+        let count_shared =
+            |vat: &TimelineId| fixture.get_hosts(*vat).iter().filter(|node| directory.contains(node)).count();
+        let vat = VATS.into_iter().min_by_key(count_shared).unwrap();
+        fixture.commit_call(vat)?;
+        let leader = fixture.simulation.clients.get_leader_hint(vat).unwrap();
+        let hosts = fixture.get_hosts(vat);
+        let followers = Vec::from_iter(hosts.iter().copied().filter(|&node| node != leader));
+        fixture.simulation.cluster.network.block_link(followers[0], followers[1]);
+        fixture.simulation.cluster.network.block_link(followers[1], followers[0]);
+        // With an even seed, the leader finds no frame that announces the deploy when it continues.
+        let is_isolated = seed % 2 == 0;
+        if is_isolated {
+            fixture.separate_nodes(&[leader]);
+        }
+        fixture.simulation.cluster.set_paused(leader, true);
+        fixture.simulation.run_for(Duration::from_millis(200 * seed))?;
+        let deploy = fixture.submit_deploy(fixture.find_other_node(&hosts));
+        assert_eq!(fixture.wait_for_deploy(deploy)?.unreachable_nodes, [leader], "seed={seed}");
+
+        fixture.simulation.clients.set_leader_hint(vat, leader);
+        let task = fixture.submit_access(Duration::ZERO, &Access { vats: vec![vat], ..Access::default() });
+        fixture.simulation.run_for(Duration::from_millis(10))?;
+        fixture.simulation.cluster.network.heal();
+        fixture.simulation.cluster.set_paused(leader, false);
+        assert_eq!(fixture.wait_for_observation(task)?.unwrap().executing_deploy, 2, "seed={seed}");
+    }
+    Ok(())
+}

@@ -5,19 +5,20 @@ mod bounds;
 use std::time::Duration;
 
 use vatline_model::{
-    ErrorCode, IdleVats, NodeId, TimelineId,
+    ErrorCode, IdleVats, NodeId, TimelineId, TransactionId,
     admin::{
         AdminRequest,
         replication::{ReplicaDescription, ReplicationReport, ReplicationRequest},
         transaction::{DeadLetterCount, NodeDeadLetters, TransactionRequest},
     },
+    client::{Call, CallKind, RequestBody},
 };
 use vatline_simulator::{
     Simulation,
     checker::Violation,
     clients::Route,
     cluster::{ClusterOptions, Crash, DataDirectory},
-    workload::Step,
+    workload::{METHOD, Step, encode_payload, get_target},
 };
 
 use crate::support::*;
@@ -174,4 +175,33 @@ fn new_vats_are_refused_at_the_replica_limit_while_other_calls_commit() -> TestR
     assert_eq!(simulation.clients.placement.len(), 40);
     commit_transfer(&mut simulation, TIMEOUT)?;
     simulation.verify()
+}
+
+#[test]
+fn call_that_expires_during_the_election_of_its_vat_is_not_executed() -> TestResult {
+    for (timeout_ms, expected_count) in [(200, 1), (20, 0)] {
+        let mut simulation = start_idle_cluster()?;
+        let node = simulation.clients.placement[A.0 as usize][0];
+        let count_executions =
+            |simulation: &Simulation| simulation.cluster.get_report(node).unwrap().transactions.executions_total;
+        let previous_count = count_executions(&simulation);
+        let arguments = encode_payload(&simulation.generator.create_program(vec![append(A, 0)]));
+        let (id, target) = (TransactionId::Keyed("expired".into()), simulation.cluster.key.issue_token(get_target(A)));
+        let call =
+            Call { kind: CallKind::Retained, id, target, method: METHOD.into(), arguments, acknowledged: Vec::new() };
+        simulation.cluster.set_disk_stalled(node, true);
+        simulation.clients.submit_request(
+            simulation.time(),
+            Route::Node(node),
+            RequestBody::TimedCall { call, timeout_ms },
+        );
+        simulation.run_for(Duration::from_millis(5))?;
+        // A repeat would have a new timeout.
+        simulation.cluster.get_machine(node).is_unreachable_by_clients = true;
+        simulation.run_for(Duration::from_millis(45))?;
+        simulation.cluster.set_disk_stalled(node, false);
+        simulation.run_for(SECOND)?;
+        assert_eq!(count_executions(&simulation) - previous_count, expected_count, "timeout_ms={timeout_ms}");
+    }
+    Ok(())
 }
