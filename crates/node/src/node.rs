@@ -623,7 +623,7 @@ impl Node {
         self.replicator.verify_position(check)
     }
 
-    /// Answers an operator request as [`Transactions::respond_after_confirmations`] does.
+    /// Answers an operator request as [`Transactions::respond_after_confirmations`] does. That keeps no vat active.
     pub fn respond_after_confirmations(
         &mut self,
         now: Now,
@@ -634,9 +634,11 @@ impl Node {
     ) {
         // The answer has no reference, so it needs no key.
         let requester = Requester { connection, request_id, key_id: 0 };
+        let timelines = Vec::from_iter(timelines);
         self.call_transactions(now, |transactions, host| {
-            transactions.respond_after_confirmations(host, requester, timelines, answer);
+            transactions.respond_after_confirmations(host, requester, timelines.iter().copied(), answer);
         });
+        timelines.into_iter().for_each(|timeline| self.replicator.mark_confirmation_passive(timeline));
     }
 
     pub fn get_report(&self, now: Now) -> NodeReport {

@@ -48,11 +48,13 @@ fn create_idle_users(cluster: &TestCluster) -> Vec<String> {
 }
 
 pub fn wait_until_idle(cluster: &TestCluster) {
-    wait_until(|| {
-        let status = cluster.run_json(&["status"]);
-        let leader_counts = status["nodes"].as_array().unwrap().iter().map(|node| node["leader_count"].as_u64());
-        leader_counts.sum::<Option<u64>>() == Some(1) && status["leaderless_timeline_count"] == 0
-    });
+    wait_until(|| are_vats_idle(cluster));
+}
+
+fn are_vats_idle(cluster: &TestCluster) -> bool {
+    let status = cluster.run_json(&["status"]);
+    let leader_counts = status["nodes"].as_array().unwrap().iter().map(|node| node["leader_count"].as_u64());
+    leader_counts.sum::<Option<u64>>() == Some(1) && status["leaderless_timeline_count"] == 0
 }
 
 #[test]
@@ -95,6 +97,21 @@ fn periodic_follower_gets_the_turns_of_idle_vats_beside_a_busy_one() {
         cursor = follower.cursor().clone();
     }
     panic!("idle_addition_count={idle_addition_count}");
+}
+
+#[test]
+fn vats_become_idle_while_a_follower_polls() {
+    let cluster = start_cluster();
+    let users = create_idle_users(&cluster);
+    users.iter().for_each(|user| _ = add_amount(&cluster, user, "1"));
+    let mut cursor = json!({"positions": {}});
+    wait_until(|| {
+        let (status, page) = crate::record::read_record(&cluster, json!({"cursor": cursor}));
+        if status == 200 {
+            cursor = page["cursor"].clone();
+        }
+        status == 200 && page["turns"] == json!([]) && are_vats_idle(&cluster)
+    });
 }
 
 #[test]

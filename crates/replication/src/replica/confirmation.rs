@@ -30,6 +30,10 @@ pub(super) struct Confirmation {
     accepted: SmallVec<[(ReplicaId, Timestamp); 1]>,
     /// Whether the leader is in `Queues::confirming_leaders`.
     is_queued: bool,
+    /// The requests since the last start of a confirmation that are uses of the vat.
+    queued_use_count: u32,
+    /// The last confirmation that has started is no use of the vat.
+    pub is_passive: bool,
 }
 
 impl Confirmation {
@@ -43,6 +47,7 @@ impl Replica {
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.is_serving) else { return };
         let previous = mem::replace(&mut leader.confirmation.requested, fence);
         assert!(fence > previous, "fence={fence:?} must be above previous={previous:?}");
+        leader.confirmation.queued_use_count += 1;
         if !mem::replace(&mut leader.confirmation.is_queued, true) {
             context.queues.confirming_leaders.push(self.timeline);
         }
@@ -50,10 +55,19 @@ impl Replica {
         context.fence_ceiling.cover_fence(&mut context.outbox, fence);
     }
 
+    /// See [`crate::Replicator::mark_confirmation_passive`].
+    pub fn mark_confirmation_passive(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.confirmation.queued_use_count = leader.confirmation.queued_use_count.saturating_sub(1);
+        }
+    }
+
     /// Sends the latest fence to a majority. All requests since the last flush share it.
     pub fn start_confirmation(&mut self, context: &mut Context) {
         let Some(leader) = self.leader.as_deref_mut().filter(|leader| leader.confirmation.is_queued) else { return };
         leader.confirmation.is_queued = false;
+        let is_passive = mem::take(&mut leader.confirmation.queued_use_count) == 0;
+        leader.confirmation.is_passive = is_passive;
         let (term, fence) = (self.raft.term, leader.confirmation.requested);
         let (voters, membership) = (self.list_available_voters(context), self.membership());
         let required_count = if membership.has_joint_roles() { voters.len() } else { membership.voters().count() / 2 };
@@ -68,7 +82,7 @@ impl Replica {
         if fence > context.fence_ceiling.durable {
             context.queues.uncovered_leaders.push(self.timeline);
         }
-        self.activate_leader(context);
+        self.schedule_tick(context, !is_passive);
         self.review_confirmation(context);
     }
 

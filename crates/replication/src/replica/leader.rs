@@ -63,6 +63,8 @@ pub(crate) struct Leader {
     pub(super) queued_urgency: Option<Urgency>,
     /// Whether the leader is in `Queues::active_leaders`.
     is_active: bool,
+    /// Whether `used_until` has been updated since the last tick.
+    is_used: bool,
     pub(super) last_index_at_tick: u64,
     /// The consecutive ticks at which every majority has needed a snapshot.
     blocked_tick_count: u32,
@@ -204,6 +206,7 @@ impl Replica {
             reported_index: first_index - 1,
             queued_urgency: None,
             is_active: false,
+            is_used: false,
             last_index_at_tick: 0,
             blocked_tick_count: 0,
             uncommitted_bytes: 0,
@@ -333,6 +336,7 @@ impl Replica {
         if awaited_index.is_none() && !leader.confirmation.is_pending() {
             return;
         }
+        let is_use = awaited_index.is_some() || !leader.confirmation.is_passive;
         for voter in self.list_available_voters(context).into_iter().filter(|voter| Some(voter.node) != late_node) {
             // The probe and its reply take the deferred messages of their links with them.
             if self.get_progress(voter).is_some_and(|progress| {
@@ -342,7 +346,7 @@ impl Replica {
             }
             self.repeat_fence(context, voter);
         }
-        self.activate_leader(context);
+        self.schedule_tick(context, is_use);
     }
 
     pub fn expedite_commit(&mut self, context: &mut Context, batch: LogEntryNumber) {
@@ -356,10 +360,16 @@ impl Replica {
     }
 
     pub fn activate_leader(&mut self, context: &mut Context) {
-        if let Some(leader) = &mut self.leader
-            && !mem::replace(&mut leader.is_active, true)
-        {
+        self.schedule_tick(context, true);
+    }
+
+    /// If `is_use`, it also postpones the deactivation of the vat.
+    pub(super) fn schedule_tick(&mut self, context: &mut Context, is_use: bool) {
+        let Some(leader) = &mut self.leader else { return };
+        if !mem::replace(&mut leader.is_active, true) {
             context.queues.active_leaders.push(self.timeline);
+        }
+        if is_use && !mem::replace(&mut leader.is_used, true) {
             self.used_until = self.used_until.max(context.now);
         }
     }
@@ -372,6 +382,7 @@ impl Replica {
         if !mem::take(&mut leader.is_active) {
             return;
         }
+        leader.is_used = false;
         let expected_index = mem::replace(&mut leader.last_index_at_tick, last_index);
         let (is_changing, is_awaited) = (!leader.change.is_idle(), leader.awaited_index > commit_index);
         for position in 0..self.membership().members.len() {

@@ -150,6 +150,13 @@ impl Replicator {
         Some(self.with_leader(timeline, |leader, context| leader.list_epoch_ends(context, from_index, last_index)))
     }
 
+    /// Declares that the confirmation just requested is no use of `timeline`, so that the polls of a reader let it become idle.
+    pub fn mark_confirmation_passive(&mut self, timeline: TimelineId) {
+        if let Some(replica) = self.replicas.get_mut(&timeline) {
+            replica.mark_confirmation_passive();
+        }
+    }
+
     /// Iterates over the hosted vats that have turns, with the number of committed ones, in no particular order.
     pub fn iter_turn_counts(&self) -> impl Iterator<Item = (TimelineId, u64)> {
         let counts = self.replicas().map(|status| (status.timeline, status.turn_count));
