@@ -11,6 +11,7 @@ mod deletion;
 mod disk_waits;
 mod ingestion;
 mod keys;
+mod spans;
 mod tables;
 mod view;
 mod write_back;

@@ -16,6 +16,7 @@ use lsm_tree::{
 };
 use vatline_model::Key;
 
+use super::spans::{MIN_LARGE_ROW_BYTES, Spans};
 use crate::{StorageError, files};
 
 /// The tables of the tree at one moment. Their files exist for as long as it does.
@@ -25,6 +26,8 @@ use crate::{StorageError, files};
 pub(super) struct TableSet {
     /// Newest first. The tables of a run are disjoint and in order of key.
     runs: Vec<Vec<Table>>,
+    /// For each run, unless it is too small for a large row.
+    spans: Arc<[Option<Spans>]>,
     /// The sum of the mean block sizes of all runs. A scan reads a block of each, and a block holds whole rows.
     pub(super) seek_bytes: usize,
 }
@@ -59,7 +62,7 @@ impl CacheOnlyTables {
         let runs = set.runs.iter().map(|run| run.iter().map(&mut convert_table).collect());
         let runs = runs.collect::<lsm_tree::Result<_>>()?;
         self.removed_ids.extend(previous.into_keys());
-        Ok(TableSet { runs, seek_bytes: set.seek_bytes })
+        Ok(TableSet { runs, spans: set.spans.clone(), seek_bytes: set.seek_bytes })
     }
 
     fn open_table(&self, tree: &AnyTree, table: &Table) -> lsm_tree::Result<Table> {
@@ -88,7 +91,26 @@ impl TableSet {
             let block_count: u64 = run.iter().map(|table| table.metadata.data_block_count).sum();
             run.iter().map(|table| table.metadata.file_size).sum::<u64>() / block_count.max(1)
         });
-        Self { seek_bytes: block_sizes.sum::<u64>() as usize, runs }
+        let may_have_large_row = |table: &Table| table.metadata.file_size >= MIN_LARGE_ROW_BYTES as u64;
+        let spans = runs.iter().map(|run| run.iter().any(may_have_large_row).then(Spans::default)).collect();
+        Self { seek_bytes: block_sizes.sum::<u64>() as usize, spans, runs }
+    }
+
+    /// Lets later scans near `range` avoid the blocks of the large rows that follow it.
+    pub(super) fn find_spans(&self, range: &Range<Key>) -> lsm_tree::Result<()> {
+        let range = Slice::new(&range.start)..Slice::new(&range.end);
+        for (run, spans) in self.runs.iter().zip(self.spans.iter()) {
+            let Some(spans) = spans.as_ref().filter(|spans| spans.find_entries(&range).is_none()) else { continue };
+            let later_tables = skip_tables_below(run, &range.start);
+            if later_tables.first().is_some_and(|table| *table.metadata.key_range.min() < range.end) {
+                let earlier_tables = &run[..=run.len() - later_tables.len()];
+                spans.add_span(
+                    earlier_tables.iter().flat_map(|table| table.range(..range.start.clone())),
+                    later_tables.iter().flat_map(|table| table.range(range.start.clone()..)),
+                )?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn get_value(&self, key: &[u8]) -> lsm_tree::Result<Option<Slice>> {
@@ -111,10 +133,15 @@ impl TableSet {
         range: Range<Key>,
     ) -> impl DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>> {
         let range = Slice::new(&range.start)..Slice::new(&range.end);
-        let readers = self.runs.iter().filter_map(|run| {
+        let readers = self.runs.iter().zip(self.spans.iter()).filter_map(|(run, spans)| {
             let (tables, range) = (skip_tables_below(run, &range.start), range.clone());
             let tables = &tables[..tables.partition_point(|table| *table.metadata.key_range.min() < range.end)];
-            (!tables.is_empty()).then(|| tables.iter().flat_map(move |table| table.range(range.clone())))
+            (!tables.is_empty()).then(|| {
+                let known_entries = spans.as_ref().and_then(|spans| spans.find_entries(&range));
+                let tables = if known_entries.is_some() { &[] } else { tables };
+                let read_entries = tables.iter().flat_map(move |table| table.range(range.clone()));
+                known_entries.into_iter().flatten().map(Ok).chain(read_entries)
+            })
         });
         MvccStream::new(Merger::new(readers.collect()))
     }

@@ -43,3 +43,45 @@ fn cached_reader_misses_or_agrees_with_the_files_and_hits_after_a_read() {
     }
     assert!((200..1500).contains(&miss_count), "miss_count={miss_count}");
 }
+
+#[test]
+fn scans_before_a_large_row_stop_reading_its_block() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state");
+    LsmStore::create(&path).unwrap();
+    let store = LsmStore::open(&path, 1 << 20, tempfile::tempfile().unwrap()).unwrap();
+    let get_key = |index: u32| Key::from(&index.to_be_bytes()[..]);
+    let (mut rng, mut rows) = (SmallRng::seed_from_u64(1), std::collections::BTreeMap::new());
+    for round in 0..3 {
+        let mut checkpoint = Checkpoint::new(LogSequence::FIRST);
+        let mut write_row = |index, row: Row| {
+            checkpoint.write_row(TIMELINE, get_key(index), row.clone());
+            rows.insert(get_key(index), row);
+        };
+        for index in (0..300).filter(|index| index % 100 < 99 && rng.random_ratio(1, 8)).collect::<Vec<_>>() {
+            write_row(index, if index % 3 == round { Row::default() } else { Row::from_value(&[round as u8]) });
+        }
+        write_row(100 * round + 99, Row::from_value(&vec![1; 4 << 20]));
+        store.apply_checkpoint(checkpoint).unwrap();
+
+        for _ in 0..200 {
+            let start = rng.random_range(0..300);
+            let range = KeyRange { start: get_key(start), end: get_key(start + rng.random_range(1..20)) };
+            let mut expected = Vec::from_iter(
+                rows.range(range.start.clone()..range.end.clone()).map(|(key, row)| (key.clone(), row.clone())),
+            );
+            expected.retain(|(_, row)| !row.is_empty());
+            let scan = Scan { range, limit: 100, is_reverse: rng.random() };
+            if scan.is_reverse {
+                expected.reverse();
+            }
+            assert!(store.scan_rows(TIMELINE, &scan).unwrap() == expected, "round={round}, scan={scan:?}");
+        }
+        // The block of the large row does not fit the cache, and this reader cannot read files.
+        let scan = Scan::forward(KeyRange { start: get_key(100 * round + 98), end: get_key(100 * round + 99) }, 1);
+        let expected = store.scan_rows(TIMELINE, &scan).unwrap();
+        if round == 0 {
+            assert_eq!(store.cached_reader.scan_rows(TIMELINE, &scan).unwrap(), expected);
+        }
+    }
+}

@@ -1,17 +1,26 @@
 //! Reads of one immutable set of tables.
 
-use std::{ops::ControlFlow, path::Path, sync::Arc};
+use std::{
+    ops::ControlFlow,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use lsm_tree::{AnyTree, Slice};
 use vatline_model::{Key, KeyRange, Row, TimelineId};
 
 use super::{
+    DATA_BLOCK_BYTES,
     damage::{convert_error, record_damage},
     keys,
     tables::{CacheOnlyTables, TableSet},
 };
 use crate::{LogSequence, RowReader, StateReader, StorageError};
+
+/// A scan that finds little and takes this long may have loaded a large row.
+const MIN_SLOW_SCAN_DURATION: Duration = Duration::from_micros(200);
 
 #[derive(Clone)]
 pub(super) struct View {
@@ -66,13 +75,19 @@ impl RowReader for View {
         if range.is_empty() {
             return Ok(());
         }
-        let mut entries = self.tables.scan_entries(range);
+        let (started_at, mut byte_count) = (Instant::now(), 0);
+        let mut entries = self.tables.scan_entries(range.clone());
         while let Some(entry) = if is_reverse { entries.next_back() } else { entries.next() } {
             let entry = entry.map_err(convert_error("scan", &self.directory))?;
+            byte_count += entry.key.user_key.len() + entry.value.len();
             let row = if entry.is_tombstone() { Row::default() } else { self.decode_row(&entry.value)? };
             if visit(Key::from(keys::decode_key(&entry.key.user_key).1), row).is_break() {
                 break;
             }
+        }
+        if byte_count < DATA_BLOCK_BYTES as usize && started_at.elapsed() >= MIN_SLOW_SCAN_DURATION {
+            // The scan is complete. A read that needs a block which fails here reports that itself.
+            self.tables.find_spans(&range).ok();
         }
         Ok(())
     }
