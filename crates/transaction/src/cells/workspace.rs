@@ -204,6 +204,16 @@ impl Workspace {
         cells.chain(sends).map(|byte_count| byte_count + size_of::<Key>()).sum()
     }
 
+    /// Returns the size of the keys, column names and scan bounds of the footprints, which a commit copies like its writes.
+    pub fn get_key_byte_count(&self) -> usize {
+        let rows =
+            self.iter_row_footprints().filter(|(_, footprint)| !footprint.is_empty()).map(|(address, footprint)| {
+                address.key.len() + footprint.cells.iter().map(|cell| cell.column.len()).sum::<usize>()
+            });
+        let scans = self.footprints.iter().flat_map(|(_, footprint)| &footprint.scans);
+        rows.chain(scans.map(|scan| scan.range.start.len() + scan.range.end.len())).sum()
+    }
+
     /// Reads the whole of each row that its writes may take beyond the size limit. Its leader would refuse an estimate.
     pub fn read_large_rows(&mut self) {
         for RowState { original, footprint, .. } in self.rows.values_mut() {
@@ -504,7 +514,9 @@ impl Turn for WorkspaceTurn<'_> {
             let address = RowAddress { timeline, key: Key::new(KeySpace::VatClaim) };
             let original = self.source.get_row(&address).unwrap_or_default();
             let state = self.workspace.get_state(&address);
-            if original.is_empty() && state.footprint.is_empty() {
+            // A claim that has been rolled back has left its read.
+            let is_unclaimed = state.original.as_ref().is_none_or(Row::is_empty) && !state.footprint.is_changed();
+            if original.is_empty() && (state.footprint.is_empty() || is_unclaimed) {
                 state.original = Some(original);
                 state.mark_read(&[]);
                 state.footprint.write_cell(&[], Write::Put(Some(CellValue::new())));

@@ -54,6 +54,9 @@ impl JobState {
     }
 }
 
+/// The step cost of a workspace omits the keys of its rows, so a result with more than this is large too.
+const MAX_SMALL_KEY_BYTES: usize = 256 << 10;
+
 #[derive(Debug)]
 pub struct BackgroundJob {
     id: JobId,
@@ -71,7 +74,8 @@ pub struct BackgroundJob {
 #[derive(Debug)]
 struct LargeResult {
     verdict: Verdict,
-    written_bytes: usize,
+    /// Of its writes and keys.
+    commit_bytes: usize,
     footprints: Footprints,
 }
 
@@ -180,7 +184,10 @@ impl BackgroundJob {
         let Some(verdict) = get_verdict(&result.execution) else { return result };
         // This thread frees or converts whatever grows with the execution.
         result.cache = Fetched { vats: result.cache.vats, ..Fetched::default() };
-        if self.claim.is_some() && result.workspace.compute_step_cost() <= self.max_step_cost {
+        if self.claim.is_some()
+            && result.workspace.compute_step_cost() <= self.max_step_cost
+            && result.workspace.get_key_byte_count() <= MAX_SMALL_KEY_BYTES
+        {
             return result;
         }
         let mut workspace = std::mem::take(&mut result.workspace);
@@ -188,7 +195,8 @@ impl BackgroundJob {
         result.large_result = self.claim.map(|claim| {
             claim.record_verdict(engine, &mut workspace, &self.invocation, &self.idempotency_key, &verdict);
             let written_bytes = if verdict.is_ok() { workspace.get_written_byte_count() } else { 0 };
-            LargeResult { verdict, written_bytes, footprints: workspace.into_footprints() }
+            let commit_bytes = written_bytes + workspace.get_key_byte_count();
+            LargeResult { verdict, commit_bytes, footprints: workspace.into_footprints() }
         });
         result
     }
@@ -279,10 +287,10 @@ impl Executor {
 
     fn submit_large_result(&mut self, context: &mut Context, mut transaction: Box<Transaction>, result: LargeResult) {
         transaction.end_snapshot_reads();
-        let LargeResult { verdict, written_bytes, footprints } = result;
+        let LargeResult { verdict, commit_bytes, footprints } = result;
         if context.leaders.get(&transaction.get_root()).is_none_or(|leader| leader.epoch != transaction.epoch) {
             self.interrupt(context, transaction);
-        } else if let Err(failure) = self.admit_commit(context, &mut transaction, written_bytes) {
+        } else if let Err(failure) = self.admit_commit(context, &mut transaction, commit_bytes) {
             self.refuse(context, transaction, failure);
         } else {
             self.submit_footprints(context, transaction, verdict, footprints.clone(), Vec::new());
@@ -293,5 +301,78 @@ impl Executor {
     fn take_job_owner(&mut self, job: JobId) -> Option<Box<Transaction>> {
         self.waiting.get(&job.0)?.job.is_running().then_some(())?;
         self.waiting.remove(&job.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use vatline_model::{ClassId, DeployNumber, Key, KeySpace, ObjectId, Reference, Turn};
+
+    use super::*;
+
+    const KEY_COUNT: usize = 1000;
+    const KEY_BYTES: usize = 3000;
+
+    fn get_address(index: usize) -> RowAddress {
+        let key = Key::new(KeySpace::Entry).with_suffix(format!("{index:KEY_BYTES$}").as_bytes());
+        RowAddress { timeline: TimelineId(2), key }
+    }
+
+    /// Looks up long keys, writes nothing, and ends with its field.
+    struct LookupEngine(Execution);
+
+    impl Engine for LookupEngine {
+        fn install_deploy(&mut self, _: DeployNumber, _: &Bytes) -> Result<(), Failure> {
+            Ok(())
+        }
+
+        fn get_deploy(&self) -> DeployNumber {
+            DeployNumber(1)
+        }
+
+        fn execute(&mut self, _: &Invocation, turn: &mut dyn Turn) -> Execution {
+            (0..KEY_COUNT).for_each(|index| assert_eq!(turn.read_cell(&get_address(index), &[]), Ok(None)));
+            std::mem::replace(&mut self.0, Execution::Incomplete)
+        }
+    }
+
+    #[test]
+    fn the_keys_of_reads_count_toward_the_size_of_a_commit() {
+        let failure = Failure::new(vatline_model::ErrorCode::ApplicationError, "refused");
+        for execution in [Execution::Returned(Bytes::new()), Execution::Failed(failure)] {
+            let mut cache = Fetched::default();
+            for index in 0..KEY_COUNT {
+                cache.rows.insert(get_address(index), Row::default());
+            }
+            let invocation = Invocation {
+                kind: InvocationKind::Call,
+                target: Reference {
+                    timeline: TimelineId(1),
+                    object: ObjectId([0; 12]),
+                    class: ClassId(1),
+                    facet: None,
+                },
+                method: "lookUpKeys".into(),
+                arguments: Bytes::new(),
+                wall_time_ms: 0,
+                seed: [0; 16],
+            };
+            let (previous, position) = Default::default();
+            let claim = Claim::Inbox { source: TimelineId(1), previous, position, deploy: DeployNumber(1) };
+            cache.rows.insert(RowAddress { timeline: TimelineId(1), key: claim.get_key() }, Row::default());
+            let job = BackgroundJob {
+                id: JobId(TaskId(1)),
+                invocation,
+                claim: Some(claim),
+                root_object: None,
+                idempotency_key: String::new(),
+                max_step_cost: 4096,
+                candidate: None,
+                cache,
+            };
+            let commit_bytes = job.run(&mut LookupEngine(execution), &mut |_| None).large_result.unwrap().commit_bytes;
+            assert!(commit_bytes >= KEY_COUNT * KEY_BYTES, "commit_bytes={commit_bytes}");
+        }
     }
 }

@@ -13,6 +13,8 @@ pub(super) struct Savepoint {
     /// `None` for a timeline that had no [`Footprint`].
     footprints: BTreeMap<TimelineId, Option<FootprintLengths>>,
     needs: Needs,
+    vat_cursors: BTreeMap<Option<u8>, usize>,
+    new_vat_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,7 +41,12 @@ impl Savepoint {
 
 impl Workspace {
     pub(super) fn create_savepoint(&mut self) {
-        self.savepoints.push(Savepoint { needs: mem::take(&mut self.needs), ..Savepoint::default() });
+        self.savepoints.push(Savepoint {
+            needs: mem::take(&mut self.needs),
+            vat_cursors: self.vat_cursors.clone(),
+            new_vat_count: self.new_vat_count,
+            ..Savepoint::default()
+        });
     }
 
     /// Must precede each change of the footprint of a row.
@@ -51,8 +58,11 @@ impl Workspace {
     }
 
     pub(super) fn end_savepoint(&mut self, end: SavepointEnd) {
-        let Savepoint { rows, footprints, needs } =
+        let Savepoint { rows, footprints, needs, vat_cursors, new_vat_count } =
             self.savepoints.pop().expect("the engine ends only the savepoints that it created");
+        if end == SavepointEnd::RollBack {
+            (self.vat_cursors, self.new_vat_count) = (vat_cursors, new_vat_count);
+        }
         let later_needs = mem::replace(&mut self.needs, needs);
         for (address, is_needed) in later_needs.rows {
             *self.needs.rows.entry(address).or_default() |= is_needed && end != SavepointEnd::Forget;
@@ -187,6 +197,27 @@ mod tests {
             turn.restart();
         }
         assert_eq!(workspace.list_timelines()[..], [TimelineId(0)]);
+    }
+
+    #[test]
+    fn undone_vats_are_offered_again_and_do_not_count() {
+        let (mut workspace, mut source) = (Workspace::default(), Fetched::default());
+        source.vats = Vec::from_iter((1..5000).map(|index| (None, TimelineId(index))));
+        let mut turn = WorkspaceTurn {
+            workspace: &mut workspace,
+            source: &mut source,
+            wall_time_ms: 0,
+            root_object: None,
+            is_message: false,
+        };
+        assert_eq!(turn.claim_vat(None), Ok(TimelineId(1)));
+        for end in [SavepointEnd::RollBack; 4500].into_iter().chain([SavepointEnd::Release]) {
+            turn.create_savepoint();
+            assert_eq!(turn.claim_vat(None), Ok(TimelineId(2)));
+            turn.end_savepoint(end);
+        }
+        assert_eq!(turn.claim_vat(None), Ok(TimelineId(3)));
+        assert_eq!((workspace.check_limits(), workspace.new_vat_count), (Ok(()), 3));
     }
 
     proptest! {
