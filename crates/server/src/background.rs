@@ -1,7 +1,7 @@
 //! The threads of the background lane, and their watchdog.
 //!
 //! Threads start on demand, run at a lower priority than the protocol thread, and end when they have been idle for a
-//! while. The engine stops almost every execution at its CPU limit. For the rest the watchdog fails the job with
+//! while or memory is short. The engine stops almost every execution at its CPU limit. For the rest the watchdog fails the job with
 //! `limit_exceeded` and abandons the thread, which cannot be killed, so the node keeps running and the turn has a final
 //! outcome that no other replica repeats.
 
@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use vatline_model::{DeployNumber, Engine, ErrorCode, Failure, Lane};
+use vatline_model::{DeployNumber, Engine, ErrorCode, Failure, Lane, MemoryBudget};
 use vatline_node::{BackgroundJob, Fetched, JobId, JobResult};
 use vatline_script::{REQUIRED_THREAD_STACK_BYTES, read_other_thread_cpu_time};
 
@@ -66,6 +66,7 @@ pub struct BackgroundPool {
     stuck_timeout: Duration,
     create_engine: CreateEngine,
     inbox: Inbox,
+    memory: MemoryBudget,
     deploy: Option<Arc<Deploy>>,
     workers: Vec<Worker>,
     abandoned_threads: Vec<JoinHandle<()>>,
@@ -78,12 +79,19 @@ pub struct BackgroundPool {
 }
 
 impl BackgroundPool {
-    pub fn new(max_thread_count: usize, stuck_timeout: Duration, create_engine: CreateEngine, inbox: Inbox) -> Self {
+    pub fn new(
+        max_thread_count: usize,
+        stuck_timeout: Duration,
+        create_engine: CreateEngine,
+        inbox: Inbox,
+        memory: MemoryBudget,
+    ) -> Self {
         Self {
             max_thread_count,
             stuck_timeout,
             create_engine,
             inbox,
+            memory,
             deploy: None,
             workers: Vec::new(),
             abandoned_threads: Vec::new(),
@@ -200,7 +208,9 @@ impl BackgroundPool {
         let is_running = |worker: &Worker| worker.job.is_some() && !worker.is_fetching;
         self.workers.iter_mut().filter(|worker| is_running(worker)).for_each(Worker::update_cpu_time);
 
-        self.workers.retain(|worker| worker.job.is_some() || worker.idle_since.elapsed() < IDLE_TIMEOUT);
+        // Each thread has its own copy of the application.
+        let idle_timeout = if self.memory.is_exhausted() { Duration::ZERO } else { IDLE_TIMEOUT };
+        self.workers.retain(|worker| worker.job.is_some() || worker.idle_since.elapsed() < idle_timeout);
         let timeout = self.stuck_timeout;
         for worker in self.workers.extract_if(.., |worker| is_running(worker) && worker.cpu_time >= timeout) {
             tracing::error!(?timeout, "abandoning a thread whose execution ignores its CPU limit");
@@ -271,6 +281,18 @@ mod tests {
 
         fn execute(&mut self, _: &Invocation, _: &mut dyn Turn) -> Execution {
             unreachable!("the test runs no job")
+        }
+    }
+
+    #[test]
+    fn idle_workers_end_when_memory_is_exhausted() {
+        for (used_bytes, expected_count) in [(0, 1), (90, 0)] {
+            let create_engine: CreateEngine = Arc::new(|_| Box::new(RecordingEngine::default()));
+            let memory = MemoryBudget::new(100, move || used_bytes);
+            let mut pool = BackgroundPool::new(1, IDLE_TIMEOUT, create_engine, Inbox::new(|| {}), memory);
+            pool.spawn_worker().unwrap();
+            pool.check_workers();
+            assert_eq!(pool.get_thread_count(), expected_count, "used_bytes={used_bytes}");
         }
     }
 

@@ -301,6 +301,8 @@ pub enum LogFormat {
 }
 
 impl Config {
+    pub const MIN_MEMORY_LIMIT_BYTES: usize = 256 << 20;
+
     /// Reads and validates the file at `path`. Relative paths in it start from its directory.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = read_text_file(path)?;
@@ -373,7 +375,7 @@ impl Config {
         check_range("placement.repair_delay", placement.repair_delay, second..=hour * 24 * 365)?;
         check_range("placement.max_concurrent_moves", placement.max_concurrent_moves, 1..=100_000)?;
         if let Some(limit_bytes) = self.memory_limit_bytes {
-            check_range("memory_limit_bytes", limit_bytes, 256 << 20..=1 << 50)?;
+            check_range("memory_limit_bytes", limit_bytes, Self::MIN_MEMORY_LIMIT_BYTES..=1 << 50)?;
         }
         if self.record.max_bytes > 0 {
             check_range("record.max_bytes", self.record.max_bytes, 1 << 20..=1 << 40)?;

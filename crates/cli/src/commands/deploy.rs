@@ -1,6 +1,7 @@
 //! `vatline deploy`.
 
 pub mod dry_run;
+mod engine_memory;
 
 use std::{
     fs::File,
@@ -82,6 +83,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         let earlier = build_application(&compile_with_warnings(Path::new(earlier_path)).result?)?;
         application = vatline_bundle::request_conversion(application, generation, &earlier)?;
     }
+    engine_memory::check_engine_memory(&client, &application).await?;
     if is_check {
         let result = Deployer::new(&client, options, &create_progress_display()).check_deploy(application).await;
         return print_check(result.map_err(explain_error)?, cluster.is_json);

@@ -137,3 +137,29 @@ fn salvage_searches_the_record_of_every_shard() {
     assert!(report["partial_transactions"].as_array().unwrap().iter().any(is_transfer), "{report}");
     assert!(!report["unsearched_timelines"].as_array().unwrap().contains(&json!(payee_timeline)), "{report}");
 }
+
+#[test]
+fn a_deploy_whose_copies_exceed_the_memory_is_refused_until_the_budget_suffices() {
+    let cluster = TestCluster::start(1);
+    cluster.restart_with_setting(1, &format!("memory_limit_bytes = {}", 256 << 20));
+    restart_with_shards(&cluster, 16);
+    let functions = String::from_iter((0..12_000).map(|index| {
+        format!("(x: number, o: any) => x > {index} ? o.a{index} + x : [o.b, 'text {index}', x].join('-'),\n")
+    }));
+    let source = format!(
+        "import {{ Persistent }} from 'vatline'; const FORMATTERS = [{functions}];
+         export default class Root extends Persistent {{ format() {{ return FORMATTERS[1](1, {{}}); }} }}"
+    );
+    let source_path = cluster.temporary_directory.path().join("large.ts");
+    std::fs::write(&source_path, source).unwrap();
+    let arguments = ["deploy", source_path.to_str().unwrap()];
+    cluster.assert_failure(&arguments, "with shard_count=16 and memory_limit_bytes=268435456");
+    assert_eq!(cluster.run_json(&["status"])["deploy"], 0);
+
+    let config_path = cluster.path.join("nodes/1/node.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(&config_path, config.replace("268435456", "1073741824")).unwrap();
+    restart_with_shards(&cluster, 16);
+    cluster.run(&arguments);
+    assert_eq!(cluster.run_json(&["call", "root", "format"]).to_string().matches("-text 1-1").count(), 1);
+}

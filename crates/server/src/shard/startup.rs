@@ -116,6 +116,7 @@ impl ShardPlan {
                 options.stuck_timeout,
                 create_engine,
                 inbox.clone(),
+                options.memory.clone(),
             ),
             data_directory: config.data_directory,
             inbox,
