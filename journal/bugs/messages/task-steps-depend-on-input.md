@@ -8,4 +8,6 @@
 
 **Fix.** The row of a task is written once, and its state has a small row of its own, which says whether it is leased. A timer has at most 64 tasks. `enqueueTask` refuses an input that no claim can return; one that 0.4.0 has stored ends as `failed`, before any attempt. A task of 0.4.0 gets its state row at its next step, so nothing is converted. That ran on data of the real release. The cost is one more written row for each task. The private methods now start with `#`, since a subclass could replace them.
 
+**Regression.** The first check of the depth enumerated references, which aborts, so no input could hold one. A tester found that with `task_input_with_reference_aborts`.
+
 **Test.** `tasks.test.ts` in `test_api_works`.

@@ -6,6 +6,10 @@
 
 **Cause.** The timeout sent a message, which the cancellation could overtake.
 
-**Fix.** The timer calls the reply method in its own transaction, so it precedes the cancellation or finds no task. Refusing a cancellation after the timeout was rejected, because cancelling on `unknown` is its main use. A final `failed` was rejected, because an order that has handled its cancellation would release its stock twice. If that method throws, the dead letter is now `reportTimeout` of the queue.
+**Fix.** After the timeout, `cancelTask` returns false and ends the task as `failed`. So no outcome follows true, a result follows each `unknown`, and a program that waits for the result after false releases its stock once.
+Returning true with that `failed` was rejected, because such a program would release it twice.
 
-**Test.** "no outcome follows a cancellation" in `test_api_works`.
+**Failed attempt.** The timer first called the reply method in its own transaction. Each timeout then became a commit across vats in the queue's one channel of timers, and a tester showed that 15,000 of them
+delayed all tasks by 9 s: `task_timeouts_stop_queue`, which passes again and has no test in CI.
+
+**Test.** "no outcome follows a cancellation, and a result follows each timeout" in `test_api_works`.

@@ -7,7 +7,7 @@
 
 import { Persistent, PersistentMap, cancelTimer, facet, getRef, revoke, send, sendLater, type Ref } from "vatline";
 
-/** `unknown` arrives at most once, at the timeout. Exactly one of the others follows, unless the task is cancelled. */
+/** `unknown` arrives at most once, at the timeout. Exactly one of the others follows. */
 export type TaskOutcome<Output> =
   | { status: "succeeded"; value: Output }
   | { status: "failed"; message: string; data?: unknown }
@@ -87,11 +87,18 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
     return id;
   }
 
-  /** Deletes a task without an outcome. Returns false if a worker has ever claimed it, because it may then have an effect. */
+  /**
+   * Returns true if it has deleted the task without any outcome. After false, a result arrives: a task that a worker has ever claimed
+   * keeps running, and any other whose timeout has passed ends as `failed`.
+   */
   async cancelTask(id: string): Promise<boolean> {
     const [state] = await this.#loadStates([id]);
-    if (state?.attempt === 0) await this.#deleteTask((await this.tasks.get(id))!);
-    return state?.attempt === 0;
+    if (state?.attempt !== 0) return false;
+    const task = (await this.tasks.get(id))!;
+    // The outcome `unknown` may be on its way, and a result must follow it.
+    const isOverdue = task.replyTo && task.timeoutTimer !== undefined && !(await cancelTimer(task.timeoutTimer));
+    await (isOverdue ? this.#finishTask(task, { status: "failed", message: "the task was cancelled" }) : this.#deleteTask(task));
+    return !isOverdue;
   }
 
   /** Returns the number of unfinished tasks. */
@@ -163,8 +170,7 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   /** For the queue's own timers. */
   async reportTimeout(id: string): Promise<void> {
     const task = await this.tasks.get(id);
-    // A message could arrive after a cancellation.
-    if (task?.replyTo) await (task.replyTo as unknown as Record<string, (...args: unknown[]) => unknown>)[task.replyMethod]!(id, { status: "unknown" });
+    if (task) this.#sendOutcome(task, { status: "unknown" });
   }
 
   /** For the queue's own messages. */
@@ -176,8 +182,11 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
   reserveVatlineMethod(_replyTo: Ref, _replyMethod: string): void {}
 
   async #finishTask(task: Task<Input>, outcome: TaskOutcome<unknown>): Promise<void> {
-    const { id, replyTo, replyMethod, reservationTimer } = task;
     await this.#deleteTask(task);
+    this.#sendOutcome(task, outcome);
+  }
+
+  #sendOutcome({ id, replyTo, replyMethod, reservationTimer }: Task<Input>, outcome: TaskOutcome<unknown>): void {
     // Without a reservation the method may be gone. That must leave a dead letter, and not make the task run again.
     if (replyTo) (reservationTimer === undefined ? send(this.#getSelf()) : this).forwardOutcome(replyTo, replyMethod, id, outcome);
   }
@@ -219,7 +228,14 @@ export class TaskQueue<Input = unknown, Output = unknown> extends Persistent {
 
 /** Returns whether an item of `value` is inside more than `maxDepth` containers. */
 function exceedsDepth(value: unknown, maxDepth: number): boolean {
-  if (typeof value !== "object" || value === null || value instanceof Date || value instanceof Uint8Array) return false;
-  const children = value instanceof Map ? [...value].flat() : value instanceof Set ? [...value] : Object.values(value);
-  return maxDepth === 0 || children.some((child) => exceedsDepth(child, maxDepth - 1));
+  const children = listChildren(value);
+  return children !== undefined && (maxDepth === 0 || children.some((child) => exceedsDepth(child, maxDepth - 1)));
+}
+
+/** Returns `undefined` unless `value` is a container. A reference is none, and cannot be enumerated. */
+function listChildren(value: unknown): unknown[] | undefined {
+  if (typeof value !== "object" || value === null) return undefined;
+  if (value instanceof Map) return [...value].flat();
+  if (value instanceof Set || Array.isArray(value)) return [...value];
+  return [Object.prototype, null].includes(Object.getPrototypeOf(value)) ? Object.values(value) : undefined;
 }

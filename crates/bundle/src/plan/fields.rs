@@ -38,6 +38,8 @@ pub(super) struct Change {
     pub description: String,
     /// What `migrate` must do about it.
     pub action: String,
+    /// The field, if a built-in class declares it. No application can give that a version, so a confirmation replaces it.
+    pub built_in_path: Option<String>,
 }
 
 impl FieldDifferences {
@@ -47,7 +49,7 @@ impl FieldDifferences {
         for removed in stored.fields.iter().filter(|field| class.get_field(&field.name).is_none()) {
             let description = format!("the deploy removes {}", class.describe_field(&removed.name));
             let action = format!("run `delete (this as any)[{:?}]`", removed.name);
-            differences.changes.push(Change { description, action });
+            differences.changes.push(Change { description, action, built_in_path: None });
             differences.removed_fields.insert(removed.name.clone());
         }
         for field in class.fields {
@@ -78,11 +80,10 @@ impl FieldDifferences {
                 false => &mut differences.possibly_undeclared_fields,
             };
             optional_fields.extend((may_be_stale && field.origin == FieldOrigin::None).then(|| field.name.clone()));
-            // No application can give a built-in class a version, so the check of the stored values decides alone.
-            let change = change.filter(|_| !(field.is_built_in && earlier.is_some()));
             differences.changes.extend(change.map(|(predicate, action)| Change {
                 description: format!("{} {predicate}", class.describe_field(&field.name)),
                 action: action.into(),
+                built_in_path: (field.is_built_in && earlier.is_some()).then(|| class.describe_field(&field.name)),
             }));
         }
         differences

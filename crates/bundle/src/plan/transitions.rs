@@ -92,6 +92,7 @@ impl Planner<'_> {
                     class.name, base.name
                 ),
                 action: "convert the stored objects".into(),
+                built_in_path: None,
             }));
         }
         let versions = VersionDifferences::new(active, target, class);
@@ -115,9 +116,19 @@ impl Planner<'_> {
         conflicts.extend(self.step_checker.check_revert(class, versions));
         if versions.raised.is_empty() {
             let next_version = stored.get_version(class.name).unwrap_or(1).saturating_add(1);
-            conflicts.extend(fields.changes.iter().map(|Change { description, action }| {
+            conflicts.extend(fields.changes.iter().filter_map(|Change { description, action, built_in_path }| {
                 let class_name = class.name;
-                format!("{description}; set `static version = {next_version}` in {class_name}, and {action} in its `migrate`")
+                match built_in_path {
+                    Some(path) if self.request.accepts_change(path) => None,
+                    Some(path) => Some(format!(
+                        "{description}, by the type arguments in all calls of `create`; if every stored object is to have that \
+                         type, confirm with `{}`, and the dry run checks their values",
+                        format_acceptance(path)
+                    )),
+                    None => Some(format!(
+                        "{description}; set `static version = {next_version}` in {class_name}, and {action} in its `migrate`"
+                    )),
+                }
             }));
         }
         let new_id = GenerationId(self.request.number.0);
