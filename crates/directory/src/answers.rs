@@ -163,9 +163,10 @@ fn describe_node(
     context: &Context,
     replicator: &Replicator,
     hosting: &Hosting,
-    transactions: TransactionReport,
+    mut transactions: TransactionReport,
     record: RecordReport,
 ) -> StatusAnswer {
+    transactions.undelivered_message_count += replicator.count_idle_messages();
     let mut working_timelines = replicator.list_working_timelines();
     let mut withheld_timelines =
         [replicator.list_withheld_timelines(), replicator.list_interrupted_timelines()].concat();

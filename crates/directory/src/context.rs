@@ -35,6 +35,8 @@ pub struct Context {
     pub led_timelines: BTreeSet<TimelineId>,
     /// When the lease of the last dry run ends.
     pub dry_run_expiry_time: Duration,
+    /// When each node last answered a survey of this one.
+    pub answer_times: std::collections::BTreeMap<NodeId, Duration>,
     pub rng: SmallRng,
     pub messages: VecDeque<(NodeId, Message)>,
     pub events: VecDeque<Event>,

@@ -125,6 +125,7 @@ impl Directory {
             history: replicator.get_history_position(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
+            answer_times: Default::default(),
             rng: SmallRng::seed_from_u64(seed),
             messages: Default::default(),
             events: Default::default(),
@@ -250,6 +251,7 @@ impl Directory {
             }
             Body::Answer { id, version, suspects, answer } => {
                 self.gossip.observe_version(context, sender, version);
+                context.answer_times.insert(sender, context.now);
                 self.exchanges.handle_answer(sender, id, version, suspects, answer);
             }
             Body::Pong => {
@@ -281,6 +283,8 @@ impl Directory {
             TimelineEvent::Confirmed { .. } => {}
             TimelineEvent::LeadershipGained { timeline, .. } => {
                 self.handle_leadership(now, timeline, true);
+                // The leader's cache keeps this row, so a question about all led vats waits for no disk.
+                crate::migration::read_counts(replicator, timeline);
                 self.answerer.retirement.handle_leadership_gain(&mut self.context, replicator, timeline);
             }
             TimelineEvent::LeadershipLost { timeline } => {

@@ -277,6 +277,7 @@ mod tests {
             history: Default::default(),
             led_timelines: Default::default(),
             dry_run_expiry_time: Duration::ZERO,
+            answer_times: Default::default(),
             rng: SmallRng::seed_from_u64(1),
             messages: Default::default(),
             events: Default::default(),

@@ -166,7 +166,7 @@ fn count_objects(
     cells.map(|cell| decode_count(cell).min(max_count)).sum()
 }
 
-fn read_counts(timelines: &mut impl Timelines, vat: TimelineId) -> Row {
+pub fn read_counts(timelines: &mut impl Timelines, vat: TimelineId) -> Row {
     timelines.read_row(vat, &Key::new(KeySpace::ClassCount))
 }
 

@@ -23,8 +23,8 @@ use std::{
 
 use vatline_bundle::{MessageFilter, list_current_count_columns};
 use vatline_model::{
-    ClassId, DeployNumber, Key, KeyRange, KeySpace, LogEntryNumber, Message, Row, Scan, TimelineId, Timelines,
-    Timestamp, Urgency, decode_counter, encode_counter,
+    ClassId, DeployNumber, Key, KeyRange, KeySpace, LogEntryNumber, Message, ReadTicket, Row, Scan, TimelineId,
+    TimelineSet, Timelines, Timestamp, Urgency, decode_counter, encode_counter,
 };
 
 use crate::{
@@ -35,6 +35,8 @@ use crate::{
 
 /// After this time without a deploy, the deploying node counts as failed.
 const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds how long the reads of searches delay those of calls.
+const MAX_LOADING_TIMELINE_COUNT: usize = 256;
 
 /// What a timeline must finish before its class counts can be trusted.
 struct Search {
@@ -100,6 +102,8 @@ pub struct Retirement {
     compared_deploy: DeployNumber,
     /// The led timelines that have the row.
     timelines: BTreeMap<TimelineId, Option<Search>>,
+    /// The timelines for whose search other threads load rows.
+    loading_timelines: TimelineSet,
 }
 
 impl Retirement {
@@ -155,6 +159,9 @@ impl Retirement {
     /// Starts the search of the led `timeline`. Returns true once it can create no further object of a retired class,
     /// and the decisions and deletions that led there are committed.
     pub fn poll_search(&mut self, timelines: &mut impl Timelines, timeline: TimelineId) -> bool {
+        if !self.poll_search_rows(timelines, timeline) {
+            return false;
+        }
         let row = self.encode_row();
         let is_stored = timelines.read_row(timeline, &get_key()) == row;
         let counts = timelines.read_row(timeline, &Key::new(KeySpace::ClassCount));
@@ -162,8 +169,8 @@ impl Retirement {
             self.classes.keys().filter(|class| decode_counter(counts.get_column(class)) > 0).count();
         let entry = self.timelines.entry(timeline).or_default();
         let Some(search) = entry.as_mut().filter(|_| is_stored) else {
-            let scan = Scan::forward(KeyRange::from_space(KeySpace::Prepared), u32::MAX);
-            let earlier_attempts = timelines.scan_rows(timeline, &scan).into_iter().map(|(key, _)| key).collect();
+            let earlier_attempts =
+                timelines.scan_rows(timeline, &get_prepared_scan()).into_iter().map(|(key, _)| key).collect();
             let pending_entry = Some(write_row(timelines, timeline, row));
             *entry = Some(Search { pending_entry, earlier_attempts, stored_class_count });
             return false;
@@ -179,6 +186,24 @@ impl Retirement {
             search.pending_entry = Some(write_row(timelines, timeline, row));
         }
         search.pending_entry.is_none()
+    }
+
+    /// Returns false if the search would wait for the disk. Its rows are loaded once, so that it ends even if no cache keeps them.
+    fn poll_search_rows(&mut self, timelines: &mut impl Timelines, timeline: TimelineId) -> bool {
+        if self.loading_timelines.remove(timeline) || !timelines.is_store_cold() {
+            return true;
+        }
+        let mut misses = Vec::from_iter(timelines.try_read_row(timeline, &get_key()).err());
+        if self.timelines.get(&timeline).is_none_or(Option::is_none) {
+            misses.extend(timelines.try_scan_page(timeline, &get_prepared_scan(), usize::MAX).err());
+        }
+        let is_cached = misses.is_empty();
+        if !is_cached && self.loading_timelines.len() < MAX_LOADING_TIMELINE_COUNT {
+            self.loading_timelines.insert(timeline);
+            let reads = misses.into_iter().map(|read| *read).collect();
+            timelines.start_store_read(timeline, reads, usize::MAX, ReadTicket::default());
+        }
+        is_cached
     }
 
     #[inline]
@@ -210,6 +235,7 @@ impl Retirement {
 
     pub fn handle_leadership_loss(&mut self, timeline: TimelineId) {
         self.timelines.remove(&timeline);
+        self.loading_timelines.remove(timeline);
     }
 
     /// Ends the retirements of classes that a deploy has again, and those that no deploy has followed in time.
@@ -320,6 +346,10 @@ pub fn format_message_name(MessageFilter { class, method, deploys }: &MessageFil
 
 fn format_method_prefix(class: ClassId, method: &str) -> String {
     format!("{}.{method}@", class.0)
+}
+
+fn get_prepared_scan() -> Scan {
+    Scan::forward(KeyRange::from_space(KeySpace::Prepared), u32::MAX)
 }
 
 fn get_key() -> Key {

@@ -128,6 +128,7 @@ pub struct StoredWork {
     pub due_time: Option<std::time::Duration>,
     /// It has undelivered messages, or due timers that cannot fire now.
     pub needs_retry: bool,
+    pub undelivered_count: u64,
     pub has_dead_letters: bool,
 }
 

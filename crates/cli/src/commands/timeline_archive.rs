@@ -13,7 +13,6 @@ use vatline_model::{
     admin::{
         AdminRequest,
         backup::ArchiveReport,
-        directory::{DeployDescription, DirectoryRequest},
         record::{PageRequest, RecordedTurn},
         replication::ChainPosition,
         server::ServerRequest,
@@ -22,7 +21,7 @@ use vatline_model::{
 use vatline_record::{ClassNames, HistoryRun, describe_history};
 
 use crate::{
-    options::{ask_directory, ask_nodes, list_node_ids},
+    options::{ask_nodes, list_node_ids},
     output::print_stream_line,
 };
 
@@ -71,7 +70,7 @@ pub async fn print_dropped_turns(
 ) -> anyhow::Result<bool> {
     let Some(location) = find_archive(client).await? else { return Ok(false) };
     let mut reader = TurnReader::new(&location, timeline, Some(from_index))?;
-    let deploy: Option<DeployDescription> = ask_directory(client, DirectoryRequest::DescribeDeploy).await?;
+    let deploy = client.describe_deploy().await?;
     let class_names =
         deploy.into_iter().flat_map(|deploy| deploy.classes).map(|class| (class.id, class.name)).collect();
     let (mut deadline, mut request_time) = (Instant::now() + UPLOAD_TIMEOUT, Instant::now());

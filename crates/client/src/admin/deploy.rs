@@ -11,7 +11,7 @@ use vatline_model::{
         deploy::{
             CheckReply, DeployMode, DeployOptions, DeployProgress, DeployResponse, MigrationState, PendingDeploy,
         },
-        directory::{Application, DeployDescription, DeployReply, DirectoryRequest},
+        directory::{Application, DeployReply, DirectoryRequest},
     },
     client::CallKind,
 };
@@ -114,8 +114,7 @@ impl<'a> Deployer<'a> {
         application: &Application,
         may_be_sent: &mut bool,
     ) -> Result<DeployReply, Error> {
-        let request = AdminRequest::Directory(DirectoryRequest::DescribeDeploy);
-        let latest: Option<DeployDescription> = self.client.send_admin_request(Destination::AnyNode, &request).await?;
+        let latest = self.client.describe_deploy().await?;
         let classes = latest.iter().flat_map(|latest| &latest.classes);
         let versions = classes.map(|class| (class.name.clone(), class.version));
         self.options.expected_versions.get_or_insert_with(|| versions.collect());

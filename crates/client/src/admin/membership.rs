@@ -6,7 +6,7 @@ use vatline_model::{
     NodeId, TimelineId,
     admin::{
         AdminRequest,
-        directory::{DirectoryRequest, Location, MemberState, Membership},
+        directory::{DeployDescription, DirectoryRequest, Location, MemberState, Membership},
     },
     client::{RequestBody, ResponseBody},
 };
@@ -46,6 +46,13 @@ impl Client {
     /// Returns the members that have not been removed. It fails unless the directory confirms them.
     pub async fn list_node_ids(&self) -> Result<Vec<NodeId>, Error> {
         Ok(self.fetch_members(true).await?.list_node_ids())
+    }
+
+    /// Returns the latest deploy, or `None` before the first. It fails unless the directory confirms the answering node's map.
+    pub async fn describe_deploy(&self) -> Result<Option<DeployDescription>, Error> {
+        let node = self.fetch_members(true).await?.map_node;
+        self.send_admin_request(Destination::Node(node), &AdminRequest::Directory(DirectoryRequest::DescribeDeploy))
+            .await
     }
 
     /// Also returns true if a majority of `timeline` or the directory has confirmed the location.

@@ -15,7 +15,11 @@ use vatline_client::*;
 use vatline_model::OverloadScope;
 use vatline_model::{
     ClassId, ObjectId, Reference,
-    admin::{AdminRequest, directory::Application, transaction::TransactionRequest},
+    admin::{
+        AdminRequest,
+        directory::{Application, DeployDescription, DirectoryRequest},
+        transaction::TransactionRequest,
+    },
 };
 
 const LED_BY_1: [Role; 3] = [Leader, Follower(Some(1)), Follower(Some(1))];
@@ -574,7 +578,11 @@ fn request_continues_after_the_loss_of_its_relay() {
 async fn deploy_whose_credential_is_retired_is_refused_only_before_it_is_sent() {
     for accepted_count in [0, 1, 2] {
         let (cluster, mut request_count) = (MockCluster::start(LED_BY_1).await, 0);
-        cluster.state.lock().admin_handler = Some(Box::new(move |_, _| {
+        let members = cluster.describe_members();
+        cluster.state.lock().admin_handler = Some(Box::new(move |_, request| {
+            if matches!(request, AdminRequest::Directory(DirectoryRequest::ConfirmMembers)) {
+                return Ok(members.clone());
+            }
             request_count += 1;
             match request_count {
                 _ if request_count > accepted_count => Err(Failure::new(ErrorCode::PermissionDenied, "retired")),
@@ -587,4 +595,37 @@ async fn deploy_whose_credential_is_retired_is_refused_only_before_it_is_sent() 
         assert_eq!(error.code(), ErrorCode::PermissionDenied);
         assert_eq!(matches!(error, Error::Refused(_)), accepted_count == 0, "accepted_count={accepted_count}");
     }
+}
+
+#[tokio::test]
+async fn deploy_expects_no_version_from_a_node_that_is_cut_off_from_the_directory() {
+    let (cluster, mut isolated_node) = (MockCluster::start(LED_BY_1).await, None);
+    let members = cluster.describe_members();
+    cluster.state.lock().admin_handler = Some(Box::new(move |node, request| {
+        let is_isolated = *isolated_node.get_or_insert(node) == node;
+        match request {
+            AdminRequest::Directory(DirectoryRequest::DescribeDeploy) => {
+                let version = if is_isolated { 1 } else { 2 };
+                Ok(serde_json::json!(DeployDescription {
+                    version: vatline_model::DeployNumber(version),
+                    root: create_token(1).reference,
+                    classes: vec![vatline_model::admin::directory::Class {
+                        name: "Root".into(),
+                        id: ClassId(1),
+                        version
+                    }],
+                    migration_state: Default::default(),
+                }))
+            }
+            _ if is_isolated => Err(Failure::new(ErrorCode::TimelineUnavailable, "no directory")),
+            AdminRequest::Directory(DirectoryRequest::Deploy { options, .. }) => Err(Failure::new(
+                ErrorCode::InvalidRequest,
+                format!("version={}", options.expected_versions.unwrap()["Root"]),
+            )),
+            _ => Ok(members.clone()),
+        }
+    }));
+    let application = Application { bundle: Default::default(), classes: Vec::new(), root_class: "Root".into() };
+    let error = cluster.create_client().deploy(application).await.unwrap_err();
+    assert!(error.to_string().contains("version=2"), "{error}");
 }

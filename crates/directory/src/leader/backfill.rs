@@ -10,7 +10,7 @@
 use vatline_model::{DeployNumber, TimelineSet, Timelines, admin::deploy::MigrationState};
 
 use crate::{
-    activation::activate_page,
+    activation::{PageRotation, activate_page},
     context::Context,
     exchanges::Exchanges,
     map::ClusterMap,
@@ -23,6 +23,7 @@ pub struct BackfillMonitor {
     deploy: DeployNumber,
     finished_vats: TimelineSet,
     survey: Option<RepeatedSurvey>,
+    rotation: PageRotation,
 }
 
 impl BackfillMonitor {
@@ -50,7 +51,16 @@ impl BackfillMonitor {
         }
         let mut unfinished_vats = TimelineSet::from_range(0..map.timeline_count());
         unfinished_vats -= &self.finished_vats;
-        activate_page(context, timelines, map.select_vats(&unfinished_vats));
+        let (mut other_vats, deferred_vats) =
+            (unfinished_vats.clone(), &unfinished_vats & &self.rotation.deferred_vats);
+        other_vats -= &deferred_vats;
+        let page =
+            activate_page(context, timelines, map.select_vats(&other_vats).chain(map.select_vats(&deferred_vats)));
+        if map.get_migration_state() == MigrationState::Backfilling {
+            self.rotation.record_page(context.now, page);
+        } else {
+            self.rotation = PageRotation::default();
+        }
         if map.select_vats(&unfinished_vats).next().is_none() {
             tracing::info!(%deploy, "the backfill has finished");
             map.set_migration_state(MigrationState::Stable);
@@ -59,6 +69,6 @@ impl BackfillMonitor {
 
     pub fn cancel_survey(&mut self, exchanges: &mut Exchanges) {
         self.survey.take().into_iter().for_each(|mut survey| survey.cancel_round(exchanges));
-        self.finished_vats = TimelineSet::default();
+        (self.finished_vats, self.rotation) = Default::default();
     }
 }

@@ -377,3 +377,19 @@ fn concurrent_and_late_deploys_store_no_third_generation() {
         assert_eq!((status.deploy.0, status.state), (2, MigrationState::Backfilling), "seed={seed}");
     }
 }
+
+#[test]
+fn a_backfill_reaches_an_idle_vat_after_a_page_of_vats_that_do_not_finish() {
+    let mut cluster = Cluster::start(1, 1);
+    deploy(&mut cluster, 1, DeployMode::Ordinary).unwrap();
+    let mut vats = Vec::from_iter((0..42).flat_map(|_| cluster.create_vats(NodeId(1), 100, None)));
+    vats.iter().for_each(|&vat| write_class_count(&mut cluster, vat, "Root", 1));
+    vats.sort_unstable();
+    let last_vat = vats.pop().unwrap();
+    deactivate_vat(&mut cluster, last_vat);
+    let response = start_deploy(&mut cluster, 2, DeployOptions { check_limit: Some(0), ..DeployOptions::default() });
+    finish_deploy(&mut cluster, response.unwrap()).unwrap();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.find_leader(last_vat), None);
+    cluster.wait_until(15 * SECOND, |cluster| cluster.find_leader(last_vat).is_some());
+}

@@ -39,10 +39,20 @@ impl IdleState {
     const DEAD_LETTER_FLAG: u64 = 1 << 60;
     /// As a time it stands for `NEVER`.
     const TIME_MASK: u64 = (1 << 60) - 1;
+    /// With `RETRY_FLAG` the time has this many bits. Those above are the seconds from it until other work is due.
+    const RETRY_TIME_BITS: u32 = 44;
+    /// As a number of seconds it stands for `NEVER`.
+    const NO_OFFSET: u64 = Self::TIME_MASK >> Self::RETRY_TIME_BITS;
 
-    /// `work.due_time` becomes the activation time.
-    pub fn new(work: StoredWork, last_epoch: u64) -> Self {
-        let time = work.due_time.map_or(Self::TIME_MASK, |time| time.as_millis().min(Self::TIME_MASK.into()) as u64);
+    /// `retry_time` counts only if `work.needs_retry`.
+    pub fn new(work: StoredWork, retry_time: Duration, last_epoch: u64) -> Self {
+        let to_millis = |time: Duration| time.as_millis().min(Self::TIME_MASK.into()) as u64;
+        let mut time = work.due_time.map_or(Self::TIME_MASK, to_millis);
+        if work.needs_retry {
+            let retry_ms = to_millis(retry_time).clamp(1, (1 << Self::RETRY_TIME_BITS) - 1).min(time);
+            let offset = work.due_time.map_or(Self::NO_OFFSET, |_| ((time - retry_ms) / 1000).min(Self::NO_OFFSET - 1));
+            time = offset << Self::RETRY_TIME_BITS | retry_ms;
+        }
         let flags = (u64::from(work.needs_retry) * Self::RETRY_FLAG)
             | (u64::from(work.has_dead_letters) * Self::DEAD_LETTER_FLAG);
         let packed_time = match (flags, time) {
@@ -57,11 +67,19 @@ impl IdleState {
         self.packed_time >> 62 == Self::FLAGGED_PREFIX && self.packed_time & flag != 0
     }
 
+    fn get_retry_time(self) -> Option<ActivationTime> {
+        self.has_flag(Self::RETRY_FLAG).then_some(ActivationTime(self.packed_time & ((1 << Self::RETRY_TIME_BITS) - 1)))
+    }
+
+    /// Returns that of the work apart from retries. It can be early, but is never late.
     fn get_activation_time(self) -> ActivationTime {
-        match self.packed_time & Self::TIME_MASK {
-            _ if !self.has_flag(Self::RETRY_FLAG | Self::DEAD_LETTER_FLAG) => ActivationTime(self.packed_time),
-            Self::TIME_MASK => ActivationTime::NEVER,
-            time => ActivationTime(time),
+        let time = self.packed_time & Self::TIME_MASK;
+        match (self.get_retry_time(), time >> Self::RETRY_TIME_BITS) {
+            (Some(_), Self::NO_OFFSET) => ActivationTime::NEVER,
+            (Some(retry_time), offset) => ActivationTime(retry_time.0 + 1000 * offset),
+            _ if !self.has_flag(Self::DEAD_LETTER_FLAG) => ActivationTime(self.packed_time),
+            _ if time == Self::TIME_MASK => ActivationTime::NEVER,
+            _ => ActivationTime(time),
         }
     }
 }
@@ -85,8 +103,11 @@ pub(crate) struct IdleIndex {
     pub loaded: TimelineSet,
     /// Those whose activation time has not been handled yet.
     pub scheduled: BTreeSet<(ActivationTime, TimelineId)>,
-    /// Like `scheduled`, for those that retry stalled work. They can be many for a long time, and must delay no timer.
+    /// Like `scheduled`, for those that retry stalled work. They can be many for a long time, and must delay no timer,
+    /// so a timeline can be in both.
     pub retries: BTreeSet<(ActivationTime, TimelineId)>,
+    /// The undelivered messages of those that this process has made idle.
+    pub undelivered_counts: FxHashMap<TimelineId, u64>,
     pub with_dead_letters: TimelineSet,
     /// Those whose activation an operation waits for.
     pub awaited: TimelineSet,
@@ -107,8 +128,9 @@ impl IdleIndex {
         match state.get_activation_time() {
             ActivationTime::NEVER => {}
             ActivationTime::UNKNOWN => _ = (self.unexamined.insert(timeline), self.queued.insert(timeline)),
-            time => _ = self.get_schedule(state).insert((time, timeline)),
+            time => _ = self.scheduled.insert((time, timeline)),
         }
+        self.retries.extend(state.get_retry_time().map(|time| (time, timeline)));
         self.with_dead_letters.extend(state.has_flag(IdleState::DEAD_LETTER_FLAG).then_some(timeline));
         self.woken_for_catch_up.remove(&timeline);
         self.replica_count += 1;
@@ -128,7 +150,11 @@ impl IdleIndex {
         }
         self.toggle_end(timeline, applied.turn_count, state);
         self.replica_count -= 1;
-        self.get_schedule(state).remove(&(state.get_activation_time(), timeline));
+        self.scheduled.remove(&(state.get_activation_time(), timeline));
+        if let Some(time) = state.get_retry_time() {
+            self.retries.remove(&(time, timeline));
+            self.undelivered_counts.remove(&timeline);
+        }
         for set in [
             &mut self.unexamined,
             &mut self.recovered,
@@ -142,10 +168,6 @@ impl IdleIndex {
         ] {
             set.remove(timeline);
         }
-    }
-
-    fn get_schedule(&mut self, state: IdleState) -> &mut BTreeSet<(ActivationTime, TimelineId)> {
-        if state.has_flag(IdleState::RETRY_FLAG) { &mut self.retries } else { &mut self.scheduled }
     }
 
     /// Adds `timeline` to `ends`, or removes it if it is there.
@@ -190,12 +212,13 @@ mod tests {
             [(Some(Duration::from_secs(9)), 9000), (Some(Duration::MAX), u64::MAX), (None, u64::MAX)]
         {
             for (needs_retry, has_dead_letters) in [(false, false), (false, true), (true, false), (true, true)] {
-                let encoded =
-                    postcard::to_stdvec(&IdleState::new(StoredWork { due_time, needs_retry, has_dead_letters }, 7))
-                        .unwrap();
+                let work = StoredWork { due_time, needs_retry, has_dead_letters, undelivered_count: 0 };
+                let encoded = postcard::to_stdvec(&IdleState::new(work, Duration::from_secs(5), 7)).unwrap();
                 let state: IdleState = postcard::from_bytes(&encoded).unwrap();
-                assert_eq!(state.get_activation_time(), ActivationTime(expected_ms));
-                assert_eq!(state.has_flag(IdleState::RETRY_FLAG), needs_retry);
+                let is_offset_saturated = needs_retry && due_time == Some(Duration::MAX);
+                let activation_ms = if is_offset_saturated { 5000 + 65_534_000 } else { expected_ms };
+                assert_eq!(state.get_activation_time(), ActivationTime(activation_ms));
+                assert_eq!(state.get_retry_time(), needs_retry.then_some(ActivationTime(5000)));
                 assert_eq!(state.has_flag(IdleState::DEAD_LETTER_FLAG), has_dead_letters);
                 assert_eq!(
                     encoded == postcard::to_stdvec(&(expected_ms, 7u64)).unwrap(),

@@ -9,11 +9,12 @@ use crate::{
 };
 
 /// What the upper layers read when a leadership starts: from one key space up to another, with the number of rows.
-const FIRST_SCANS: [(KeySpace, KeySpace, u32); 4] = [
+const FIRST_SCANS: [(KeySpace, KeySpace, u32); 5] = [
     (KeySpace::Prepared, KeySpace::Timer, u32::MAX),
     (KeySpace::Timer, KeySpace::Outbox, 1),
     (KeySpace::Outbox, KeySpace::Inbox, 64),
     (KeySpace::VatClaim, KeySpace::Object, u32::MAX),
+    (KeySpace::ClassCount, KeySpace::TimerHandle, 1),
 ];
 const MAX_FIRST_SCAN_BYTES: usize = 1 << 20;
 

@@ -49,7 +49,7 @@ impl Replicator {
     ///
     /// A leader makes retries sooner and lists dead letters faster, so such `work` keeps it unless active replicas are scarce.
     pub fn deactivate_timeline(&mut self, timeline: TimelineId, work: Option<StoredWork>) {
-        let (mut work, config) = (work.unwrap_or_default(), &self.context.config);
+        let (work, config) = (work.unwrap_or_default(), &self.context.config);
         let earliest_time = self.get_wall_time(self.liveness.clock.now) + ACTIVATION_LEAD;
         let accepts_flags = self.context.active_version >= ClusterVersion::SECOND
             && self.count_free_slots() <= config.max_active_replica_count / 2;
@@ -58,14 +58,21 @@ impl Replicator {
         {
             return;
         }
-        let retry_time = work.needs_retry.then(|| earliest_time + config.deactivation_delay);
-        work.due_time = work.due_time.into_iter().chain(retry_time).min();
+        let retry_time = earliest_time + config.deactivation_delay;
         let Some(end) = self.find_leader_end(timeline) else { return };
         self.with_replica(timeline, |replica, context| {
             if replica.is_quiescent_leader() {
-                replica.deactivate(context, IdleState::new(work, end.last_turn.epoch));
+                replica.deactivate(context, IdleState::new(work, retry_time, end.last_turn.epoch));
+                if work.undelivered_count > 0 {
+                    context.idle.undelivered_counts.insert(timeline, work.undelivered_count);
+                }
             }
         });
+    }
+
+    /// Returns the number of undelivered messages in the idle vats whose last leader was this process.
+    pub fn count_idle_messages(&self) -> u64 {
+        self.context.idle.undelivered_counts.values().sum()
     }
 
     pub(super) fn count_active_replicas(&self) -> usize {
@@ -73,7 +80,7 @@ impl Replicator {
     }
 
     /// Returns how many more replicas can be active. There is no room while activations wait for some, or the memory is short.
-    fn count_free_slots(&self) -> usize {
+    pub(super) fn count_free_slots(&self) -> usize {
         let free_count = self.context.config.max_active_replica_count.saturating_sub(self.count_active_replicas());
         if self.context.now < self.activations.backlogged_until || self.is_memory_short() { 0 } else { free_count }
     }

@@ -3,6 +3,7 @@
 //! # Invariants
 //! - A cached row is the latest, whether or not its entry is committed. The cache is dropped with the leadership.
 //! - A row whose last write is after `checkpointed_index` stays cached. Every other row equals the stored one.
+//! - The row of [`KeySpace::ClassCount`] stays cached once it has been read, because surveys read it for all vats in one step.
 //!
 //! Eviction is the CLOCK algorithm. Insertions advance the hand, so there is never a long sweep.
 
@@ -169,7 +170,10 @@ impl RowCache {
         }
         let row = expect_readable_if_cached(get_store().get_row(self.store_id, key))?;
         account.miss_count += 1;
-        if row.get_byte_count() > MAX_SMALL_ROW_BYTES && account.byte_count > account.max_bytes {
+        if row.get_byte_count() > MAX_SMALL_ROW_BYTES
+            && account.byte_count > account.max_bytes
+            && !key.is_in(KeySpace::ClassCount)
+        {
             return Some(row);
         }
         self.record_insertion(account);
@@ -305,7 +309,7 @@ impl RowCache {
         for _ in 0..2 * remaining_count {
             let (shard_index, slot_index) = self.clock_hand;
             let shard = &mut self.slots.shards[shard_index];
-            let Some((_, slot)) = shard.get_index_mut(slot_index) else {
+            let Some((key, slot)) = shard.get_index_mut(slot_index) else {
                 if shard.len() < shard.capacity() / 4 && account.byte_count > account.max_bytes {
                     shard.shrink_to(2 * shard.len());
                 }
@@ -317,7 +321,8 @@ impl RowCache {
             }
             remaining_count -= 1;
             let is_evictable = slot.written_index <= self.checkpointed_index
-                && (slot.content.is_deletion() || account.byte_count > account.max_bytes);
+                && (slot.content.is_deletion() || account.byte_count > account.max_bytes)
+                && !key.is_in(KeySpace::ClassCount);
             if is_evictable && !mem::take(&mut slot.is_referenced) {
                 let (key, slot) = shard.swap_remove_index(slot_index).expect("the hand is at a slot");
                 self.adjust_byte_count(account, get_slot_bytes(&key, &slot.content), 0);

@@ -18,12 +18,13 @@ use vatline_simulator::{
     application::{ApplicationCluster, create_script_engine},
     checker::Violation,
     clients::Route,
-    cluster::{ClusterOptions, Crash, Processor, ProcessorCosts},
+    cluster::{ClusterOptions, ColdReads, Crash, Processor, ProcessorCosts},
     migration::{Code, ItemState, MigrationSimulation},
 };
 
 use crate::{
     backup::{read_catalog, restore_backup_into, take_backup},
+    idle_vats::wait_until_idle,
     support::*,
 };
 
@@ -460,5 +461,45 @@ fn dry_run_refuses_a_migration_that_is_too_large_to_commit() -> anyhow::Result<(
 fn dry_run_checks_every_page_of_a_retyped_collection() -> anyhow::Result<()> {
     let refusal = refuse_catalog_deploy(30_000, "listings = new PersistentMap<number, { price: number }>();")?;
     assert!(refusal.contains("dry run") && refusal.contains("28000"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn deploy_reaches_an_idle_vat_behind_two_cut_links() -> TestResult {
+    let mut options = ClusterOptions::new(5);
+    let config = &mut options.settings.replication;
+    (config.min_active_replica_count, config.max_active_replica_count) = (0, 0);
+    let mut cluster = MigrationSimulation::start(1, options, &[1])?;
+    for (timeline, nodes) in [(TimelineId::DIRECTORY, [1, 2, 3]), (cluster.shards[0].timeline, [3, 4, 5])] {
+        cluster.simulation.move_timeline(timeline, &nodes.map(NodeId))?;
+    }
+    wait_until_idle(&mut cluster.simulation)?;
+    let leader = find_leader(&mut cluster, TimelineId::DIRECTORY)?;
+    for node in [4, 5].map(NodeId) {
+        cluster.simulation.cluster.network.block_link(leader, node);
+        cluster.simulation.cluster.network.block_link(node, leader);
+    }
+    cluster.run_for(Duration::from_secs(5))?;
+    cluster.deploy_code(Code::new(2), build_unchecked_options())?;
+    cluster.run_for(Duration::from_secs(10))?;
+    assert_eq!(find_leader(&mut cluster, TimelineId::DIRECTORY)?, leader);
+    assert_eq!(cluster.fetch_status()?.state, MigrationState::Stable);
+    Ok(())
+}
+
+#[test]
+fn status_reads_no_file_for_the_counts_of_led_vats() -> TestResult {
+    let mut options = ClusterOptions::new(1);
+    options.cold_reads = Some(ColdReads { max_read_time: Duration::from_millis(2), cached_read_count: 8 });
+    (options.settings.replication.checkpoint_interval, options.settings.replication.cache_bytes) =
+        (Duration::from_millis(100), 0);
+    let mut cluster = MigrationSimulation::start(1, options, &[1; 40])?;
+    let count_blocking_reads = |cluster: &MigrationSimulation| {
+        cluster.simulation.cluster.get_report(NodeId(1)).unwrap().replication.blocking_reads_total
+    };
+    cluster.run_for(Duration::from_secs(3))?;
+    let read_count = count_blocking_reads(&cluster);
+    assert_eq!(cluster.fetch_status()?.unavailable_vats, []);
+    assert_eq!(count_blocking_reads(&cluster), read_count);
     Ok(())
 }

@@ -23,6 +23,8 @@ pub(crate) struct ChannelMemory {
     fired_bytes: usize,
     /// The result of the latest [`Self::reserve_retry_time`].
     last_retry_at: Duration,
+    /// When the executor may next search its queue for handlers that lack memory.
+    pub next_eviction_at: Duration,
 }
 
 fn get_max_inbox_bytes(settings: &Settings) -> usize {

@@ -251,6 +251,22 @@ impl<T> FairQueue<T> {
         self.grow_flow(id).required.push_back(item);
     }
 
+    /// Removes the entries of [`WorkClass::Message`] for which `is_selected` holds.
+    pub fn remove_messages(&mut self, mut is_selected: impl FnMut(&T) -> bool) -> Vec<T> {
+        let mut ids = Vec::from_iter(self.flows.keys().copied().filter(|id| id.class == WorkClass::Message));
+        ids.sort_unstable();
+        let mut removed = Vec::new();
+        for id in ids {
+            let flow = self.flows.get_mut(&id).expect("the id is a key");
+            let (selected, kept): (VecDeque<_>, _) = flow.required.drain(..).partition(&mut is_selected);
+            flow.required = kept;
+            self.length -= selected.len();
+            self.queued_cost -= flow.mean_cost * selected.len() as f64;
+            removed.extend(selected);
+        }
+        removed
+    }
+
     /// Advances the clock, lets paused flows try again, and returns the entries that the rule now refuses.
     pub fn begin_review(&mut self, now: Duration) -> Vec<(T, Overload)> {
         let step = now.saturating_sub(mem::replace(&mut self.passed_at, now)).min(MAX_CLOCK_STEP);

@@ -88,6 +88,7 @@ impl Executor {
             self.refuse_turn(context, turn, overload);
         }
         self.log_reserve.refill_shares(|timeline| !context.host.timelines.is_log_backlogged(timeline));
+        self.evict_queued_handlers(context);
         self.review_jobs(context);
         self.review_limits(context);
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use vatline_model::{Message, RowAddress, TimelineId, client::ResponseBody};
 
-use super::{Executor, Transaction, answers::Durability};
+use super::{Executor, Transaction, answers::Durability, scheduling::QueuedTurn};
 use crate::{
     cells::{Schedule, Sending, Workspace, Write},
     channel::ChannelId,
@@ -18,6 +18,9 @@ const TIMER_RETRY_DELAY: Duration = Duration::from_secs(2);
 const RETRY_SPACING_FACTOR: u32 = 3;
 /// The clock does not advance within a step, which can run many handlers.
 const MIN_RETRY_SPACING: Duration = Duration::from_millis(1);
+/// A handler waits this long for memory before it leaves the queue.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Transaction {
     /// Returns true if it is a handler that must not wait for `timeline`. Unlike a call, it runs again if that was not lost.
@@ -38,6 +41,21 @@ impl Executor {
             self.evict_handler(context, transaction, false);
         } else {
             self.resume(context, transaction);
+        }
+    }
+
+    /// Ends the handlers that cannot start for lack of memory. They keep their vats active, which can be what exhausts it.
+    pub(super) fn evict_queued_handlers(&mut self, context: &mut Context) {
+        let (now, services) = (context.host.now.monotonic, &mut *context.services);
+        if now < services.channel_memory.next_eviction_at || !services.settings.memory.is_exhausted() {
+            return;
+        }
+        services.channel_memory.next_eviction_at = now + EVICTION_INTERVAL;
+        let is_overdue =
+            |turn: &QueuedTurn| matches!(turn, QueuedTurn::New(handler) if now >= handler.started_at + MEMORY_TIMEOUT);
+        for turn in self.turns.remove_messages(is_overdue) {
+            let QueuedTurn::New(handler) = turn else { unreachable!("only new turns are selected") };
+            self.evict_handler(context, handler, true);
         }
     }
 

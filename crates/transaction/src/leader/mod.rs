@@ -258,6 +258,7 @@ impl Leader {
         Some(StoredWork {
             due_time: due_time.filter(|_| !is_timer_stalled),
             needs_retry: is_timer_stalled || !self.channels.is_empty(),
+            undelivered_count: self.get_undelivered_count(),
             has_dead_letters: self.count_dead_letters(host).count > 0,
         })
     }

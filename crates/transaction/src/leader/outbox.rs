@@ -50,14 +50,15 @@ pub(super) struct Channel {
     reship_at: Duration,
     reship_count: u32,
     flow_state: FlowState,
-    /// The receiver has said so of the first message. The channel then has no part in the backpressure of its destination.
+    /// The receiver has said so of the first message, or has no memory for it. The channel then has no part in the
+    /// backpressure of its destination.
     needs_lost_timeline: bool,
 }
 
 impl Channel {
-    /// Returns true if the receiver has a majority and has ignored two shipments.
+    /// Returns true if the receiver has a majority, and has dropped the last shipment or ignored two.
     fn is_stalled(&self) -> bool {
-        self.reship_count >= 2
+        self.needs_lost_timeline || self.reship_count >= 2
     }
 
     /// Returns the number of its messages that count toward the backpressure of its destination.
@@ -200,6 +201,7 @@ impl Leader {
         if delivered_count == 0 {
             if needs_lost_timeline && position >= channel.acknowledged {
                 channel.set_needs_lost_timeline(services, host, id.peer, true);
+                self.ship_messages(services, host, id.peer);
             }
             return;
         }
@@ -235,7 +237,10 @@ impl Leader {
         if host.now.monotonic < channel.reship_at {
             return;
         }
-        if services.router.probe_timeline(host, id.peer) != Health::Healthy {
+        // A repeat would keep this vat active, and so hold the memory that is lacking.
+        if (channel.needs_lost_timeline && services.settings.memory.is_exhausted())
+            || services.router.probe_timeline(host, id.peer) != Health::Healthy
+        {
             channel.reship_count = 0;
             return self.schedule(services, host, services.timeouts().delivery_interval, LeaderTimer::Reship(id));
         }

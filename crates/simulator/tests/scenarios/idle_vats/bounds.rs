@@ -19,9 +19,16 @@ fn start_cluster_with_vats(
     mut options: ClusterOptions,
     vat_count: usize,
 ) -> Result<(Simulation, Vec<TimelineId>), Violation> {
-    let (config, replica_count) = (&mut options.settings.replication, Some(options.node_count as u8));
+    let config = &mut options.settings.replication;
     (config.min_active_replica_count, config.max_active_replica_count) = (2, MAX_ACTIVE_COUNT);
     config.max_campaign_count = vat_count / 4;
+    let (mut simulation, vats) = create_vats(options, vat_count)?;
+    wait_until_bounded(&mut simulation, MINUTE)?;
+    Ok((simulation, vats))
+}
+
+fn create_vats(options: ClusterOptions, vat_count: usize) -> Result<(Simulation, Vec<TimelineId>), Violation> {
+    let replica_count = Some(options.node_count as u8);
     let (mut simulation, mut vats) = (Simulation::new(1, options), Vec::new());
     simulation.deploy(3)?;
     while vats.len() < vat_count {
@@ -37,7 +44,6 @@ fn start_cluster_with_vats(
     }
     simulation.read_placement()?;
     simulation.generator.add_timelines(vats.iter().copied());
-    wait_until_bounded(&mut simulation, MINUTE)?;
     Ok((simulation, vats))
 }
 
@@ -100,6 +106,15 @@ fn send_from_each(
     tasks.into_iter().try_for_each(|task| expect_commit(simulation, task))
 }
 
+/// Also returns the usage of all nodes, whose limit is 1 << 40.
+fn create_options_with_budget(node_count: u32) -> (ClusterOptions, Arc<AtomicUsize>) {
+    let (mut options, used_bytes) = (ClusterOptions::new(node_count), Arc::new(AtomicUsize::new(0)));
+    let reader = used_bytes.clone();
+    let memory = MemoryBudget::new(1 << 40, move || reader.load(Ordering::Relaxed));
+    (options.settings.transaction.memory, options.settings.replication.memory) = (memory.clone(), memory);
+    (options, used_bytes)
+}
+
 /// Takes the majority of `C` alone, in a cluster of 5 nodes.
 fn lose_vat(simulation: &mut Simulation) -> TestResult {
     for (vat, nodes) in [(TimelineId::DIRECTORY, [1, 2, 3]), (C, [3, 4, 5])] {
@@ -139,10 +154,7 @@ fn timer_fires_while_calls_keep_more_than_the_maximum_of_replicas_active() -> Te
 
 #[test]
 fn vats_with_due_timers_become_idle_while_the_memory_is_exhausted() -> TestResult {
-    let (mut options, used_bytes) = (ClusterOptions::new(3), Arc::new(AtomicUsize::new(0)));
-    let reader = used_bytes.clone();
-    let memory = MemoryBudget::new(1 << 40, move || reader.load(Ordering::Relaxed));
-    (options.settings.transaction.memory, options.settings.replication.memory) = (memory.clone(), memory);
+    let (options, used_bytes) = create_options_with_budget(3);
     let (mut simulation, vats) = start_cluster_with_vats(options, VAT_COUNT)?;
     send_from_each(&mut simulation, &vats, None, 2 * SECOND, &[])?;
     used_bytes.store(1 << 40, Ordering::Relaxed);
@@ -242,4 +254,45 @@ fn unused_vats_become_idle_early_shortly_before_the_memory_is_exhausted() -> Tes
     simulation.run_for(SECOND)?;
     assert!(count_active_replicas(&simulation) > 4);
     measure_peak_until(&mut simulation, 4 * SECOND, |simulation| count_active_replicas(simulation) <= 2).map(drop)
+}
+
+#[test]
+fn vats_whose_handlers_lack_memory_become_idle() -> TestResult {
+    let (options, used_bytes) = create_options_with_budget(3);
+    let (mut simulation, vats) = start_cluster_with_vats(options, VAT_COUNT)?;
+    vats.iter().for_each(|&vat| _ = simulation.submit_call(vat, vec![append(vat, 0)]));
+    simulation.run_for(SECOND)?;
+    for &vat in &vats {
+        let (sender, handler) = (get_field(vat, 0).object, simulation.generator.create_program(vec![append(vat, 1)]));
+        simulation.submit_call(vat, vec![Step::Send { sender, destination: vat, delay_ms: 0, handler }]);
+    }
+    // A message is shipped only after the commit of its call.
+    let count_messages = |simulation: &Simulation| {
+        sum_reports(simulation, None, |report| report.undelivered_message_count + report.messages_delivered_total)
+    };
+    assert!(simulation.run_until(SECOND, |simulation| count_messages(simulation) >= VAT_COUNT as u64)?);
+    used_bytes.store(1 << 40, Ordering::Relaxed);
+    simulation.run_for(SECOND / 2)?;
+    let queued_count = sum_reports(&simulation, None, |report| report.running_transaction_count);
+    assert!(queued_count as usize > 2 * MAX_ACTIVE_COUNT, "queued_count={queued_count}");
+    wait_until_bounded(&mut simulation, TIMEOUT)?;
+    used_bytes.store(0, Ordering::Relaxed);
+    wait_for_deliveries(&mut simulation, VAT_COUNT)?;
+    simulation.verify()
+}
+
+#[test]
+fn timers_fire_on_time_while_many_vats_have_a_stalled_message() -> TestResult {
+    let (mut simulation, vats) = start_cluster_with_vats(ClusterOptions::new(5), 3000)?;
+    lose_vat(&mut simulation)?;
+    for page in vats.chunks(200) {
+        send_from_each(&mut simulation, page, None, Duration::ZERO, &[read(C, 1)])?;
+    }
+    // The vats are active at the first due time, and wait for their retry at the second.
+    for (page, (delay, expected_count)) in vats.rchunks(10).zip([(SECOND, 10), (50 * SECOND, 20)]) {
+        send_from_each(&mut simulation, page, None, delay, &[])?;
+        simulation.run_for(delay + SECOND)?;
+        assert_eq!(sum_reports(&simulation, None, |report| report.messages_delivered_total), expected_count);
+    }
+    Ok(())
 }
