@@ -39,6 +39,8 @@ pub(crate) struct Context {
     pub config: Config,
     /// The monotonic time of the latest input.
     pub now: Duration,
+    /// This node's own wall clock at `now`.
+    pub wall: Duration,
     pub rng: SmallRng,
     /// Separate from `rng`, so that turns do not change the timing of elections and checkpoints.
     pub epoch_rng: SmallRng,
@@ -157,6 +159,7 @@ impl Context {
             overrun_reserve: ByteReserve::new(config.checkpoint_bytes / 4),
             fence_ceiling,
             started_at: now,
+            wall: Duration::ZERO,
             reply_delivery: Delivery::Immediate,
             events: VecDeque::new(),
             counters: ReplicationReport::default(),

@@ -26,6 +26,15 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// A vote can wait for the sync in progress and then for its own, first on the candidate and then on the voter.
 const SYNCS_PER_ELECTION: u32 = 5;
 
+/// At least the margin by which a leader's fence is ahead of its clock.
+const MAX_VOTE_DEFERRAL: Duration = Duration::from_millis(25);
+
+/// A vote that counts from `deadline` on.
+pub(super) struct DeferredVote {
+    deadline: Duration,
+    reply: eraftpb::Message,
+}
+
 /// The highest campaigns first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct CampaignPriority {
@@ -147,7 +156,27 @@ impl Replica {
         self.election.vote_time.is_some_and(|time| context.now < time + sync_time * SYNCS_PER_ELECTION)
     }
 
+    /// Returns true, and keeps `reply`, if the fence of the previous leader may be ahead of the cluster's clocks. A leader
+    /// starts its node's clock above that fence, so later transactions of other nodes would get lower timestamps.
+    pub(super) fn defer_vote(&mut self, context: &mut Context, sender: ReplicaId, reply: &ReplicaMessage) -> bool {
+        let delay = Duration::from_nanos(self.fence.0).saturating_sub(context.wall).min(MAX_VOTE_DEFERRAL);
+        if delay.is_zero() || self.raft.state != StateRole::Candidate {
+            return false;
+        }
+        let deadline = context.now + delay;
+        self.deferred_votes
+            .extend(reply.clone().into_raft(sender.to_raft_id()).map(|reply| DeferredVote { deadline, reply }));
+        context.queues.timers.push(Reverse((deadline, self.timeline)));
+        true
+    }
+
     pub fn handle_timer(&mut self, context: &mut Context) {
+        let now = context.now;
+        for vote in Vec::from_iter(self.deferred_votes.extract_if(.., |vote| vote.deadline <= now)) {
+            if self.raft.state == StateRole::Candidate {
+                self.drive_raft(context, |raft| step_raft(raft, vote.reply));
+            }
+        }
         if self.leader.is_some() {
             return self.request_change_step(context);
         }

@@ -25,8 +25,8 @@ mod voter_changes;
 
 use std::{cell::Cell, mem, sync::Arc, time::Duration};
 
-use election::ElectionTimer;
 pub(crate) use election::{CampaignPriority, compute_rank};
+use election::{DeferredVote, ElectionTimer};
 pub(crate) use idleness::UnloadedReplica;
 pub(crate) use leader::Leader;
 use raft::{Raft, StateRole, eraftpb};
@@ -92,6 +92,7 @@ pub(crate) struct Replica {
     fence: Timestamp,
     stream: steady_state::Stream,
     election: ElectionTimer,
+    deferred_votes: Vec<DeferredVote>,
     survey: Option<Box<survey::Survey>>,
     /// Since it was loaded, the replica has applied all that a leader had reported as committed in its own term.
     has_reached_leader: bool,
@@ -138,6 +139,7 @@ impl Replica {
             fence: context.fence_ceiling.highest_fence,
             stream: Default::default(),
             election: ElectionTimer::default(),
+            deferred_votes: Vec::new(),
             survey: None,
             has_reached_leader: false,
             idle_state: None,
@@ -296,9 +298,9 @@ impl Replica {
                 }
                 is_answerable
             }
-            &ReplicaMessage::VoteReply { fence, .. } => {
+            &ReplicaMessage::VoteReply { fence, is_pre_vote, .. } => {
                 self.fence = self.fence.max(fence);
-                true
+                is_pre_vote || !self.defer_vote(context, sender, &message)
             }
             &ReplicaMessage::FenceRequest { term, fence } => {
                 return self.handle_fence_request(context, sender, term, fence);

@@ -99,7 +99,7 @@ impl Replicator {
     fn begin_input(&mut self, now: Now) {
         self.liveness.clock.now = now;
         let context = &mut self.context;
-        context.now = now.monotonic;
+        (context.now, context.wall) = (now.monotonic, now.wall);
         if !context.deposed_leaders.is_empty() && context.events.is_empty() {
             for leader in mem::take(&mut context.deposed_leaders).into_values() {
                 context.discard_rows(leader.rows);

@@ -93,6 +93,8 @@ fn clocks_of_sequential_calls_ascend_after_a_quick_restart() -> TestResult {
             expect_commit(&mut simulation, task)?;
             let clock = read_last_turn(&mut simulation, vat, |turn| turn.timestamp);
             assert!(clock > previous, "clock={clock:?} follows previous={previous:?} after the restart of node={node}");
+            let lead = Duration::from_nanos(clock.0).saturating_sub(WALL_CLOCK_ORIGIN + simulation.time());
+            assert_eq!(lead, Duration::ZERO, "the restart of node={node} has moved a clock ahead");
             previous = clock;
             if simulation.time() > end_time {
                 break;

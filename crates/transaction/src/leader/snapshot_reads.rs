@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// How far a fence is above the clock. A query that returns with a timestamp within this margin needs no second
-/// confirmation. Any value is safe: a leader that is elected sooner advances its clock by the remainder.
+/// confirmation. Any value is safe: an election waits for the remainder, up to `MAX_VOTE_DEFERRAL` of replication.
 const FENCE_MARGIN: Duration = Duration::from_millis(25);
 
 /// How long a vat stays active after the read of a long query.
