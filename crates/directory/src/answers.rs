@@ -20,7 +20,7 @@ use crate::{
     map::Version,
     message::{Answer, Body, CheckPurpose, Claims, ExchangeId, Question, StatusAnswer},
     message_search::{MessageDecoder, MessageSearches},
-    migration::{LocalBackfill, count_idle_objects, describe_migration, renew_dry_run, start_dry_run},
+    migration::{IdleCountLoad, LocalBackfill, count_idle_objects, describe_migration, renew_dry_run, start_dry_run},
     retirement::Retirement,
 };
 
@@ -34,6 +34,7 @@ pub struct Answerer {
     questions: BTreeMap<(NodeId, ExchangeId), (Version, Question)>,
     /// The idle vats whose election a [`Question::Leader`] waits for, each with the end of that wait.
     activations: BTreeMap<TimelineId, Duration>,
+    idle_count_loads: BTreeMap<(NodeId, ExchangeId), IdleCountLoad>,
     install_failure: Option<(DeployNumber, Failure)>,
     /// No installation is confirmed meanwhile.
     is_installing: bool,
@@ -81,7 +82,13 @@ impl Answerer {
                 && [LeaderStatus::Electing, LeaderStatus::Known(context.node_id)]
                     .contains(&replicator.get_leader_status(vat))
         });
-        for (_, question) in self.questions.values() {
+        self.idle_count_loads.values_mut().for_each(|load| load.poll_rows(replicator));
+        for (&key, (_, question)) in &self.questions {
+            if let Question::IdleObjectCounts(pages) = question
+                && let Some(vats) = pages.get(&context.node_id).filter(|_| !self.idle_count_loads.contains_key(&key))
+            {
+                self.idle_count_loads.insert(key, IdleCountLoad::start(context.now, replicator, vats));
+            }
             if let &Question::Leader(vat) = question {
                 if replicator.is_idle(vat) && replicator.get_leader_status(vat) == LeaderStatus::Electing {
                     self.activations.entry(vat).or_insert(context.now + ACTIVATION_TIMEOUT);
@@ -90,18 +97,19 @@ impl Answerer {
             }
         }
 
-        if !self.activations.is_empty() {
+        let now = context.now;
+        if !self.activations.is_empty() || self.idle_count_loads.values().any(|load| !load.has_ended(now)) {
             context.wake_after(BUSY_TICK);
         }
-        let is_answerable = |_: &_, (asked, question): &mut (Version, Question)| {
+        let is_answerable = |key: &_, (asked, question): &mut (Version, Question)| {
             *asked <= version
                 && match question {
                     Question::Installation(_) => !self.is_installing,
                     Question::Leader(vat) => !self.activations.contains_key(vat),
-                    _ => true,
+                    _ => self.idle_count_loads.get(key).is_none_or(|load| load.has_ended(now)),
                 }
         };
-        for ((sender, id), (_, question)) in self.questions.extract_if(.., is_answerable) {
+        for ((sender, id), (_, question)) in Vec::from_iter(self.questions.extract_if(.., is_answerable)) {
             let answer = match question {
                 Question::Status => {
                     if let Some(get_transaction_report) = get_transaction_report.take() {
@@ -146,7 +154,9 @@ impl Answerer {
                 }
                 Question::Migration => describe_migration(context, &self.backfill, replicator, migration_reports),
                 Question::IdleObjectCounts(mut pages) => {
-                    count_idle_objects(context, replicator, &pages.remove(&context.node_id).unwrap_or_default())
+                    let mut vats = pages.remove(&context.node_id).unwrap_or_default();
+                    self.idle_count_loads.remove(&(sender, id)).inspect(|load| vats -= &load.uncached_vats);
+                    count_idle_objects(context, replicator, &vats)
                 }
                 Question::StartDryRun(plan) => start_dry_run(context, replicator, plan),
                 Question::RenewDryRun(id) => renew_dry_run(context, replicator, migration_reports, id),

@@ -20,6 +20,8 @@ use crate::{
 };
 
 const MAX_LISTED_ITEM_COUNT: usize = 10;
+/// Half of the time for which the asking node waits.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns an indented line for each of the first `failures`.
 pub fn format_failures(failures: &[ObjectFailure]) -> String {
@@ -101,6 +103,32 @@ pub fn describe_migration(
         finished_vat_count: backfill.finished_vats.len() as u64,
         report: reports.get_backfill_report(context.map.deploy_number()),
     }))
+}
+
+/// The rows that other threads load for one [`crate::message::Question::IdleObjectCounts`].
+pub struct IdleCountLoad {
+    /// The answer omits those that remain at the deadline.
+    pub uncached_vats: TimelineSet,
+    deadline: Duration,
+}
+
+impl IdleCountLoad {
+    pub fn start(now: Duration, replicator: &mut Replicator, vats: &TimelineSet) -> Self {
+        Self { uncached_vats: select_uncached_vats(replicator, vats, true), deadline: now + LOAD_TIMEOUT }
+    }
+
+    pub fn poll_rows(&mut self, replicator: &mut Replicator) {
+        self.uncached_vats = select_uncached_vats(replicator, &self.uncached_vats, false);
+    }
+
+    pub fn has_ended(&self, now: Duration) -> bool {
+        self.uncached_vats.is_empty() || now >= self.deadline
+    }
+}
+
+fn select_uncached_vats(replicator: &mut Replicator, vats: &TimelineSet, starts_loads: bool) -> TimelineSet {
+    let range = KeyRange::from_space(KeySpace::ClassCount);
+    vats.iter().filter(|&vat| !replicator.probe_committed_row(vat, &range, starts_loads)).collect()
 }
 
 /// Answers [`crate::message::Question::IdleObjectCounts`].

@@ -137,6 +137,11 @@ pub trait Timelines {
         false
     }
 
+    /// Returns true if this shard has no room for a further active replica.
+    fn is_at_active_limit(&self) -> bool {
+        false
+    }
+
     /// Like [`Self::read_row`], but returns what must be loaded instead of waiting for it.
     fn try_read_row(&mut self, timeline: TimelineId, key: &Key) -> Result<Row, Box<StoreRead>> {
         Ok(self.read_row(timeline, key))

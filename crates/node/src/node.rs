@@ -648,7 +648,11 @@ impl Node {
             frames: self.outbox.report.clone(),
             replication: self.replicator.get_report(),
             directory: self.directory.get_report(),
-            transactions: self.transactions.get_report(now, self.engine.as_ref()),
+            transactions: {
+                let mut report = self.transactions.get_report(now, self.engine.as_ref());
+                report.undelivered_message_count += self.replicator.count_idle_messages();
+                report
+            },
             methods: self.transactions.list_method_times(self.engine.as_ref()),
         }
     }

@@ -23,8 +23,12 @@ const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_ACTIVATIONS_PER_STEP: usize = 64;
 /// After this time an activation no longer counts, so that stuck ones cannot block the rest.
 const SLOW_ACTIVATION_TIME: Duration = Duration::from_secs(10);
-/// The ratio of `max_active_replica_count` to the size of one reserve.
+/// The ratio of `max_active_replica_count` to the size of the reserve of timers.
 const RESERVE_DIVISOR: usize = 4;
+/// The same for the other causes. Each host of a timeline picks different ones for them, so the reserves of all hosts add up.
+const BACKGROUND_RESERVE_DIVISOR: usize = 32;
+/// Their activations count for this long, because a timeline stays active while it waits in a queue of snapshots.
+const SLOW_BACKGROUND_TIME: Duration = Duration::from_secs(60);
 /// It covers the interval between two rounds of deactivations.
 const BACKLOG_TIME: Duration = Duration::from_secs(1);
 /// In order of priority.
@@ -171,7 +175,9 @@ impl Replicator {
         }
         if is_full {
             self.activations.backlogged_until = now + BACKLOG_TIME;
-            let reserve_size = config.max_active_replica_count.max(config.max_campaign_count).div_ceil(RESERVE_DIVISOR);
+            let divisor = if cause == Cause::Timer { RESERVE_DIVISOR } else { BACKGROUND_RESERVE_DIVISOR };
+            let min_size = config.max_campaign_count.div_ceil(RESERVE_DIVISOR);
+            let reserve_size = config.max_active_replica_count.div_ceil(divisor).max(min_size);
             if self.activations.reserves[cause as usize].len() >= reserve_size {
                 return None;
             }
@@ -206,9 +212,10 @@ impl Replicator {
     }
 
     pub(super) fn release_activation_reserves(&mut self) {
-        for reserve in &mut self.activations.reserves {
+        for (cause, reserve) in CAUSES.into_iter().zip(&mut self.activations.reserves) {
+            let max_time = if cause == Cause::Timer { SLOW_ACTIVATION_TIME } else { SLOW_BACKGROUND_TIME };
             reserve.retain(|(timeline, start_time)| {
-                self.context.now < *start_time + SLOW_ACTIVATION_TIME
+                self.context.now < *start_time + max_time
                     && self.replicas.get(timeline).is_some_and(|replica| !replica.is_idle())
             });
         }

@@ -9,9 +9,11 @@ use vatline_model::{
     prefetch::{PREFETCH_GROUP_SIZE, prefetch_value},
 };
 
+use vatline_storage::StorageError;
+
 use super::Replicator;
 use crate::{
-    context::Context,
+    context::{Context, select_reader},
     entry::{decode_writes, fold_write},
     read_job::{FinishedRead, LoadWaiter, ReadJob, ReadResult},
     record::RowSlot,
@@ -73,6 +75,22 @@ impl Replicator {
             },
         ));
         Some(first_row.unwrap_or_default())
+    }
+
+    /// Returns false if [`Self::read_committed_row`] would wait for the disk. With `starts_load`, another thread then reads it.
+    pub fn probe_committed_row(&mut self, timeline: TimelineId, range: &KeyRange, starts_load: bool) -> bool {
+        let Some((_, row_slot)) = self.find_log(timeline).filter(|(_, row_slot)| *row_slot != RowSlot::None) else {
+            return true;
+        };
+        let (store_id, no_updates) = (row_slot.get_store_id(timeline), std::iter::empty());
+        let store = (select_reader(&*self.context.store), store_id);
+        let result = visit_overlaid_rows(store, range, false, no_updates, |_, _| ControlFlow::Break(()));
+        let is_cached = !matches!(result, Err(StorageError::NotCached));
+        if !is_cached && starts_load {
+            let read = StoreRead::Page { scan: Scan::forward(range.clone(), 1), max_bytes: usize::MAX };
+            self.context.start_load(store_id, vec![read], usize::MAX, LoadWaiter::Ticket(ReadTicket::default()));
+        }
+        is_cached
     }
 
     /// Returns a job for a thread that may wait for the disk.
@@ -137,6 +155,10 @@ impl Timelines for Replicator {
 
     fn is_store_cold(&self) -> bool {
         self.context.store.get_cached_reader().is_some()
+    }
+
+    fn is_at_active_limit(&self) -> bool {
+        self.count_free_slots() == 0
     }
 
     fn try_read_row(&mut self, timeline: TimelineId, key: &Key) -> Result<Row, Box<StoreRead>> {

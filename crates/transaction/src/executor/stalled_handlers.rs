@@ -82,8 +82,9 @@ impl Executor {
             let spaced_at = leader.last_timer_retry_at + spacing.clamp(MIN_RETRY_SPACING, TIMER_RETRY_DELAY);
             // Retries that became due behind a backlog would lose their spacing.
             let backlog_time = MIN_RETRY_SPACING * leader.get_channel_length(ChannelId::for_timers(root));
-            // The further timers of a vat follow its first.
-            let earliest_time = match leader.last_timer_retry_at < now + TIMER_RETRY_DELAY / 2 {
+            // Only at the limit must the vat become idle between its retries. Its further timers follow its first.
+            let is_first = leader.last_timer_retry_at < now + TIMER_RETRY_DELAY / 2;
+            let earliest_time = match is_first && context.host.timelines.is_at_active_limit() {
                 true => context.services.channel_memory.reserve_retry_time(now, TIMER_RETRY_DELAY),
                 false => now + TIMER_RETRY_DELAY,
             };

@@ -296,3 +296,53 @@ fn timers_fire_on_time_while_many_vats_have_a_stalled_message() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn timers_of_other_vats_delay_no_retry_below_the_maximum() -> TestResult {
+    const TIMER_COUNT: usize = 6000;
+    let (mut simulation, vats) = create_vats(ClusterOptions::new(5), TIMER_COUNT)?;
+    lose_vat(&mut simulation)?;
+    for page in vats.chunks(200) {
+        send_from_each(&mut simulation, page, None, SECOND, &[read(C, 1)])?;
+    }
+    simulation.run_for(3 * SECOND)?;
+    simulation.cluster.start_node(NodeId(4));
+    simulation.run_for(4 * SECOND)?;
+    assert_eq!(sum_reports(&simulation, None, |report| report.messages_delivered_total), TIMER_COUNT as u64);
+    Ok(())
+}
+
+#[test]
+fn repairs_and_retries_of_all_hosts_stay_near_the_maximum_after_a_return() -> TestResult {
+    const MAX_COUNT: usize = 512;
+    let mut options = ClusterOptions::new(5);
+    let config = &mut options.settings.replication;
+    (config.min_active_replica_count, config.max_active_replica_count, config.max_campaign_count) = (2, MAX_COUNT, 64);
+    let (mut simulation, vats) = create_vats(options, 3000)?;
+    lose_vat(&mut simulation)?;
+    for page in vats.chunks(50) {
+        send_from_each(&mut simulation, page, Some(C), Duration::ZERO, &[])?;
+    }
+    simulation.run_for(MINUTE)?;
+    [4, 5].into_iter().for_each(|node| simulation.cluster.start_node(NodeId(node)));
+    let peak_count = wait_for_deliveries(&mut simulation, vats.len())?;
+    // Each of the 5 hosts adds two reserves of 16, and one step of 64 activations that its peers have not seen yet.
+    assert!(peak_count <= MAX_COUNT + 5 * (2 * 16 + 64), "peak_count={peak_count}");
+    Ok(())
+}
+
+#[test]
+fn undelivered_messages_of_idle_vats_are_counted() -> TestResult {
+    let (mut simulation, vats) = start_cluster_with_vats(ClusterOptions::new(5), VAT_COUNT)?;
+    let count_messages =
+        |simulation: &Simulation| sum_reports(simulation, None, |report| report.undelivered_message_count);
+    lose_vat(&mut simulation)?;
+    send_from_each(&mut simulation, &vats, Some(C), Duration::ZERO, &[])?;
+    wait_until_bounded(&mut simulation, TIMEOUT)?;
+    assert_eq!(count_messages(&simulation), VAT_COUNT as u64);
+    simulation.cluster.start_node(NodeId(4));
+    wait_for_deliveries(&mut simulation, VAT_COUNT)?;
+    simulation.run_for(SECOND)?;
+    assert_eq!(count_messages(&simulation), 0);
+    Ok(())
+}
