@@ -3,7 +3,7 @@
 //! After a step back, the headers of a node pass one time repeatedly. The step raises the offset of the hybrid clock, and only a
 //! step forward or a restart lowers it again. So the last offsets of the later series limit how far the search must read.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -34,19 +34,13 @@ struct Crossing {
     interval: Interval,
     end_index: usize,
     gap_nanos: u64,
+    /// The target time can also name an earlier crossing.
+    is_ambiguous: bool,
 }
 
 impl Crossing {
-    /// Returns true if this is a better match for the target time than the `earlier` crossing. Where both are plausible that is the later
-    /// one, unless `last_offset`, that of its series, shows that the step back between them was undone.
-    fn supersedes(&self, earlier: &Self, last_offset: i64) -> bool {
-        let is_wider = |left: &Self, right: &Self| left.gap_nanos / 2 > right.gap_nanos.max(MAX_STEADY_GAP_NANOS / 2);
-        let (start, earlier_start) = (&self.interval.start, &earlier.interval.start);
-        if is_wider(self, earlier) {
-            start.time >= earlier_start.time
-        } else {
-            is_wider(earlier, self) || !is_step_undone(get_offset(earlier_start), get_offset(start), last_offset)
-        }
+    fn is_wider(&self, other: &Self) -> bool {
+        self.gap_nanos / 2 > other.gap_nanos.max(MAX_STEADY_GAP_NANOS / 2)
     }
 }
 
@@ -111,15 +105,45 @@ impl NodeHeaders {
             self.headers.len(),
             u64::MAX,
         )));
-        let mut crossings =
-            crossings.into_iter().map(|(interval, end_index, gap_nanos)| Crossing { interval, end_index, gap_nanos });
-        let first_crossing = crossings.next()?;
-        let chosen = crossings.fold(first_crossing, |chosen, crossing| {
-            let (id, start) = &self.headers[crossing.end_index - 1];
-            let last_offset = get_offset(self.last_headers.get(&id.series).unwrap_or(start));
-            if crossing.supersedes(&chosen, last_offset) { crossing } else { chosen }
+        let mut crossings = crossings.into_iter().map(|(interval, end_index, gap_nanos)| Crossing {
+            interval,
+            end_index,
+            gap_nanos,
+            is_ambiguous: false,
         });
-        Some((first_crossing, chosen))
+        let first_crossing = crossings.next()?;
+        Some((first_crossing, crossings.fold(first_crossing, |chosen, later| self.choose_crossing(chosen, later))))
+    }
+
+    /// Returns the better match for the target time. Where both are plausible that is `later`, unless the step back between them was undone.
+    fn choose_crossing(&self, earlier: Crossing, later: Crossing) -> Crossing {
+        let Interval { start, end } = &later.interval;
+        if earlier.is_wider(&later) {
+            return later;
+        } else if later.is_wider(&earlier) {
+            return if start.time >= earlier.interval.start.time { later } else { earlier };
+        }
+        let (offset_before, offset_after) = (get_offset(&earlier.interval.start), get_offset(start));
+        let undoes_step = |header: &CaptureHeader| is_step_undone(offset_before, offset_after, get_offset(header));
+        let series = self.headers[later.end_index - 1].0.series;
+        // The later crossing is the step forward, and the earlier one is too narrow to be one.
+        let is_skipped = undoes_step(end) && earlier.gap_nanos < offset_after.abs_diff(offset_before) / 2;
+        if is_skipped || self.last_headers.get(&series).is_some_and(undoes_step) {
+            return earlier;
+        }
+        // Between two series, a step forward has the same effect as an outage.
+        let mut later_headers = self.last_headers.range(series..).map(|(_, header)| header).chain([end]);
+        Crossing { is_ambiguous: later_headers.any(undoes_step), ..later }
+    }
+
+    /// Returns the times that the node has passed again between the `first` crossing and the `last`.
+    fn find_repeated_times(&self, first: &Crossing, last: &Crossing) -> Range<Timestamp> {
+        let pairs = self.headers[first.end_index..last.end_index].windows(2).map(|pair| (pair[0].1, pair[1].1));
+        let steps = pairs.filter(|(start, end)| end.time < start.time);
+        let ranges = steps.map(|(start, end)| convert_to_time(&end, start.clock).min(end.time)..start.time);
+        ranges.fold(last.interval.start.time..first.interval.end.time, |left, right| {
+            left.start.min(right.start)..left.end.max(right.end)
+        })
     }
 
     fn get_last_clock(&self) -> Option<Timestamp> {
@@ -175,34 +199,49 @@ pub async fn read_later_headers(
     stream::iter(reads).buffer_unordered(MAX_CONCURRENT_REQUESTS).try_collect().await
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct ClockCorrections {
     pub header_times: BTreeMap<ObjectId, Timestamp>,
     /// The hybrid clock had reached this at the target time, whatever the times of the turns say.
     pub min_cut: Timestamp,
+    /// The times around the target time that name two moments, if it does.
+    pub ambiguous_times: Option<Range<Timestamp>>,
 }
 
 impl ClockCorrections {
-    /// The result is empty unless a clock has gone back around `time`.
-    pub fn compute(nodes: &BTreeMap<NodeId, NodeHeaders>, time: Timestamp) -> Self {
-        let crossings = Vec::from_iter(nodes.values().filter_map(|node| Some((node, node.find_crossings(time)?))));
-        let delayed = crossings.iter().flat_map(|(node, (_, chosen))| node.correct_delayed_headers(time, chosen));
-        let mut corrections = Self { header_times: delayed.collect(), min_cut: Timestamp(0) };
+    /// The result is empty unless a clock has gone back around `time`. If `counts_stopped_nodes`, a node whose uploads have shown `time`
+    /// and then ended votes against a later crossing. Otherwise it may have been removed, and has no vote.
+    pub fn compute(nodes: &BTreeMap<NodeId, NodeHeaders>, time: Timestamp, counts_stopped_nodes: bool) -> Self {
+        let crossings =
+            Vec::from_iter(nodes.iter().filter_map(|(id, node)| Some((id, node, node.find_crossings(time)?))));
+        let delayed = crossings.iter().flat_map(|(_, node, (_, chosen))| node.correct_delayed_headers(time, chosen));
+        let mut corrections = Self { header_times: delayed.collect(), ..Self::default() };
         let is_repeated = |(first, chosen): &(Crossing, Crossing)| first.end_index < chosen.end_index;
         // The proofs outvote the clocks of a minority.
         let has_majority = |(first, chosen): &(Crossing, Crossing)| {
             let start_clock = chosen.interval.start.clock;
-            let witnesses = crossings.iter().filter(|(node, _)| {
-                let was_running = first.end_index == 0 || node.headers[0].1.clock <= first.interval.end.clock;
-                was_running && node.get_last_clock() >= Some(start_clock)
+            // The shards of a node share its wall clock.
+            let hosts = crossings.iter().filter(|(id, ..)| id.shard_index() == 0);
+            let votes = hosts.map(|(_, node, pair @ (_, other))| {
+                let first_clock = node.headers[0].1.clock;
+                let was_running = first.end_index == 0 || first_clock <= first.interval.end.clock;
+                if node.get_last_clock() < Some(start_clock) {
+                    -i64::from(counts_stopped_nodes && other.gap_nanos <= MAX_STEADY_GAP_NANOS)
+                } else if !was_running && first_clock > start_clock {
+                    0
+                } else if (is_repeated(pair) || !was_running) && other.interval.end.clock >= start_clock {
+                    1
+                } else {
+                    -1
+                }
             });
-            let votes = witnesses.map(|(_, other)| is_repeated(other) && other.1.interval.end.clock >= start_clock);
-            votes.map(|is_in_favor| if is_in_favor { 1 } else { -1 }).sum::<i64>() > 0
+            votes.sum::<i64>() > 0
         };
-        let candidates = crossings.iter().map(|(_, pair)| pair).filter(|pair| is_repeated(pair) && has_majority(pair));
-        if let Some(Interval { start, end }) =
-            candidates.map(|(_, chosen)| chosen.interval).max_by_key(|interval| interval.start.clock)
+        let candidates = crossings.iter().filter(|(.., pair)| is_repeated(pair) && has_majority(pair));
+        if let Some((_, node, (first, chosen))) = candidates.max_by_key(|(.., (_, chosen))| chosen.interval.start.clock)
         {
+            let Interval { start, end } = chosen.interval;
+            corrections.ambiguous_times = chosen.is_ambiguous.then(|| node.find_repeated_times(first, chosen));
             corrections.min_cut = add_offset(time, get_offset(&start)).min(end.clock);
             for (id, header) in
                 nodes.values().flat_map(|node| &node.headers).filter(|(_, header)| header.clock < end.clock)

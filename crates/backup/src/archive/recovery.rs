@@ -177,14 +177,20 @@ impl<'a> Planner<'a> {
         let RecoveryTarget::Time(time) = target else { return Ok(planner) };
         let mut nodes = std::mem::take(&mut planner.node_headers);
         read_later_headers(store, &mut nodes, &planner.series, planner.progress.get_history(), time).await?;
-        let corrections = ClockCorrections::compute(&nodes, time);
-        if !corrections.header_times.is_empty() {
-            for (id, header) in nodes.values_mut().flat_map(|node| &mut node.headers) {
-                corrections.correct_header(*id, header);
+        // The clocks of the remaining nodes decide alone only if those nodes have kept the archive complete.
+        for counts_stopped_nodes in [false, true] {
+            let corrections = ClockCorrections::compute(&nodes, time, counts_stopped_nodes);
+            if corrections != planner.corrections {
+                let target_clock = Some(corrections.min_cut.max(manifest.cut));
+                planner = Self { corrections, target_clock, ..Self::new(manifest, target) };
+                planner.read_objects(store).await?;
             }
-            let target_clock = Some(corrections.min_cut.max(manifest.cut));
-            planner = Self { corrections, target_clock, ..Self::new(manifest, target) };
-            planner.read_objects(store).await?;
+            if planner.find_complete_target().is_some() || planner.find_defect().is_some() {
+                break;
+            }
+        }
+        for (id, header) in nodes.values_mut().flat_map(|node| &mut node.headers) {
+            planner.corrections.correct_header(*id, header);
         }
         for &node in nodes.keys().filter(|node| planner.times.find_last_time(**node) <= Some(time)) {
             planner.former_leaders.add_reports(&planner.progress, node, false);
@@ -399,7 +405,11 @@ impl<'a> Planner<'a> {
     }
 
     fn update_complete_point(&mut self) {
-        self.progress.update_clocks(|timeline| Some(self.manifest.get_position(timeline).entry_index));
+        self.progress.update_clocks(|timeline| {
+            // The nodes report index 0 for a timeline without content. A backup has its real index if it was idle.
+            let position = self.manifest.get_position(timeline);
+            Some(if position.digest == 0 { 0 } else { position.entry_index })
+        });
         let timeline_count = self
             .new_timelines
             .keys()
@@ -448,6 +458,13 @@ impl<'a> Planner<'a> {
     /// Also returns the time of the cut.
     fn choose_cut(&self) -> Result<(Timestamp, Timestamp)> {
         let (backup_time, last_time) = (self.times.get_backup_time(), self.times.find_restorable_time(self.complete));
+        if let Some(times) = &self.corrections.ambiguous_times {
+            bail!(
+                "that time names two moments, because the clocks were set back; use --until {} or earlier, or --until {} or later",
+                format_time(get_predecessor(times.start)),
+                format_time(Timestamp(times.end.0.next_multiple_of(1_000_000)))
+            );
+        }
         let cause = match (self.target, self.find_complete_target(), self.find_defect()) {
             // Times are printed in whole milliseconds.
             (RecoveryTarget::Time(time), ..) if time.0 / 1_000_000 < backup_time.0 / 1_000_000 => {

@@ -68,6 +68,72 @@ fn clocks_that_stay_behind_do_not_affect_an_earlier_time() {
     }
 }
 
+/// At 8500 ms all nodes restart with clocks that are wrong by `error_ms`, and at 12500 ms with correct ones.
+fn restart_with_clock_error(error_ms: i64) -> Model {
+    let mut model = Model::start_with_backup();
+    model.run_for(6000);
+    for error_ms in [error_ms, 0] {
+        (1..=3).for_each(|node| model.start_node(node));
+        model.run_with_clock_error(4000, error_ms);
+    }
+    model
+}
+
+#[test]
+fn a_later_start_with_clocks_that_are_behind_does_not_affect_a_time_that_they_skip() {
+    for error_ms in [-10_000, -30_000, -59_000, -120_000] {
+        let model = restart_with_clock_error(error_ms);
+        for time_ms in (3020..7500).step_by(350) {
+            assert_exact_recovery(&model, time_ms, &format!("error_ms={error_ms}"));
+        }
+    }
+}
+
+#[test]
+fn a_time_that_two_runs_have_shown_is_an_error_if_either_can_have_been_wrong() {
+    let model = restart_with_clock_error(-5000);
+    let error = model.recover(RecoveryTarget::Time(convert_ms(6020))).unwrap_err();
+    let named_times = error
+        .split("--until ")
+        .skip(1)
+        .map(|text| convert_to_timestamp(humantime::parse_rfc3339(text.split_inclusive('Z').next().unwrap()).unwrap()));
+    let [earlier_time, later_time] = Vec::from_iter(named_times).try_into().expect(&error);
+    assert!(convert_ms(2600) < earlier_time && later_time < convert_ms(9000), "{error}");
+    assert_exact_recovery(&model, earlier_time.0 / 1_000_000 - ORIGIN_MS, &error);
+    model.recover(RecoveryTarget::Time(later_time)).unwrap();
+}
+
+#[test]
+fn a_sole_survivor_whose_clock_is_behind_does_not_affect_an_earlier_time() {
+    for duration_ms in [3000, 10_000, 20_000] {
+        let mut model = Model::start_with_backup();
+        model.run_for(8000);
+        model.next_ids.clear();
+        model.time_ms += 3000;
+        model.start_node(3);
+        model.run_with_clock_error(duration_ms, -16_000);
+        assert_exact_recovery(&model, 6020, &format!("duration_ms={duration_ms}"));
+    }
+}
+
+#[test]
+fn the_shards_of_one_node_do_not_outvote_the_clocks_of_two_others() {
+    let mut model = Model::start_with_backup();
+    let shards = [1, 2, 3].map(|shard_index| NodeId(3).with_shard(shard_index).0);
+    shards.into_iter().for_each(|shard| model.start_node(shard));
+    for second in 0..15 {
+        let set_back = |index: &mut Index| index.header.time.0 -= u64::from(second > 5) * 5_000_000_000;
+        model.run_with_reports(1000, |node, index| _ = (node == 3).then(|| set_back(index)));
+        for shard in shards {
+            model.upload_object(shard, |index| {
+                index.reports.clear();
+                set_back(index);
+            });
+        }
+    }
+    assert_exact_recovery(&model, 6020, "node 3 is behind");
+}
+
 #[test]
 fn random_clock_steps_omit_no_transfer_of_a_time_with_correct_clocks() {
     for seed in 0..30 {

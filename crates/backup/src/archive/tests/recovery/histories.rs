@@ -40,3 +40,14 @@ fn an_archive_that_ends_while_the_backup_is_taken_is_no_rollback() {
     (1..=3).for_each(|node| model.upload_object(node, |_| {}));
     assert_eq!(model.recover(RecoveryTarget::Latest).unwrap().0, convert_ms(2500));
 }
+
+#[test]
+fn a_timeline_without_content_that_was_idle_during_the_backup_is_no_rollback() {
+    let mut model = Model::start_with_backup();
+    // The backup has the index of its elections, and the nodes report index 0.
+    model.manifest.as_mut().unwrap().timelines[0].position.entry_index = 2;
+    model.run_for(5000);
+    let time = convert_ms(5020);
+    assert_eq!(model.recover(RecoveryTarget::Time(time)), Ok((time, model.count_transfers(time))));
+    assert!(model.recover(RecoveryTarget::Latest).unwrap().0 > convert_ms(6000));
+}
