@@ -1,6 +1,6 @@
 # A recovery continued the backup of an abandoned history with an archive of the new one
 
-**Found by** an independent tester, a model: `open/recent/recovery_mixes_histories_from_new_archive`.
+**Found by** an independent tester, a model: `recovery_mixes_histories_from_new_archive`.
 
 **Symptom.** All nodes returned to snapshots from before the last backup, and got a new `archive.location`, as the log advises. `restore --until latest` exited with 0 and had half of a transaction.
 

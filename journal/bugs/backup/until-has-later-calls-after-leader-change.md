@@ -1,6 +1,6 @@
 # After a change of leader, `restore --until TIME` had calls that began after TIME
 
-**Found by** an independent tester, a model: `open/recent/until_has_later_calls_after_leader_move`. It was a regression of [an earlier fix](until-extrapolates-across-clock-jump.md).
+**Found by** an independent tester, a model: `until_has_later_calls_after_leader_move`. It was a regression of [an earlier fix](until-extrapolates-across-clock-jump.md).
 
 **Symptom.** A call ran for 2 s from just before TIME, and its vat got another leader before the next upload. The recovery had the calls of those 2 s in all vats.
 

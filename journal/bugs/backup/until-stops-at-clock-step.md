@@ -1,6 +1,6 @@
 # `restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind
 
-**Found by** an independent tester, a model: `open/recent/until_omits_calls_after_clock_was_ahead`.
+**Found by** an independent tester, a model: `until_omits_calls_after_clock_was_ahead`.
 
 **Symptom.** After all clocks had been 1 h ahead for 4 s, a recovery to any time in the next hour printed that time, and had the state of the step. If they were behind just after TIME, it had 7 s of later calls.
 

@@ -1,6 +1,6 @@
 # Browser calls into an outage or an overload blocked the calls of other vats
 
-**Found by** an independent tester, a model. **Scripts:** `open/recent/lost_vat_blocks_browser_calls_of_others` and `open/recent/browser_overload_refuses_calls_of_other_vats`.
+**Found by** an independent tester, a model. **Scripts:** `lost_vat_blocks_browser_calls_of_others` and `browser_overload_refuses_calls_of_other_vats`.
 
 **Symptom.** Such a call took its whole timeout. Six of them took all connections of the browser, and large ones took the node's budget for bodies.
 

@@ -1,6 +1,6 @@
 # A watch delivered an equal value again during a rolling upgrade
 
-**Found by** an independent tester, a model. **Script:** `open/recent/watch_repeats_value_in_rolling_upgrade`.
+**Found by** an independent tester, a model. **Script:** `watch_repeats_value_in_rolling_upgrade`.
 
 **Cause.** A node's digest now covers the tokens of a result, and that of 0.4.0 does not. The Node.js and the Rust client compared only digests.
 

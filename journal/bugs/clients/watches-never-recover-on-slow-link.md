@@ -1,6 +1,6 @@
 # After a change of the leader, watches on a slow link never recovered
 
-**Found by** an independent tester, a model. **Script:** `open/recent/watches_never_recover_on_slow_link`.
+**Found by** an independent tester, a model. **Script:** `watches_never_recover_on_slow_link`.
 
 **Symptom.** With 20 s of results on the link, half of the watches kept an old value for good, and the link stayed saturated.
 

@@ -1,7 +1,7 @@
 # A paused leader committed a call with earlier code after `deploy` had returned
 
 - **Finder:** an independent tester of the core, a model.
-- **Script:** `open/recent/paused_leader_commits_earlier_code`.
+- **Script:** `paused_leader_commits_earlier_code`.
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # A call aborted for the upgrade of an object that it would not use
 
 - **Finder:** an independent tester of the core, a model.
-- **Script:** `open/recent/unused_upgrade_needs_lost_vat`.
+- **Script:** `unused_upgrade_needs_lost_vat`.
 
 ## Symptom
 

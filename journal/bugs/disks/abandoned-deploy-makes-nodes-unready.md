@@ -1,6 +1,6 @@
 # A node that had missed a rollback to before the first deploy made all nodes unready
 
-**Finder:** an independent tester, which is a model. **Script:** `open/recent/abandoned_deploy_makes_all_nodes_unready`. No release has it.
+**Finder:** an independent tester, which is a model. **Script:** `abandoned_deploy_makes_all_nodes_unready`. No release has it.
 
 **Symptom.** After `accept-rollback --without 3` and the return of node 3, every `/ready` was 503 until that node was restarted.
 

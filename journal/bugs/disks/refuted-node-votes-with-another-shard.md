@@ -1,6 +1,6 @@
 # A node that its peers had refuted voted with another shard, and acknowledged commits were lost
 
-**Finder:** an independent tester, which is a model. **Script:** `open/recent/rolled_back_shard_votes_on_stale_node`. Release 0.4.0 has it too.
+**Finder:** an independent tester, which is a model. **Script:** `rolled_back_shard_votes_on_stale_node`. Release 0.4.0 has it too.
 
 **Symptom.** A machine with six shards returned to a snapshot. Two running peers had seen its later writes, and it logged that its disk was stale. It still formed a majority with a
 lagging replica, and the vat lost 20 commits for good.

@@ -1,6 +1,6 @@
 # `accept-rollback` took snapshots that were 50 ms apart for one moment, and listed no partial transaction
 
-**Finder:** an independent tester, which is a model. **Script:** `open/recent/rollback_to_close_snapshots_hides_partial_transfers`.
+**Finder:** an independent tester, which is a model. **Script:** `rollback_to_close_snapshots_hides_partial_transfers`.
 
 **Symptom.** Two nodes returned to snapshots that were taken under load. The command exited with 0 without a search, and the payee had money that nobody had paid.
 

@@ -1,6 +1,6 @@
 # A second `accept-rollback` reinstated the vats of an omitted node, and reported no partial transaction
 
-**Finder:** an independent tester, which is a model. **Script:** `open/recent/second_rollback_hides_partial_transfers`.
+**Finder:** an independent tester, which is a model. **Script:** `second_rollback_hides_partial_transfers`.
 
 **Symptom.** An old copy was accepted `--without` the other node. When that returned, a second acceptance reinstated its vats, and reported 0 partial transactions, although ten were.
 

@@ -1,6 +1,6 @@
 # A polling follower kept all vats active
 
-**Found by** an independent tester, a model. **Script:** `open/recent/polling_follower_keeps_all_vats_active`.
+**Found by** an independent tester, a model. **Script:** `polling_follower_keeps_all_vats_active`.
 
 **Symptom.** While an HTTP follower polled once a second, no vat became idle, also far above `max_active_replica_count`.
 

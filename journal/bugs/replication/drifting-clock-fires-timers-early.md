@@ -1,7 +1,7 @@
 # A clock that ran fast fired timers early while a third node was down
 
 - **Finder:** an independent tester of the core, a model.
-- **Script:** `open/recent/drifting_clock_fires_timers_early`.
+- **Script:** `drifting_clock_fires_timers_early`.
 
 ## Symptom
 
