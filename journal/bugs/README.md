@@ -29,15 +29,22 @@
 - [A backup stored a key that the cluster no longer used](backup/backup-with-outdated-key.md)
 - [A damaged copy of a run failed a recovery, and the time that the error named failed too](backup/damaged-block-fails-recovery.md)
 - [A recovery took the uploads of empty disks for proof that a vat had not started](backup/empty-disks-prove-vat-unstarted.md)
+- [With a full spool and a small memory budget, calls and outcome requests got no answer](backup/full-spool-leaves-calls-unanswered.md)
+- [A spare that was idle during a backup stopped every recovery at that backup](backup/idle-spare-stops-recovery.md)
 - [A restore that was killed in its last step could not be repeated](backup/interrupted-restore.md)
+- [A recovery did not find an archive whose `location` ends in the cluster's id](backup/location-ends-in-cluster-id.md)
 - [The loss of a cluster lost up to two upload intervals](backup/loss-is-twice-the-upload-interval.md)
 - [A missing object from before the backup made a recovery return only the backup](backup/missing-object-before-backup.md)
+- [A recovery continued the backup of an abandoned history with an archive of the new one](backup/new-archive-continues-abandoned-backup.md)
 - [The `backup` command of 0.1.0 never ended](backup/old-backup-command.md)
 - [Release 0.2.0 restored a later backup, and corrupted it](backup/old-release-restores-new-backup.md)
 - [A backup with `--omit-cluster-key` could contain the key](backup/omitted-key-in-backup.md)
+- [One node that could not upload stopped the restorable point](backup/one-failing-uploader.md)
 - [Ordinary buckets, images and volumes stopped a backup](backup/ordinary-buckets-and-volumes.md)
 - [An object that 0.2.0 grew above 24 MiB failed every backup](backup/oversized-object-fails-backup.md)
+- [A recovery's plan failed at a damaged block of which a later object had a copy](backup/plan-stops-at-damaged-first-copy.md)
 - [`archive prune` deleted the objects of a later history](backup/prune-deletes-later-history.md)
+- [A cluster that was recovered before a deploy could not create objects for 60 s](backup/recovered-cluster-refuses-creation.md)
 - [A recovery forgot a replica count that had changed after the backup](backup/recovery-forgets-replica-count.md)
 - [After an undetected rollback, a recovery returned the abandoned history](backup/recovery-mixes-histories.md)
 - [A recovery trusted the reports of an idle vat's former nodes](backup/recovery-trusts-false-proof.md)
@@ -61,16 +68,22 @@
 - [After a salvage, the participants of one attempt applied different decisions](backup/salvage-splits-decision.md)
 - [A salvage through a returned old node ignored the node that had every commit](backup/salvage-trusts-stale-map.md)
 - [Spares that never started made a salvage impossible](backup/salvage-with-unstarted-spares.md)
+- [A truncated list response of S3 failed a restore at once](backup/truncated-listing-is-not-repeated.md)
 - [A start without the volumes flagged intact disks as rolled back](backup/unmounted-volume-flags-rollback.md)
 - [`restore --until TIME` omitted acknowledged calls after a jump of the hybrid clock](backup/until-extrapolates-across-clock-jump.md)
+- [A later start with a clock that was behind moved `restore --until TIME`, or made it fail](backup/until-follows-later-wrong-clock.md)
+- [After a change of leader, `restore --until TIME` had calls that began after TIME](backup/until-has-later-calls-after-leader-change.md)
+- [`restore --until TIME` stopped where all clocks had been ahead, and went on where they had been behind](backup/until-stops-at-clock-step.md)
 
 ## clients
 
 - [The TypeScript client split shared objects and dropped hidden data](clients/argument-identity-and-hidden-data.md)
 - [A repeat with an assigned id was refused, and the call committed](clients/assigned-id-repeat-refused.md)
 - [An assigned id that a node could not unseal ran again](clients/assigned-id-without-key.md)
+- [Browser calls into an outage or an overload blocked the calls of other vats](clients/browser-calls-outlast-refusals.md)
 - [The browser client leaked, duplicated and exhausted connections](clients/browser-connections.md)
 - [The browser client reported a committed call as refused](clients/browser-refuses-committed-call.md)
+- [Browser watches failed with blocked cookies, and in a fifth tab](clients/browser-watches-without-slot.md)
 - [A page that kept changing its watches, or got 429, got no values](clients/changing-watches-starve.md)
 - [A client that reached no replica refused a healthy vat](clients/client-cut-off-from-all-replicas.md)
 - [One cut link made HTTP or a client refuse a healthy timeline](clients/client-cut-off-from-leader.md)
@@ -81,10 +94,13 @@
 - [After an outage whose end a client had missed, a failover refused calls at once](clients/failover-after-outage.md)
 - [The HTTP gateways counted toward `max_client_connections`](clients/gateways-count-as-clients.md)
 - [A watch waited for the timeout of a request that was lost on a detour](clients/held-request-lost-on-detour.md)
+- [The Node.js client dropped a hidden property of a large `Uint8Array`](clients/hidden-property-of-large-bytes.md)
 - [An HTTP call without an id has no outcome if its response is lost](clients/http-call-without-id.md)
+- [JSON with a rounded number or a repeated key was committed](clients/json-that-changes.md)
 - [A key that another gateway had sent was refused, and committed](clients/key-refused-by-other-gateway.md)
 - [On a slow uplink, the TypeScript client repeated a large call until its timeout](clients/large-call-on-slow-uplink.md)
 - [Large responses never arrive on a slow link](clients/large-responses-on-slow-link.md)
+- [A lone surrogate in an error became three characters](clients/lone-surrogate-in-error.md)
 - [The Rust client hung when its relay was lost](clients/lost-relay-hangs-client.md)
 - [A browser's watch of an unavailable vat delayed its new watches](clients/lost-vat-delays-new-browser-watches.md)
 - [A missing result read as `undefined`](clients/missing-result-reads-undefined.md)
@@ -92,11 +108,15 @@
 - [A repeat was reported as refused, and the call committed](clients/repeat-reported-as-refused.md)
 - [A timeout of a few milliseconds blamed a healthy timeline](clients/short-timeout-blames-timeline.md)
 - [One slow client delayed the watches of all others](clients/slow-client-delays-other-watches.md)
+- [A declined task repeated for ever](clients/task-failure-never-ends.md)
 - [The TypeScript client kept its process alive, or ended it](clients/typescript-client-and-its-process.md)
+- [A watch delivered an equal value again during a rolling upgrade](clients/watch-repeats-value-in-upgrade.md)
 - [HTTP watches kept old values on a node that was cut off from its peers](clients/watch-stalls-on-isolated-node.md)
+- [After a change of the leader, watches on a slow link never recovered](clients/watches-never-recover-on-slow-link.md)
 
 ## concurrency
 
+- [Additions to bounded counters committed although each serial order violates a bound](concurrency/additions-rely-on-interleaving.md)
 - [An earlier `set` of a map overwrote a later one](concurrency/earlier-map-write-overwrites-later-one.md)
 - [Three concurrent updates of a map entry lost one](concurrency/early-map-write-loses-update.md)
 - [Equal labels accepted a race that the counts had rejected](concurrency/equal-labels-hide-local-value.md)
@@ -110,26 +130,35 @@
 - [A migration committed the sequential value of a racing local variable](concurrency/migration-commits-sequential-local-value.md)
 - [The race detector let a right be sold twice](concurrency/race-detector-misses.md)
 - [A read next to the end of a concurrent function was not checked](concurrency/read-next-to-join.md)
+- [The race check missed a read through a prototype](concurrency/read-through-prototype.md)
 - [Reordered updates committed wrong amounts](concurrency/reordered-updates.md)
 - [Concurrent functions committed the order of their execution](concurrency/reordered-writes.md)
 - [A serial execution committed the right values in the wrong records](concurrency/serial-execution-exchanges-values.md)
 - [Races on local state were judged without their values](concurrency/shared-read-gets-sequential-value.md)
+- [A job that checked in one async call and sold in another oversold](concurrency/split-job-oversells.md)
 - [A tried call had an outcome that it does not have in sequence](concurrency/tried-call-hides-reordering.md)
 - [Sums aborted if their functions could not run in sequence](concurrency/updates-without-sequential-order.md)
 
 ## deploys
 
 - [A getter hid the stored field from `migrate`](deploys/accessor-hides-field.md)
+- [A step that was added without a higher version never ran](deploys/added-step-never-runs.md)
 - [Deploys did not compare a `declare` field](deploys/ambient-field-is-unchecked.md)
+- [A backfill never reached some idle vats](deploys/backfill-omits-idle-vats.md)
+- [The backfill after an upgrade skipped the step of a rolled-back class](deploys/backfill-skips-rolled-back-step.md)
 - [A migration that converted an enum and changed a discriminant aborted](deploys/changed-discriminant-aborts-migration.md)
+- [`migration status` stalled every node whose vats were not cached](deploys/class-counts-stall-cold-nodes.md)
 - [A deploy changed a computed bound of a Counter unnoticed](deploys/computed-counter-bound-changes-unnoticed.md)
 - [An object of 0.1.0 missed a computed initializer](deploys/computed-initializer-of-first-release-is-lost.md)
 - [A correct conditional step aborted every call](deploys/conditional-step-aborts.md)
 - [A new field that a constructor set indirectly stayed undefined](deploys/constructor-helper-field-is-undefined.md)
+- [A deploy did not see parts of a field's declaration](deploys/content-omits-parts-of-declaration.md)
+- [`deploy --convert` gave all objects of 0.1.0 one version](deploys/convert-ignores-header-version.md)
 - [A deleted field returned after a rollback with a higher version](deploys/deleted-field-returns-after-higher-version.md)
 - [A deleted field returned after a rollback](deploys/deleted-field-returns-after-rollback.md)
 - [An unrelated deploy restored a deleted field](deploys/deleted-field-returns.md)
 - [A deploy changed the method of a running job or of a pending task](deploys/deploy-changes-method-of-job-or-task.md)
+- [A deploy left the entries of a former member, or made a member unusable](deploys/deploy-orphans-or-freezes-index-members.md)
 - [A deploy removed the class of a task's `replyTo`, and the task ran for ever](deploys/deploy-removes-reply-class.md)
 - [A deploy recreated a destroyed root](deploys/deploy-revives-root.md)
 - [The deploy check trusted migrations that did not do the work](deploys/deploy-trusts-migration.md)
@@ -138,6 +167,7 @@
 - [A destroyed task queue refused each change of its reply methods](deploys/destroyed-queue-keeps-reservations.md)
 - [A deploy exchanged the names in an array pattern of a pending timer](deploys/destructured-parameters-exchanged.md)
 - [A call aborted for rows that only its discarded execution needed](deploys/discarded-execution-fails-call.md)
+- [The dry run accepted a migration that creates too many vats](deploys/dry-run-ignores-new-vats.md)
 - [Nodes ran earlier code on the data of a later deploy, and after `deploy` had returned](deploys/earlier-code-follows-later-code.md)
 - [An idle object ran a computed initializer with a later constant](deploys/edited-constant-changes-initializer.md)
 - [An edited constant changes an old step through a condition or a variable](deploys/edited-constant-in-old-condition.md)
@@ -153,19 +183,25 @@
 - [The first deploy after an upgrade missed edited imports, and refused unchanged sources](deploys/first-deploy-comparison.md)
 - [The first deploy after an upgrade could renumber an enum that only supplies types](deploys/first-deploy-edits-type-only-module.md)
 - [The first deploy after an upgrade did not compare packages](deploys/first-deploy-ignores-packages.md)
+- [The first deploy over the code of 0.1.0 or 0.2.0 accepted renamings](deploys/first-deploy-misreads-unrecorded-names.md)
 - [The first deploy refused a Counter that was refactored under 0.2.0](deploys/first-deploy-refuses-refactored-counter.md)
 - [The first deploy after an upgrade from 0.1.0 refused the unchanged source](deploys/first-deploy-refuses-type-only-module.md)
 - [The first deploy after an upgrade refuses an unchanged enum](deploys/first-deploy-refuses-unchanged-enum.md)
 - [The first deploy after an upgrade could reorder definitions or redirect an `export *`](deploys/first-deploy-reorders-definitions.md)
 - [A migration that read a getter aborted](deploys/getter-aborts-migration.md)
 - [An upgrade omitted an overridden initializer that a helper class read](deploys/helper-class-reads-omitted-initializer.md)
+- [A hotfix skipped or repeated steps](deploys/hotfix-changes-steps.md)
 - [A step converted the new initializer of an idle object](deploys/idle-object-skips-initializer.md)
 - [An idle object missed a step, and the deploy was accepted](deploys/idle-object-skips-step.md)
+- [An initializer kept the initial value of a new field that `migrate` filled](deploys/initializer-keeps-initial-value-of-new-field.md)
 - [An object missed an initializer that an earlier release had deployed](deploys/initializer-of-earlier-release-is-lost.md)
 - [A new initializer read a field that the same deploy converts](deploys/initializer-reads-field-of-same-deploy.md)
+- [A new initializer did not replace the `undefined` of a parameter property](deploys/initializer-skips-undefined-parameter.md)
 - [A migration that another one caused read a third object between two of that one's changes](deploys/inner-migration-reads-unfinished-one.md)
+- [A deploy was refused for a concurrent deploy that did not exist](deploys/isolated-node-reports-false-conflict.md)
 - [A deploy renamed the base class of a running job, which skipped the remaining objects](deploys/job-loses-its-subclasses.md)
 - [A later initializer preceded an older step](deploys/late-initializer-precedes-old-step.md)
+- [A new method or accessor hid an undeclared stored field](deploys/member-hides-undeclared-field.md)
 - [`migrate` read a method in place of an undefined field](deploys/method-hides-undefined-field.md)
 - [A migration read another object in the middle of its migration](deploys/migration-reads-unfinished-object.md)
 - [A migration ran within the transaction of its first caller](deploys/migration-runs-within-caller.md)
@@ -174,6 +210,8 @@
 - [A migration ran twice after it moved within a hierarchy](deploys/moved-migration-runs-twice.md)
 - [A property with the same name hid a stale one](deploys/namesake-hides-stale-property.md)
 - [Nested migrations conflicted on additions to a Counter, and not on a stale read](deploys/nested-migrations-have-wrong-conflicts.md)
+- [A new optional property or field got a value that a caller had stored](deploys/new-optional-name-reads-undeclared-value.md)
+- [A new subclass was not compared with the arguments of a running job](deploys/new-subclass-misreads-running-job.md)
 - [An old step creates an object that skips its migration](deploys/old-step-creates-unmigrated-object.md)
 - [An idle object missed the initializer of a field that became optional again](deploys/optional-field-misses-intermediate-initializer.md)
 - [An overridden initializer aborted an upgrade](deploys/overridden-initializer-aborts-upgrade.md)
@@ -181,6 +219,7 @@
 - [An upgrade ran an overriding initializer out of order](deploys/overriding-initializer-runs-out-of-order.md)
 - [An edited initializer of an overwritten field changed another field](deploys/overwritten-initializer-changes-reader.md)
 - [A revert that kept an unrelated field was no rollback](deploys/partial-revert-skips-step.md)
+- [A paused leader committed a call with earlier code after `deploy` had returned](deploys/paused-leader-commits-earlier-code.md)
 - [A deploy changed the meaning of a pending timer, or removed its method](deploys/pending-message-misread.md)
 - [Deploying the unchanged source changed a migration that 0.1.0 left pending](deploys/pending-migration-of-first-release.md)
 - [A property changed to another enum of its field](deploys/property-changes-to-sibling-enum.md)
@@ -191,17 +230,21 @@
 - [Edits of a method that steps call exhausted the size limit of a bundle](deploys/remote-dependencies-exhaust-bundle-limit.md)
 - [The history forgot a removed field whose name a migration assigned](deploys/removed-field-returns-stale.md)
 - [Removing a map made entries of another unreadable](deploys/removed-map-blocks-other-map.md)
+- [A removed field, property or enum value returned with another meaning](deploys/removed-name-returns.md)
 - [A removed overriding initializer precedes an initializer of the base class](deploys/removed-override-precedes-base-initializer.md)
 - [A migration left the members of a renumbered enum unconverted](deploys/renumbered-enum-left-unconverted.md)
-- [The answer to a repeated deploy has no summary of its dry run](deploys/repeated-deploy-has-no-dry-run.md)
+- [The answer to a repeated deploy had no summary of its dry run](deploys/repeated-deploy-has-no-dry-run.md)
 - [A step that replaced the previous one passed for a rollback](deploys/replaced-step-taken-for-rollback.md)
 - [A deploy moved a rest parameter under a pending timer](deploys/rest-parameter-moves-under-timer.md)
 - [A deploy succeeded and was not installed](deploys/result-commits-without-its-edit.md)
 - [After 60 s of a partition, old code created objects of a dropped class](deploys/retirement-expires.md)
 - [A conditional return in an old step skips the later steps](deploys/return-in-old-step-skips-new-step.md)
+- [A retyped collection stored an entry that it then refused to read](deploys/retyped-collection-stores-unreadable-entry.md)
+- [A revert that kept the version of a class acted as a hotfix](deploys/revert-keeps-version.md)
 - [The second deploy after an upgrade exchanged the arguments of a job of 0.4.0](deploys/second-deploy-misreads-earlier-job.md)
 - [A second enum made a correct migration abort](deploys/second-enum-aborts-migration.md)
 - [A second enum in a union or an intersection made a correct migration abort](deploys/second-enum-in-union-aborts-migration.md)
+- [Earlier method signatures filled the bundle, and blocked all further deploys](deploys/signature-history-exceeds-bundle-limit.md)
 - [Two deploys that the model of deploy histories found](deploys/sleeping-objects-skip-comparison.md)
 - [Stale values still reached the newer code after a rollback](deploys/stale-field-after-rollback.md)
 - [A stale total reached the newer code after a rollback](deploys/stale-total-after-rollback.md)
@@ -215,12 +258,19 @@
 - [An idle object misses a step that only calls or sends](deploys/step-without-field-write-is-missed.md)
 - [A stored deploy that a node could not install was reported as refused](deploys/stored-deploy-reported-as-refused.md)
 - [A call on a hot object set a timer for a method that a deploy was removing](deploys/streamed-timer-escapes-retirement.md)
+- [`super.migrate` skipped or repeated the step of a base class](deploys/super-migrate-skips-step.md)
+- [The input type of a task queue could never change](deploys/task-type-cannot-change.md)
 - [A template literal hid the migration of a bundle of 0.1.0](deploys/template-literal-hides-migration.md)
 - [A step that a deploy cannot analyze gives an idle object another value](deploys/unchecked-step-diverges.md)
+- [An unneeded `--accept-change` in a script confirmed every later change](deploys/unneeded-acceptance-confirms-later-change.md)
 - [An application that an unreleased build deployed does not load](deploys/unreleased-bundle-does-not-load.md)
 - [A value that was stored without a type was read as another type](deploys/untyped-value-misread.md)
+- [A call aborted for the upgrade of an object that it would not use](deploys/unused-upgrade-needs-lost-vat.md)
+- [An idle object of 0.1.0 or 0.2.0 got a later initializer without a confirmation](deploys/upgrade-guesses-initializer.md)
 - [An upgrade ignored an argument of `super`](deploys/upgrade-ignores-super-argument.md)
+- [The upgrade of an object of 0.1.0 restored a deleted field](deploys/upgrade-restores-deleted-field.md)
 - [An accepted deploy turned the queued visits of a job into dead letters](deploys/visit-checked-against-wrong-deploy.md)
+- [A background thread kept the code of an abandoned deploy](deploys/worker-keeps-abandoned-code.md)
 
 ## directory
 
@@ -228,6 +278,7 @@
 - [`node add` gave each node of a new host a failure domain of its own](directory/added-nodes-share-replicas.md)
 - [The Helm chart gave one zone the majority of a vat](directory/chart-gives-zone-majority.md)
 - [Cut links delay the repair of a dead node](directory/cut-links-delay-repair.md)
+- [The drain command of 0.2.0 removed a node without copying its record](directory/drain-by-earlier-command.md)
 - [A drain counted the time of its moves as silence](directory/drain-ignores-answers-during-moves.md)
 - [A drain or a move was accepted and never ended](directory/drain-or-move-never-ends.md)
 - [A drain or a repair waited for recovering disks that it did not need](directory/drain-waits-for-recovering-disks.md)
@@ -243,6 +294,7 @@
 - [A vat that was created while a node was down needed both other nodes](directory/new-vat-needs-both-founders.md)
 - [New vats need the directory's majority](directory/new-vats-without-directory.md)
 - [`/ready` became true for good before a node had its data](directory/ready-before-catch-up.md)
+- [A shard that was deleted and added again stopped the creation of vats](directory/recreated-shard-stops-vat-creation.md)
 - [A repair kept a destination that no replica reached](directory/repair-keeps-blocked-destination.md)
 - [A returned node deleted a removed replica that had become the last copy](directory/returned-node-deletes-last-copy.md)
 - [A successor's older copy made a node delete the newest one](directory/stale-successor.md)
@@ -251,6 +303,7 @@
 
 ## disks
 
+- [A node that had missed a rollback to before the first deploy made all nodes unready](disks/abandoned-deploy-makes-nodes-unready.md)
 - [A vat that only an abandoned history had kept its disk stale](disks/abandoned-vat-keeps-disk-stale.md)
 - [With the Helm chart, the restore of one volume snapshot lost commits](disks/chart-keeps-witness-on-data-volume.md)
 - [A `chown -R` and one failed disk stopped the cluster](disks/chown-and-empty-disk-lose-cluster.md)
@@ -277,6 +330,7 @@
 - [A founding permit that was mounted as one file stopped its node](disks/permit-is-mount-point.md)
 - [A node whose copied disk had proved old never voted for a repaired vat](disks/refuted-copy-withholds-vote.md)
 - [A refuted disk discarded replicas that had no other copy](disks/refuted-disk-discards-only-copy.md)
+- [A node that its peers had refuted voted with another shard, and acknowledged commits were lost](disks/refuted-node-votes-with-another-shard.md)
 - [A start with a lower shard count deleted the last copies of lost vats](disks/removed-shard-deletes-last-copy.md)
 - [A repeated acceptance without the latest replica left transactions partial, and listed none](disks/repeated-rollback-hides-partial-transactions.md)
 - [An old copy of a disk passed its witness after 64 starts](disks/restarted-copy-passes-witness.md)
@@ -285,8 +339,11 @@
 - [Disks that returned at the upgrade from 0.1.0 vouched for a vat of their replacements](disks/returned-disks-found-vat-again.md)
 - [A rollback to copies from different times left transactions partial, and listed none](disks/rollback-hides-partial-transactions.md)
 - [Accepted copies elected each other beside a later replica, or got no leader](disks/rollback-ignores-latest-replica.md)
+- [`accept-rollback` took snapshots that were 50 ms apart for one moment, and listed no partial transaction](disks/rollback-takes-snapshots-for-one-moment.md)
 - [Three rollbacks passed an intact witness](disks/rollbacks-that-passed-the-witness.md)
 - [Partly open: a rolled-back block device loses commits while its witnesses are down](disks/rolled-back-device.md)
+- [Each scan before a large row read that row from the file](disks/scans-reload-large-row.md)
+- [A second `accept-rollback` reinstated the vats of an omitted node, and reported no partial transaction](disks/second-rollback-hides-partial-transactions.md)
 - [A start on an old snapshot hid the next rollback](disks/second-rollback-passes-witness.md)
 - [A node without replicas served data that its witness proved old](disks/single-node-serves-rolled-back-data.md)
 - [On slow disks, healthy mirrors were replaced and healthy vats were reported as unavailable](disks/timeouts-ignore-sync-time.md)
@@ -301,9 +358,13 @@
 - [Many vats became active together and stayed so, and the cluster refused every call](memory/active-vats-exhaust-memory.md)
 - [The memory budget did not cap the block cache](memory/block-cache-exceeds-budget.md)
 - [TLS state and spare capacity escaped the memory budget](memory/connection-state-exceeds-budget.md)
+- [The engines of many shards filled the memory budget for good](memory/engines-of-shards-exhaust-memory.md)
 - [An execution within the limits was `overloaded` forever](memory/execution-overloaded-forever.md)
 - [HTTP watches held results, their JSON and threads outside every limit](memory/http-watch-results.md)
+- [Calls that read many long keys exceeded the memory budget](memory/long-read-keys-exceed-budget.md)
+- [After the return of a lost vat, queued handlers kept the memory that they waited for](memory/queued-handlers-keep-vats-active.md)
 - [Inboxes and queued handlers held the memory that they waited for](memory/queues-exhaust-memory.md)
+- [The search for a race was outside the limits of a call](memory/race-search-exceeds-limits.md)
 - [Requests without a token took a node far beyond its memory budget](memory/requests-exceed-memory-budget.md)
 - [A change of the shard count filled the memory budget of a cluster with many idle vats](memory/shard-count-change-exhausts-memory.md)
 - [The memory of other work turned a large message into a dead letter](memory/shortage-fails-handler.md)
@@ -328,9 +389,13 @@
 - [A stalled channel got the senders of healthy channels refused](messages/stalled-channel-refuses-senders.md)
 - [Handlers that needed a lost timeline stopped unrelated work](messages/stalled-handlers.md)
 - [A stalled message blocked the timers of its channel](messages/stalled-message-blocks-timers.md)
+- [The metric of undelivered messages fell to 0 while they were stalled](messages/stalled-messages-vanish-from-metric.md)
+- [The stalled messages and timers of many vats delayed the timers of others](messages/stalled-work-delays-timers.md)
+- [One deep input blocked a task queue, and large inputs ended its workers](messages/task-steps-depend-on-input.md)
 - [A timer passed a message that waited for an undecided branch](messages/timer-passes-held-message.md)
 - [The retries of stalled timers filled their vat's channel](messages/timer-retries-fill-channel.md)
 - [A timer stayed pending after a clock step and growth from one node](messages/timer-stays-pending-after-growth.md)
+- [A task reported `unknown` after its cancellation](messages/unknown-after-cancellation.md)
 - [Work that waited for a new vat held a channel or a thread](messages/waits-for-new-vats.md)
 
 ## network
@@ -365,6 +430,7 @@
 
 - [The record listed a change for an aborted call of a hot object](record/aborted-streamed-call-in-record.md)
 - [One node's fault hid the archive from all readers](record/archive-read-through-one-node.md)
+- [After a quick restart, the record's `clock` reversed sequential calls](record/clock-reverses-sequential-calls.md)
 - [`vatline logs` showed part of a transaction](record/console-shows-torn-read.md)
 - [`vatline logs` had the lines of a call that aborted](record/console-shows-uncommitted-call.md)
 - [A follower missed a rollback while no node could check its witnesses](record/cursor-without-witness-nodes.md)
@@ -389,7 +455,9 @@
 - [A stopped node that was draining or joining blocked `skip_to_end`](record/inactive-node-blocks-skip-to-end.md)
 - [A host with a majority of the nodes uploaded to an empty mount point](record/majority-host-uploads-to-mount-point.md)
 - [The outbound example could skip a payout](record/outbound-skips-payout.md)
+- [A polling follower kept all vats active](record/polling-follower-keeps-vats-active.md)
 - [Pruning the archive blocked the reads of a timeline](record/pruned-archive-blocks-reads.md)
+- [Readers of the record asked the former leaders of vats that had become idle](record/readers-ask-former-leaders.md)
 - [The record described rows, and not what had committed](record/record-descriptions.md)
 - [Readers took a majority of answering nodes for a confirmed end](record/record-end-without-leader.md)
 - [Readers took what one replica had for the end of the record](record/record-end.md)
@@ -414,6 +482,8 @@
 ## replication
 
 - [A vat that became idle kept two replicas](replication/deactivation-skips-repair.md)
+- [Replicas that disagreed on a committed entry kept serving](replication/diverged-replicas-serve.md)
+- [A clock that ran fast fired timers early while a third node was down](replication/drifting-clock-fires-timers-early.md)
 - [Three bugs of idle vats](replication/idle-vats.md)
 - [Calls timed out while a majority needed a snapshot](replication/majority-needs-snapshot.md)
 - [During a move, one failure domain held half or most of the voters](replication/move-gives-domain-a-majority.md)
@@ -441,14 +511,22 @@
 - [A changed copy of an entry was lost after two writes, and a stored one was reported as lost](runtime/entry-copy-has-wrong-source.md)
 - [The new rule for copies of entries lost a debit, and aborted correct programs](runtime/entry-copy-rule-loses-and-refuses-changes.md)
 - [A cursor escaped the range of `listPage`, and `{ ...this }` returned an index's own reference](runtime/index-gives-excess-authority.md)
+- [An index took an accessor for a field, and a deleted field for none](runtime/index-misjudges-fields.md)
 - [A job counted the retry of a dead letter before its failure](runtime/job-counts-retry-before-failure.md)
 - [The token of `job run` allowed the job's internal methods, and other objects than the root could start a job](runtime/job-gives-excess-authority.md)
+- [A job stayed `running` after one of its own steps had failed, and kept the cursors of discarded visits](runtime/job-hides-its-failed-step.md)
+- [One lost vat or large arguments stopped a whole job](runtime/job-opens-vats-in-one-transaction.md)
+- [A job skipped vats when abandoned spares returned](runtime/job-skips-vats-after-spare-returns.md)
+- [A repeated join reordered entries, and a failed one left a membership](runtime/join-reorders-or-half-joins.md)
 - [Objects shared a mutable constant that a library had returned](runtime/library-constant-shared.md)
 - [A library with state aborted the nodes under `RLIMIT_DATA`](runtime/library-under-data-limit.md)
 - [Two objects shared an array that was nested in a zod default](runtime/library-value-shared.md)
 - [A call that reached a missing method logged nothing](runtime/missing-method-drops-console-lines.md)
 - [Objects grew past their size limit](runtime/object-size.md)
+- [A member's method replaced a private method of `Indexed`](runtime/own-method-replaces-index-update.md)
 - [A refused allocation crashed the node](runtime/refused-allocation-crashes.md)
+- [The members of a replaced or destroyed index could not change, leave or be destroyed](runtime/revoked-or-destroyed-index-freezes-members.md)
+- [A scan could not continue after a key of the maximal size](runtime/scan-refuses-bound-after-long-key.md)
 - [A changed copy of an entry and a non-enumerable property were dropped without an error](runtime/silently-dropped-writes.md)
 - [State outlasted a transaction or a failed `tryCall`](runtime/state-outlasts-call.md)
 - [Precise types became `any`](runtime/types-become-any.md)
@@ -458,15 +536,19 @@
 - [The watchdog charged other threads' CPU time to an execution](runtime/watchdog-charges-other-threads.md)
 - [A call whose timeout was shorter than the watchdog's got no outcome](runtime/watchdog-failure-without-outcome.md)
 - [The write barrier aborted correct calls](runtime/write-barrier-aborts.md)
+- [Limits counted replaced and undone writes, repeated lookups and undone vats](runtime/write-limit-counts-replaced-writes.md)
 
 ## secrets
 
 - [Requests without a valid token activated idle vats](secrets/anonymous-requests-activate-vats.md)
 - [`convert-tokens` silently skipped tokens](secrets/convert-tokens-skips.md)
 - [A deploy could overwrite a rotated root token](secrets/deploy-overwrites-root-token.md)
+- [A drained node fetched each new cluster key](secrets/drained-node-fetches-secrets.md)
+- [A node that was installed again confirmed retired secrets](secrets/empty-disk-confirms-secrets.md)
 - [A container ignored its new secrets, members and permit](secrets/entry-point-ignores-changed-files.md)
 - [A reinstalled cluster accepted its predecessor's tokens as arguments](secrets/foreign-token-in-arguments.md)
 - [The HTTP gateway routed tokens before anything had verified them](secrets/gateway-routes-invalid-tokens.md)
+- [An HTTP watch got stack traces with a retired credential](secrets/http-watch-outlasts-credential.md)
 - [An interrupted `node add` blocked rotations of the certificates](secrets/interrupted-add-blocks-rotation.md)
 - [Logs had the session of a numbered id, with which one caller could decide the outcomes of others](secrets/logs-show-sessions.md)
 - [One lost secrets file made a replaced token commit again](secrets/lost-secrets-file-revives-token.md)
@@ -475,10 +557,14 @@
 - [A node that had missed a rotation trusted its own secrets](secrets/node-with-outdated-secrets.md)
 - [The command of 0.2.0 converted a replaced token into the live one](secrets/old-command-converts-replaced-token.md)
 - [An old disk confirmed its node's retired secrets](secrets/old-disk-confirms-secrets.md)
+- [One in 2^20 facets of release 0.2.0 was taken for the object's own reference](secrets/old-facet-taken-for-own-reference.md)
 - [A limit: an object's own timer of 0.1.0 becomes a dead letter after `replaceRef`](secrets/old-timer-after-replace-ref.md)
+- [The record showed the sessions of the HTTP gateways](secrets/record-shows-gateway-sessions.md)
 - [The repeat of a committed call read as without effect after a rotation](secrets/repeat-with-replaced-token.md)
+- [A restore accepted a key from before its backup](secrets/restore-accepts-older-key.md)
 - [After a restore, `replaceRef` returned the token of a revoked holder](secrets/restore-reissues-token.md)
 - [A default restore revived replaced tokens](secrets/restore-revives-tokens.md)
+- [An accepted rollback revived a replaced token](secrets/rollback-undoes-rotation.md)
 - [Leads on rotations and salvages](secrets/rotation-and-salvage-leads.md)
 - [A rotation made `node add` deny a node that it had added](secrets/rotation-denies-added-node.md)
 - [`rotate` reported success and left the live secret working](secrets/rotation-leaves-live-secret.md)
@@ -487,9 +573,13 @@
 - [A rotation of the certificates locked out a node that was being added](secrets/rotation-omits-added-node.md)
 - [A rotation made running commands report a false refusal](secrets/rotation-reports-false-refusal.md)
 - [A rotation took a restarted node's older version for the stored one](secrets/rotation-trusts-restarted-node.md)
+- [Calls with a replaced token committed for seconds after the rotation](secrets/running-call-outlasts-rotation.md)
 - [`deploy --check` and `dead-letters list` printed the tokens in strings](secrets/samples-show-tokens.md)
 - [A rotation of the credential succeeded and left the leaked one working](secrets/second-credential-rotation.md)
+- [A secrets file that was lost during the upgrade from 0.2.0 revived a token](secrets/secrets-lost-at-upgrade.md)
 - [Logs, errors and the record showed tokens](secrets/tokens-in-output.md)
+- [A watch with a replaced token got the data of a later error](secrets/watch-error-after-rotation.md)
+- [A task worker hung when its token was replaced during a call](secrets/worker-hangs-after-rotation.md)
 
 ## streams
 
@@ -514,12 +604,26 @@
 
 ## tools
 
+- [`assertEqual` accepted any two iterators or buffers](tools/assert-equal-without-properties.md)
+- [A closed output turned a failure into exit status 0](tools/closed-output-is-success.md)
 - [A timeline's page named another cause on each load](tools/console-error-depends-on-reply-order.md)
 - [The console miscounted dead letters](tools/console-miscounts-dead-letters.md)
+- [The console said "Healthy" on a closed cluster, and named the wrong nodes](tools/console-says-false-things.md)
+- [`rotate convert-tokens` skipped a file in UTF-16](tools/convert-tokens-in-utf16.md)
+- [`vatline dev` ignored a save after a refused deploy](tools/dev-ignores-save-after-refusal.md)
+- [A failed assertion in the handler of a task passed its test](tools/failed-assertion-in-task-handler.md)
+- [`vatline test` skipped timers and failed correct tests with 10,000 vats](tools/idle-vats-in-tests.md)
 - [`import` dropped, misread or repeated rows, and exited with 0](tools/import-reads-other-rows.md)
 - [`inspect` failed on a deeply nested field](tools/inspect-deep-value.md)
 - [`inspect` could not list large entries](tools/inspect-large-entries.md)
+- [`--json` printed no document for an error before the request](tools/json-without-error-document.md)
+- [`logs --follow` omitted a node that was added later](tools/logs-omit-added-node.md)
+- [The deploy that created the root printed no token](tools/root-token-after-failed-deploy.md)
+- [Three documented examples failed](tools/stale-examples.md)
 - [`status` was clean while a replica needed a snapshot](tools/status-hides-lag.md)
+- [`status` tolerated a failure despite a cut link](tools/status-ignores-cut-link.md)
+- [A test passed other arguments than the Node.js client](tools/test-arguments-differ-from-client.md)
+- [`vatline test` missed the application above the working directory](tools/test-in-subdirectory.md)
 - [`vatline test` omitted dead letters during a handover, and ignored a nested test](tools/test-runner-handover.md)
 - [`vatline test` repeated a long turn for each lookup](tools/test-runner-repeats-execution.md)
 - [`vatline test` gave false passes and false failures](tools/test-runner-verdicts.md)
@@ -530,6 +634,7 @@
 - [A call that kept conflicting committed with an earlier time](transactions/conflicting-call-keeps-old-time.md)
 - [A call started after its timeout, when a partition ended](transactions/expired-call-runs.md)
 - [A failed call with `newVat` used up a spare](transactions/failed-call-uses-spare.md)
+- [A call that expired during the election of its idle vat was executed](transactions/held-call-gets-new-timeout.md)
 - [A lost timeline left cells of healthy ones locked](transactions/locks-after-lost-timeline.md)
 - [A call that scanned up to `Date.now()` never committed](transactions/new-time-starves-retries.md)
 - [The orphaned prepare of a large call kept its locks for 10 s](transactions/orphaned-large-prepare.md)

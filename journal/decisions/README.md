@@ -98,6 +98,7 @@
 - [The release build is profile-guided](performance/profile-guided-builds.md)
 - [The protocol thread's event loop](performance/protocol-thread.md)
 - [One process per machine](performance/shards.md)
+- [Where the time of the main job goes](performance/where-the-time-goes.md)
 
 ## queries
 
