@@ -126,9 +126,11 @@ export abstract class Indexed extends Persistent {
     const id = previous?.id ?? btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(12))));
     // This can throw, so it precedes every change.
     const { keys, fields } = computeEntries(this, declaration, id);
-    removeMembership(this.indexMemberships, index);
-    this.indexMemberships.push({ index, declaration, exposedRef, id, keys, fields } as unknown as Membership);
     const deletedKeys = previous?.keys.filter((key) => !keys.includes(key)) ?? [];
+    const membership = { index, declaration, exposedRef, id, keys, fields } as unknown as Membership;
+    // A `writeEntries` that is in progress can hold `previous`.
+    if (previous) Object.assign(previous, membership);
+    else this.indexMemberships.push(membership);
     if (deletedKeys.length + keys.length > 0) await index.replaceEntries(deletedKeys, keys, fields, exposedRef as Ref);
   }
 
@@ -144,7 +146,12 @@ export abstract class Indexed extends Persistent {
   protected async _updateIndexes(isDestroyed: boolean, removedNames?: string[]): Promise<void> {
     for (const membership of [...this.indexMemberships]) {
       const { declaration, id, index } = membership;
-      if (!isDestroyed) requireFields(this, declaration, (name) => (removedNames ? !removedNames.includes(name) : name in this));
+      const hasField = (name: string) => (removedNames ? !removedNames.includes(name) : name in this);
+      if (!isDestroyed && findMissingField(declaration, hasField) !== undefined) {
+        if ((await getRefStatus(index)) !== "destroyed") requireFields(this, declaration, hasField);
+        removeMembership(this.indexMemberships, index);
+        continue;
+      }
       const entries = isDestroyed ? { keys: [], fields: {} } : computeEntries(this, declaration, id);
       const hasIndex = await writeEntries(membership, entries, index);
       if (!hasIndex && !isDestroyed) removeMembership(this.indexMemberships, index);
@@ -180,8 +187,12 @@ function isField(object: object, name: string): boolean {
   return name in Object.getPrototypeOf(object) ? Object.hasOwn(object, name) : name in object;
 }
 
-function requireFields(object: object, { key, include = [] }: IndexDeclaration, hasField: (name: string) => boolean): void {
-  const name = [...key, ...include].find((name) => !hasField(name));
+function findMissingField({ key, include = [] }: IndexDeclaration, hasField: (name: string) => boolean): string | undefined {
+  return [...key, ...include].find((name) => !hasField(name));
+}
+
+function requireFields(object: object, declaration: IndexDeclaration, hasField: (name: string) => boolean): void {
+  const name = findMissingField(declaration, hasField);
   if (name === undefined) return;
   throw new TypeError(
     `${object.constructor.name} has no field ${name}, which one of its indexes declares; an accessor cannot be indexed, and a member must ` +
@@ -221,17 +232,22 @@ function listKeys(object: object, names: string[], id: string): string[] {
   return keys.map((key) => JSON.stringify([...key, id]));
 }
 
-/** Uses `fallbackIndex` if the stored reference has been revoked. Returns false if it has found the index destroyed. */
-async function writeEntries(membership: Membership, { keys, fields }: Entries, fallbackIndex: Ref<Index>): Promise<boolean> {
-  const hasSameFields = Object.keys(fields).every((name) => Object.is(fields[name], membership.fields[name]));
-  const deletedKeys = membership.keys.filter((key) => !keys.includes(key));
-  const writtenKeys = hasSameFields ? keys.filter((key) => !membership.keys.includes(key)) : keys;
+/**
+ * Replaces the entries `stored`. Uses `fallbackIndex` if the stored reference has been revoked. Returns false if it has found the
+ * index destroyed.
+ */
+async function writeEntries(membership: Membership, { keys, fields }: Entries, fallbackIndex: Ref<Index>, stored: Entries = membership): Promise<boolean> {
+  const hasSameFields = Object.keys(fields).every((name) => Object.is(fields[name], stored.fields[name]));
+  const deletedKeys = stored.keys.filter((key) => !keys.includes(key));
+  const writtenKeys = hasSameFields ? keys.filter((key) => !stored.keys.includes(key)) : keys;
   if (deletedKeys.length + writtenKeys.length === 0) return true;
   Object.assign(membership, { keys, fields });
   const { index, exposedRef } = membership;
-  if ((await tryCall(index).replaceEntries(deletedKeys, writtenKeys, fields, exposedRef)).ok) return true;
-  if ((await getRefStatus(index)) === "destroyed") return false;
-  // With the same reference, this aborts the transaction with the original error.
-  await fallbackIndex.replaceEntries(deletedKeys, writtenKeys, fields, exposedRef);
-  return true;
+  if (!(await tryCall(index).replaceEntries(deletedKeys, writtenKeys, fields, exposedRef)).ok) {
+    if ((await getRefStatus(index)) === "destroyed") return false;
+    // With the same reference, this aborts the transaction with the original error.
+    await fallbackIndex.replaceEntries(deletedKeys, writtenKeys, fields, exposedRef);
+  }
+  // The index migrates before the call runs. If its `migrate` has updated this member, the call has then written outdated entries.
+  return membership.keys === keys || (await writeEntries(membership, membership, fallbackIndex, { keys, fields }));
 }

@@ -1,6 +1,6 @@
 //! Refuses an `--accept-change` that confirms nothing. In a script, it would confirm a later change that nobody has reviewed.
 
-use super::{DeployPlan, DeployRequest, PlanError, format_acceptance};
+use super::{DeployPlan, DeployRequest, PlanError, format_acceptance, steps::list_code};
 use crate::Bundle;
 
 impl DeployPlan {
@@ -29,7 +29,7 @@ impl DeployPlan {
 fn repeats_active_code(request: &DeployRequest) -> bool {
     let [active, candidate] =
         [request.active, Some(request.candidate)].map(|application| Bundle::decode(&application?.bundle).ok());
-    active.zip(candidate).is_some_and(|(active, candidate)| active.modules == candidate.modules)
+    active.zip(candidate).is_some_and(|(active, candidate)| list_code(&active) == list_code(&candidate))
 }
 
 /// Returns the sentence that refuses `--accept-change name`.

@@ -71,7 +71,7 @@ impl FieldDifferences {
             } else if change.is_some() || is_initialized || stored.is_approximate || may_be_stale {
                 differences.checked_fields.insert(field.name.clone(), FieldCheck::AllowsUndeclared);
             }
-            let recorded = earlier.filter(|_| !stored.is_approximate && !field.is_built_in);
+            let recorded = earlier.filter(|_| !stored.is_approximate);
             let contents = recorded.and_then(|earlier| describe_new_properties(earlier, field, classes));
             differences.new_properties.extend(contents.map(|contents| (field.name.clone(), contents)));
             differences.initialized_fields.extend(is_initialized.then(|| field.name.clone()));

@@ -10,6 +10,7 @@ use oxc::{
     ast_visit::{Visit, walk},
     parser::Parser,
     span::{GetSpan, SourceType, Span},
+    syntax::identifier::is_identifier_part,
 };
 
 use crate::{BASE_MIGRATION_PROPERTY, Bundle};
@@ -25,7 +26,7 @@ pub(super) struct MigrateMethod {
 
 #[derive(PartialEq)]
 pub(super) struct MigrateStatement {
-    /// Without whitespace.
+    /// Without the whitespace outside literals.
     text: String,
     /// Whether it uses the first parameter of the method.
     pub uses_from_version: bool,
@@ -92,7 +93,10 @@ fn read_method(code: &str, function: &Function) -> MigrateMethod {
             statements.push(scanner.read_statement(code, &[statement.span()]));
         }
     }
-    statements.retain(|statement| !statement.text.trim_start_matches("await").starts_with("super.migrate"));
+    statements.retain(|statement| {
+        let suffix = statement.text.trim_start_matches("await").strip_prefix("super.migrate");
+        suffix.is_none_or(|suffix| suffix.starts_with(is_identifier_part))
+    });
     MigrateMethod { statements, calls_super: scanner.calls_super }
 }
 
@@ -102,6 +106,8 @@ struct BodyScanner<'b> {
     parameter_uses: Vec<Span>,
     /// The code that disables a `super.migrate`, in ascending order. It depends on the base classes and on the release.
     generated_spans: Vec<Span>,
+    /// Strings, regular expressions and the text of templates, in ascending order.
+    literal_spans: Vec<Span>,
     calls_super: bool,
 }
 
@@ -116,15 +122,41 @@ impl BodyScanner<'_> {
             }
             parts.push(Span::new(start, span.end));
         }
-        let text = parts.iter().flat_map(|part| part.source_text(code).split_whitespace()).collect();
+        let mut text = String::new();
+        for part in parts {
+            let characters = part.source_text(code).char_indices().filter(|&(offset, character)| {
+                !character.is_whitespace() || (character != '\r' && self.is_in_literal(part.start + offset as u32))
+            });
+            text.extend(characters.map(|(_, character)| character));
+        }
         let contains_use = |span: &Span| self.parameter_uses.iter().any(|&other| span.contains_inclusive(other));
         MigrateStatement { text, uses_from_version: spans.iter().any(contains_use) }
+    }
+
+    fn is_in_literal(&self, position: u32) -> bool {
+        let index = self.literal_spans.partition_point(|span| span.end <= position);
+        self.literal_spans.get(index).is_some_and(|span| span.start <= position)
     }
 }
 
 impl<'a> Visit<'a> for BodyScanner<'_> {
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
         self.parameter_uses.extend((identifier.name == self.parameter_name).then_some(identifier.span));
+    }
+
+    fn visit_string_literal(&mut self, literal: &StringLiteral<'a>) {
+        self.literal_spans.push(literal.span);
+    }
+
+    fn visit_reg_exp_literal(&mut self, literal: &RegExpLiteral<'a>) {
+        self.literal_spans.push(literal.span);
+    }
+
+    fn visit_template_literal(&mut self, literal: &TemplateLiteral<'a>) {
+        for (index, text) in literal.quasis.iter().enumerate() {
+            self.literal_spans.push(text.span);
+            literal.expressions.get(index).into_iter().for_each(|expression| self.visit_expression(expression));
+        }
     }
 
     fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {

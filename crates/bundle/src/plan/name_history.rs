@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Planner, classes::ClassView, format_acceptance};
-use crate::{ClassGenerations, FieldShape, NameHistory, Precision, Source};
+use crate::{ClassGenerations, FieldShape, NameHistory, Precision, RemovedProperties, Source};
 
 impl Planner<'_> {
     /// Returns the history of `planned`, which succeeds the `generations` of `active`.
@@ -108,24 +108,23 @@ fn list_removed_properties(
     active_fields: &[FieldShape],
     class: &ClassView,
     planned: &ClassGenerations,
-) -> BTreeMap<String, BTreeSet<String>> {
+) -> BTreeMap<String, RemovedProperties> {
     let mut removed_properties = history.removed_properties.clone();
     removed_properties.retain(|name, _| planned.retyped_collections.contains(name));
     for field in class.fields.iter().filter(|field| planned.retyped_collections.contains(&field.name)) {
-        let counts = field.count_property_names();
         let is_new = active_fields.iter().all(|other| other.name != field.name);
         let origins = active_fields.iter().filter(|earlier| {
             earlier.has_collection()
                 && (earlier.name == field.name || (is_new && class.get_field(&earlier.name).is_none()))
         });
+        // A revert restores a removed collection with its earlier entries.
+        let mut removals = removed_properties.remove(&field.name).filter(|_| is_new).unwrap_or_default();
         for earlier in origins {
-            let names = earlier.count_property_names().into_iter();
-            let names = names.filter(|(name, count)| counts.get(name).unwrap_or(&0) < count);
-            let inherited_names = history.removed_properties.get(&earlier.name).into_iter().flatten().cloned();
-            let names = names.map(|(name, _)| name.to_owned()).chain(inherited_names);
-            removed_properties.entry(field.name.clone()).or_default().extend(names);
+            let earlier_removals = history.removed_properties.get(&earlier.name).unwrap_or(RemovedProperties::NONE);
+            removals.add_removals(earlier, earlier_removals, field);
         }
+        removed_properties.insert(field.name.clone(), removals);
     }
-    removed_properties.retain(|_, names| !names.is_empty());
+    removed_properties.retain(|_, removals| !removals.is_empty());
     removed_properties
 }

@@ -225,7 +225,7 @@ impl<'a> StepChecker<'a> {
 }
 
 /// Returns the code of the compiled modules. The time that a deploy adds for libraries has no source.
-fn list_code(bundle: &Bundle) -> Vec<&str> {
+pub(super) fn list_code(bundle: &Bundle) -> Vec<&str> {
     let modules = bundle.modules.iter().filter(|module| !module.source_map.mappings.is_empty());
     modules.map(|module| &*module.code).collect()
 }

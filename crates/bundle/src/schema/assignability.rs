@@ -65,6 +65,11 @@ pub(crate) fn describe_new_properties(
 ) -> Option<Vec<Content>> {
     let [stored_contents, expected_contents] = list_comparable_contents(stored, expected);
     let mut contents = stored_contents.to_vec();
+    // A built-in class writes the outermost object itself. Those within it, such as a task's input, can be a caller's.
+    let may_be_undeclared = |(id, _): &(GuardId, String)| !expected.is_built_in || *id != ValueType::ROOT;
+    let add_absent_properties = |stored: &mut ValueType, new_properties: Vec<_>| {
+        add_absent_properties(stored, new_properties.into_iter().filter(may_be_undeclared).collect())
+    };
     for content in contents.iter_mut().filter(|content| !expected_contents.contains(content)) {
         let is_successor = |other: &&Content| {
             content.has_same_kind(other)
@@ -170,7 +175,7 @@ pub(crate) fn is_assignable(
 }
 
 impl ValueType {
-    fn get_guard(&self, id: GuardId) -> &Guard {
+    pub(super) fn get_guard(&self, id: GuardId) -> &Guard {
         &self.guards[id.0 as usize]
     }
 
@@ -221,7 +226,7 @@ struct Comparison<'a> {
     depth: usize,
 }
 
-type Properties = [(String, GuardId)];
+pub(super) type Properties = [(String, GuardId)];
 
 impl<'a> Comparison<'a> {
     fn new(stored: &'a ValueType, expected: &'a ValueType, classes: &'a [ClassId], strictness: Strictness) -> Self {

@@ -51,8 +51,8 @@ pub struct NameHistory {
     pub removed_paths: BTreeSet<String>,
     /// The removed fields that return in the source's conversion without an `--accept-change`. Its `migrate` must use them.
     pub returning_fields: BTreeSet<String>,
-    /// For each of the `retyped_collections`, the properties that it has lost. No entry may have one without a declaration.
-    pub removed_properties: BTreeMap<String, BTreeSet<String>>,
+    /// For each of the `retyped_collections`, the properties that the object types of its entries have lost.
+    pub removed_properties: BTreeMap<String, super::RemovedProperties>,
     /// The methods and accessors that deploys have added. An object can have an undeclared field with such a name.
     pub added_members: BTreeSet<String>,
     /// The fields whose previous type has [`super::Precision::Approximate`], unless an `--accept-change` names them. The

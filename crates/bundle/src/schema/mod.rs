@@ -12,6 +12,7 @@ pub(crate) mod field_enums;
 mod generations;
 mod messages;
 mod pattern_labels;
+mod removed_properties;
 mod reservations;
 
 use std::{
@@ -22,7 +23,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    enumerations::*, generations::*, messages::*, pattern_labels::describe_pattern_labels, reservations::*,
+    enumerations::*, generations::*, messages::*, pattern_labels::describe_pattern_labels,
+    removed_properties::RemovedProperties, reservations::*,
 };
 use crate::{Guard, GuardId, describe_guard, legacy};
 
@@ -228,13 +230,6 @@ impl FieldShape {
         self.list_contents().iter().any(Content::is_collection)
     }
 
-    /// Returns the number of its object types that have each property.
-    pub(crate) fn count_property_names(&self) -> BTreeMap<&str, usize> {
-        let mut counts = BTreeMap::new();
-        let names = self.list_contents().iter().flat_map(Content::iter_property_names);
-        names.for_each(|name| *counts.entry(name).or_default() += 1);
-        counts
-    }
     pub fn names_undefined(&self) -> bool {
         matches!(&self.content, Content::Value(value) if value.has_member(ValueType::ROOT, &Guard::Undefined))
     }
@@ -249,7 +244,8 @@ impl FieldShape {
 
     /// Returns its name, and `name.property` for each property at any depth.
     pub(crate) fn list_paths(&self) -> Vec<String> {
-        let properties = self.count_property_names().into_keys();
+        let properties =
+            BTreeSet::from_iter(self.list_contents().iter().flat_map(Content::iter_property_names)).into_iter();
         properties.map(|property| format!("{}.{property}", self.name)).chain([self.name.clone()]).collect()
     }
 }

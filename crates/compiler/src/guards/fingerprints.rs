@@ -32,12 +32,22 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
     }
 
     fn collect_sources(&self, id: GuardId) -> SourceCollector<'a, 'b> {
+        let collector = self.collect_sources_in_detail(id, MemberDetail::Types);
+        if self.is_exact && (collector.may_use_results || collector.uses_library) {
+            return self.collect_sources_in_detail(id, MemberDetail::Results);
+        }
+        collector
+    }
+
+    fn collect_sources_in_detail(&self, id: GuardId, member_detail: MemberDetail) -> SourceCollector<'a, 'b> {
         let mut collector = SourceCollector {
             graph: self.graph,
             module_index: 0,
             sources: Vec::new(),
             uses_library: false,
             includes_members: self.is_exact,
+            member_detail,
+            may_use_results: false,
             class: None,
         };
         let (mut pending, mut visited) = (vec![id], BTreeSet::new());
@@ -59,6 +69,15 @@ impl<'a, 'b> GuardBuilder<'a, 'b> {
     }
 }
 
+/// What counts of the members of a persistent class.
+#[derive(Clone, Copy, PartialEq)]
+enum MemberDetail {
+    Names,
+    /// Without the results of methods. No stored value has a method, so only a type that extracts a result depends on it.
+    Types,
+    Results,
+}
+
 struct SourceCollector<'a, 'b> {
     graph: &'b Graph<'a>,
     /// The module of the node that is being visited.
@@ -68,6 +87,9 @@ struct SourceCollector<'a, 'b> {
     uses_library: bool,
     /// Whether the types of the used members of a persistent class count, and not only its name.
     includes_members: bool,
+    member_detail: MemberDetail,
+    /// Whether a source can extract the result of a function: `ReturnType`, a function type with a result, or a call.
+    may_use_results: bool,
     /// The class whose member is being visited.
     class: Option<ClassLocation<'a>>,
 }
@@ -85,6 +107,26 @@ impl<'a> SourceCollector<'a, '_> {
         }
     }
 
+    /// Returns whether `annotation` only lists persistent classes, as `Account | InstanceType<typeof Shop>` does.
+    fn is_class_list(&self, annotation: &TSType<'a>) -> bool {
+        match annotation {
+            TSType::TSUnionType(union) => union.types.iter().all(|member| self.is_class_list(member)),
+            _ => match self.resolve_generic_type(annotation) {
+                Some((Definition::Global("InstanceType"), [query @ TSType::TSTypeQuery(_)])) => {
+                    matches!(self.find_used_members(query), Some((_, None)))
+                }
+                _ => self.find_persistent_class(annotation).is_some(),
+            },
+        }
+    }
+
+    /// Returns the definition that `annotation` names, with its type arguments.
+    fn resolve_generic_type<'t>(&self, annotation: &'t TSType<'a>) -> Option<(Definition<'a>, &'t [TSType<'a>])> {
+        let TSType::TSTypeReference(reference) = annotation else { return None };
+        let arguments = reference.type_arguments.as_ref().map_or(&[][..], |arguments| &arguments.params);
+        Some((self.graph.resolve_type_name(self.module_index, &reference.type_name, Meaning::Type)?, arguments))
+    }
+
     /// Returns the persistent class whose members `annotation` uses, with their names if it does not use all.
     fn find_used_members(&self, annotation: &TSType<'a>) -> Option<(ClassLocation<'a>, Option<Vec<String>>)> {
         let resolve = |name, meaning| self.graph.resolve_type_name(self.module_index, name, meaning);
@@ -92,18 +134,13 @@ impl<'a> SourceCollector<'a, '_> {
             TSType::TSIndexedAccessType(access) => {
                 Some((self.find_persistent_class(&access.object_type)?, list_keys(&access.index_type)))
             }
-            TSType::TSTypeReference(reference) => {
-                let arguments = reference.type_arguments.as_ref().map_or(&[][..], |arguments| &arguments.params);
-                match (resolve(&reference.type_name, Meaning::Type)?, arguments) {
-                    (Definition::Global("Pick"), [object, keys]) => {
-                        Some((self.find_persistent_class(object)?, list_keys(keys)))
-                    }
-                    (Definition::Runtime("Ref"), _) => {
-                        Some((self.find_persistent_class(annotation)?, Some(Vec::new())))
-                    }
-                    _ => Some((self.find_persistent_class(annotation)?, None)),
+            TSType::TSTypeReference(_) => match self.resolve_generic_type(annotation)? {
+                (Definition::Global("Pick"), [object, keys]) => {
+                    Some((self.find_persistent_class(object)?, list_keys(keys)))
                 }
-            }
+                (Definition::Runtime("Ref"), _) => Some((self.find_persistent_class(annotation)?, Some(Vec::new()))),
+                _ => Some((self.find_persistent_class(annotation)?, None)),
+            },
             TSType::TSTypeQuery(query) => {
                 let (mut name, mut member_names) = (query.expr_name.as_ts_type_name()?, Vec::new());
                 loop {
@@ -125,17 +162,21 @@ impl<'a> SourceCollector<'a, '_> {
     }
 
     /// Adds the types of the members of `class` that have one of `names`, or else of its public instance members.
-    fn add_members(&mut self, class: ClassLocation<'a>, names: Option<&[String]>) {
+    fn add_members(&mut self, class: ClassLocation<'a>, names: Option<&[String]>, detail: MemberDetail) {
         let outer_class = self.class.replace(class);
         for (index, owner) in self.graph.find_persistent_lineage(class.0, class.1).unwrap_or_default() {
             let mut add_member = |name: Option<String>, is_listed: bool, add_type: &dyn Fn(&mut Self)| {
                 let is_used =
                     |name: &String| names.map_or(is_listed && !name.starts_with('#'), |all| all.contains(name));
-                if let Some(name) = name.filter(is_used) {
-                    let print =
-                        |generator: &mut Codegen| generator.print_str(&format!("{}.{name}", get_class_name(owner)));
-                    self.add_source(index, print, add_type);
-                }
+                let Some(name) = name.filter(is_used) else { return };
+                // A member is added once in each detail.
+                let source = match detail {
+                    MemberDetail::Names => name,
+                    MemberDetail::Types => format!("{}.{name}", get_class_name(owner)),
+                    MemberDetail::Results => format!("{}.{name}()", get_class_name(owner)),
+                };
+                let add_type = if detail == MemberDetail::Names { &|_: &mut Self| {} } else { add_type };
+                self.add_source(index, |generator| generator.print_str(&source), add_type);
             };
             let is_public = |accessibility| matches!(accessibility, None | Some(TSAccessibility::Public));
             for field in list_fields(owner) {
@@ -153,7 +194,11 @@ impl<'a> SourceCollector<'a, '_> {
             for method in list_methods(owner) {
                 let (name, function) = (get_member_name(get_class_name(owner), &method.key), &*method.value);
                 add_member(name, !method.r#static && is_public(method.accessibility), &|collector| {
-                    collector.add_function(index, function)
+                    collector.add_function(
+                        index,
+                        function,
+                        detail == MemberDetail::Results || method.kind.is_accessor(),
+                    )
                 });
             }
         }
@@ -178,12 +223,13 @@ impl<'a> SourceCollector<'a, '_> {
         syntax.into_iter().for_each(|syntax| self.add_syntax(index, syntax));
     }
 
-    /// The body of a method counts only if its result has no annotation.
-    fn add_function(&mut self, index: usize, function: &'a Function<'a>) {
+    /// The body of a method counts only if `includes_result`, and that result has no annotation.
+    fn add_function(&mut self, index: usize, function: &'a Function<'a>, includes_result: bool) {
         for parameter in &function.params.items {
             self.add_variable(index, super::Variable::from_parameter(parameter));
         }
         match (get_annotation(&function.return_type), &function.body) {
+            _ if !includes_result => {}
             (None, Some(body)) => self.add_node(index, &**body, Self::visit_function_body),
             (annotation, _) => self.add_variable(index, super::Variable { annotation, ..Default::default() }),
         }
@@ -226,6 +272,7 @@ impl<'a> SourceCollector<'a, '_> {
             _ if definition.get_module_index().is_some_and(|index| self.graph.modules[index].is_library) => {
                 self.uses_library = true
             }
+            Definition::Global("ReturnType") => self.may_use_results = true,
             Definition::Class(index, class) if !self.graph.is_persistent(index, class) => {
                 self.add_node(index, class, Self::visit_class);
             }
@@ -270,22 +317,69 @@ fn list_keys(annotation: &TSType) -> Option<Vec<String>> {
     }
 }
 
+/// Returns whether a function type with `return_type` can distinguish functions by their results.
+fn constrains_result(return_type: &TSTypeAnnotation) -> bool {
+    let annotation = &return_type.type_annotation;
+    !matches!(annotation, TSType::TSAnyKeyword(_) | TSType::TSUnknownKeyword(_) | TSType::TSVoidKeyword(_))
+}
+
 impl<'a> Visit<'a> for SourceCollector<'a, '_> {
     fn visit_ts_type(&mut self, annotation: &TSType<'a>) {
+        match annotation {
+            _ if !self.includes_members => {}
+            TSType::TSFunctionType(function) => self.may_use_results |= constrains_result(&function.return_type),
+            TSType::TSTypeOperatorType(operator)
+                if operator.operator == TSTypeOperatorOperator::Keyof
+                    && let Some(class) = self.find_persistent_class(&operator.type_annotation) =>
+            {
+                return self.add_members(class, None, MemberDetail::Names);
+            }
+            TSType::TSIndexedAccessType(access)
+                if self.find_used_members(annotation).is_none()
+                    && let Some((Definition::Runtime("Ref"), [target])) =
+                        self.resolve_generic_type(&access.object_type) =>
+            {
+                self.visit_ts_type(target)
+            }
+            _ if self.member_detail != MemberDetail::Results
+                && let Some((Definition::Runtime("Ref"), [target])) = self.resolve_generic_type(annotation)
+                && self.is_class_list(target) =>
+            {
+                return;
+            }
+            _ => {}
+        }
         match self.includes_members.then(|| self.find_used_members(annotation)).flatten() {
-            Some((class, Some(names))) => self.add_members(class, Some(&names)),
+            Some((class, Some(names))) => self.add_members(class, Some(&names), self.member_detail),
             Some((class, None)) => {
-                self.add_members(class, None);
+                self.add_members(class, None, self.member_detail);
                 walk::walk_ts_type(self, annotation);
             }
             None => walk::walk_ts_type(self, annotation),
         }
     }
 
+    fn visit_ts_signature(&mut self, signature: &TSSignature<'a>) {
+        let return_type = match signature {
+            TSSignature::TSMethodSignature(method) => method.return_type.as_deref(),
+            TSSignature::TSCallSignatureDeclaration(call) => call.return_type.as_deref(),
+            _ => None,
+        };
+        self.may_use_results |= return_type.is_some_and(constrains_result);
+        walk::walk_ts_signature(self, signature);
+    }
+
+    fn visit_call_expression(&mut self, call: &CallExpression<'a>) {
+        // A member reaches the methods of its class through `this`, which adds their results.
+        self.may_use_results |=
+            self.class.is_none() || call.callee.as_member_expression().is_some_and(|member| member.object().is_super());
+        walk::walk_call_expression(self, call);
+    }
+
     fn visit_member_expression(&mut self, member: &MemberExpression<'a>) {
         if let (Some(class), Expression::ThisExpression(_)) = (self.class, member.object()) {
             let name = get_property_name(get_class_name(class.1), member);
-            self.add_members(class, name.as_ref().map(std::slice::from_ref));
+            self.add_members(class, name.as_ref().map(std::slice::from_ref), MemberDetail::Results);
         }
         walk::walk_member_expression(self, member);
     }

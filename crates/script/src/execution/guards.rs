@@ -2,9 +2,9 @@
 //!
 //! The values have been encoded or decoded before, so they are finite trees of supported types.
 
-use std::{collections::BTreeSet, slice};
+use std::slice;
 
-use vatline_bundle::{Guard, GuardId, Method, Parameter, ValueType, describe_guard};
+use vatline_bundle::{Guard, GuardId, Method, Parameter, RemovedProperties, ValueType, describe_guard};
 use vatline_model::ErrorCode;
 
 use super::Runner;
@@ -55,11 +55,11 @@ struct Checker<'a, 'b> {
 #[derive(Clone, Copy)]
 enum Subject<'a> {
     Argument,
-    /// A value of the stored type, in which no object has one of the names without declaring it.
-    StoredValue(&'a ValueType, &'a BTreeSet<String>),
+    /// A value of the stored type, in which no object has a property that its type has lost.
+    StoredValue(&'a ValueType, &'a RemovedProperties),
     /// The properties of type `undefined` in a stored value. Any other mismatch counts only as far as it excludes a member
     /// of a union.
-    ForbiddenProperties,
+    ForbiddenProperties(&'a ValueType),
 }
 
 /// The default is the check of an argument.
@@ -79,23 +79,23 @@ impl Runner<'_> {
         expected: &ValueType,
         options: CheckOptions,
     ) -> JsResult<Option<String>> {
-        self.find_entry_mismatch(value, expected, options, &BTreeSet::new())
+        self.find_entry_mismatch(value, expected, options, RemovedProperties::NONE)
     }
 
-    /// Like [`Self::find_type_mismatch`], but also finds an undeclared property with one of `removed_names`.
+    /// Like [`Self::find_type_mismatch`], but also finds an undeclared property that `removed_names` has for its object type.
     pub(super) fn find_entry_mismatch(
         &self,
         value: &Value,
         expected: &ValueType,
         options: CheckOptions,
-        removed_names: &BTreeSet<String>,
+        removed_names: &RemovedProperties,
     ) -> JsResult<Option<String>> {
         self.describe_mismatch(value, expected, options, Subject::StoredValue(expected, removed_names))
     }
 
     /// Like [`Self::find_type_mismatch`], but only for a property that has a value, and the type `undefined` in `expected`.
     pub(super) fn find_forbidden_property(&self, value: &Value, expected: &ValueType) -> JsResult<Option<String>> {
-        self.describe_mismatch(value, expected, CheckOptions::default(), Subject::ForbiddenProperties)
+        self.describe_mismatch(value, expected, CheckOptions::default(), Subject::ForbiddenProperties(expected))
     }
 
     fn describe_mismatch(
@@ -196,8 +196,8 @@ impl Checker<'_, '_> {
                 reference.is_some_and(|reference| classes.contains(&reference.class) || is_removed(reference.class))
             }
             (Guard::Union(members), Kind::Number(number)) if self.is_enum_combination(members, number) => true,
-            (Guard::Union(members), _) if matches!(self.subject, Subject::ForbiddenProperties) => {
-                return self.check_union_properties(members, value);
+            (Guard::Union(members), _) if let Subject::ForbiddenProperties(value_type) = self.subject => {
+                return self.check_union_properties(value_type, members, value);
             }
             (Guard::Union(members), _) => return self.check_union(id, members, value),
             (Guard::Array(element), Kind::Array) => return self.check_elements(value, 0, |_| Some(*element)),
@@ -215,8 +215,9 @@ impl Checker<'_, '_> {
             }
             _ => false,
         };
-        let is_ignored =
-            || matches!(self.subject, Subject::ForbiddenProperties) && self.guards[id.0 as usize] != Guard::Undefined;
+        let is_ignored = || {
+            matches!(self.subject, Subject::ForbiddenProperties(_)) && self.guards[id.0 as usize] != Guard::Undefined
+        };
         if is_valid || is_ignored() { Ok(()) } else { Err(Mismatch::new(Some(id), value)) }
     }
 
@@ -235,8 +236,9 @@ impl Checker<'_, '_> {
     }
 
     /// Finds a forbidden property if `value` has no member of the union without one, and has another member apart from it.
-    fn check_union_properties(&self, members: &[GuardId], value: &Value) -> Check {
-        let (exact_checker, mut forbidden_property) = (Self { subject: Subject::Argument, ..*self }, None);
+    fn check_union_properties(&self, value_type: &ValueType, members: &[GuardId], value: &Value) -> Check {
+        let exact_checker = Checker { subject: Subject::StoredValue(value_type, RemovedProperties::NONE), ..*self };
+        let mut forbidden_property = None;
         for member in members {
             match exact_checker.check_value(*member, value) {
                 Err(Mismatch::Found { path, guard: Some(guard), value })
@@ -276,7 +278,7 @@ impl Checker<'_, '_> {
     fn check_member(&self, guard: Option<GuardId>, value: &Value) -> Check {
         match guard {
             Some(guard) => self.check_value(guard, value),
-            None if matches!(self.subject, Subject::ForbiddenProperties) => Ok(()),
+            None if matches!(self.subject, Subject::ForbiddenProperties(_)) => Ok(()),
             None => Err(Mismatch::new(None, value)),
         }
     }
@@ -299,9 +301,13 @@ impl Checker<'_, '_> {
         }
         let declares_no_others =
             !properties.is_empty() && rest.is_some_and(|rest| self.guards[rest.0 as usize] == Guard::Any);
+        let removed_names = match self.subject {
+            Subject::StoredValue(_, removals) if !other_keys.is_empty() => removals.get_names(properties),
+            _ => None,
+        };
         for key in &other_keys {
-            let is_removed = matches!(self.subject, Subject::StoredValue(_, names)
-                if !names.is_empty() && names.contains(&self.runner.describe_key(key.as_atom())));
+            let is_removed =
+                removed_names.is_some_and(|names| names.contains(&self.runner.describe_key(key.as_atom())));
             let is_closed = declares_no_others && (self.options.forbids_undeclared || is_removed);
             let value = object.get(key.as_atom())?;
             let result = self.check_member(rest.filter(|_| !is_closed || value.is_undefined()), &value);

@@ -6,13 +6,13 @@ use smallvec::smallvec;
 use vatline_model::{ErrorCode, InvocationKind};
 
 use super::{
-    Runner, Step,
+    Runner, Step, Stop,
     objects::Instance,
     scheduler::{Operation, Purpose},
 };
 use crate::{
     application::ClassMember,
-    quickjs::{Atom, JsResult, Kind, OwnedAtom, Value},
+    quickjs::{Atom, JsResult, Kind, OwnedAtom, Thrown, Value},
 };
 
 impl Runner<'_> {
@@ -71,7 +71,7 @@ impl Runner<'_> {
     }
 
     /// Must precede each conversion of `instance`. If its class stops extending `Indexed`, a dry run fails for a member of an
-    /// index, and a real upgrade deletes its entries.
+    /// index that exists, and a real upgrade deletes its entries.
     pub(super) fn end_memberships(&self, instance: &Rc<Instance>, removed_fields: &BTreeSet<String>) -> Step<()> {
         if self.is_query() || !removed_fields.contains("indexMemberships") {
             return Ok(());
@@ -95,6 +95,12 @@ impl Runner<'_> {
         let (target, exposed_ref) = (self.tables.get_reference(&index?), exposed_ref?);
         let Some(target) = target.filter(|_| self.tables.get_reference(&exposed_ref).is_some()) else { return Ok(()) };
         if self.invocation.kind == InvocationKind::DryRun {
+            match self.run_operation(&mut Operation::GetStatus { target }) {
+                Ok(status) if status.to_text()? != "destroyed" => {}
+                // Only a speculative execution lacks a row, and its result is discarded.
+                Ok(_) | Err(Stop::NotFetched) => return Ok(()),
+                Err(Stop::Thrown) => return Err(Thrown),
+            }
             let (class, index) = (&self.get_class(instance).name, self.describe_reference(&target));
             let message = format!(
                 "{class} no longer extends Indexed, but this object is a member of {index}; first run a job whose method calls \

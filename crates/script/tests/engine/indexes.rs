@@ -226,3 +226,42 @@ fn a_deploy_that_takes_an_indexed_field_from_a_member_is_refused_and_leaves_no_e
         fixture.expect_keys("[]");
     }
 }
+
+#[test]
+fn a_destroyed_index_refuses_no_deploy() {
+    for (base, members) in [
+        ("Indexed", "migrate() { delete (this as any).genre; }"),
+        ("Persistent", "genre = 'jazz'; migrate() { delete (this as any).indexMemberships; }"),
+    ] {
+        let mut fixture = Fixture::with_member("genre = 'jazz';");
+        fixture.harness.call_on(fixture.index, "destroyIndex", &[]).unwrap();
+        let plan = fixture.plan_deploy(&format_source(base, &format!("static version = 2; {members}")));
+        fixture.harness.perform_dry_run(&plan).unwrap();
+        fixture.harness.install_application(plan.application);
+        fixture.harness.finish_backfill().unwrap();
+        fixture.call_item("destroyItem", &[]);
+    }
+}
+
+#[test]
+fn the_migration_of_an_index_can_change_the_member_whose_update_starts_it() {
+    for (step, expected_keys) in [
+        ("await item.setField('genre', 'soul');", r#"["soul"]"#),
+        ("await item.setField('genre', 'jazz');", r#"["jazz"]"#),
+        ("await item.setField('genre', 'soul'); await item.join(getRef(this));", r#"["soul"]"#),
+        ("await item.join(getRef(this)); await item.setField('genre', 'soul');", r#"["soul"]"#),
+        ("await item.leave(getRef(this));", "[]"),
+    ] {
+        let mut fixture = Fixture::with_member("genre = 'jazz';");
+        let migration = format!(
+            "static version = 2; async migrate() {{ for (const {{ ref: item }} of (await this.listPage()).items) {{ {step} }} }}"
+        );
+        let source = format_source("Indexed", "genre = 'jazz'; static version = 2; migrate() { this.genre = 'pop'; }");
+        let plan = fixture.plan_deploy(&source.replace("destroyIndex()", &format!("{migration} destroyIndex()")));
+        fixture.harness.install_application(plan.application);
+        fixture.harness.upgrade_object(fixture.item).unwrap();
+        fixture.expect_keys(expected_keys);
+        fixture.call_item("destroyItem", &[]);
+        fixture.expect_keys("[]");
+    }
+}

@@ -149,3 +149,17 @@ fn the_statements_in_a_bundle_of_release_0_4_are_compared() {
     active.deploy_source(source, &[]);
     active.expect_refusal(&source.replace("fromVersion < 4", "fromVersion < 5"), &[], "has a new statement");
 }
+
+#[test]
+fn whitespace_in_a_literal_and_a_call_of_another_base_method_are_edits() {
+    for (old, new) in [
+        ("console.log('');", "console.log(' ');"),
+        ("console.log(`${from}${from}`);", "console.log(`${from} ${from}`);"),
+        ("console.log(/ab/);", "console.log(/a b/);"),
+        ("", "super.migrateToCents();"),
+    ] {
+        let [old, new] =
+            [old, new].map(|step| format_hierarchy("migrateToCents() {}", &format_members(2, &[STEP_2, step])));
+        Deploy::new(&old).expect_refusal(&new, &[], "Item.migrate has a new statement");
+    }
+}

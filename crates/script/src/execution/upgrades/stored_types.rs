@@ -1,8 +1,10 @@
 //! Checks the fields of an upgraded object, and the entries of its collections, against their declarations.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::rc::Rc;
 
-use vatline_bundle::{Bound, Content, FieldCheck, FieldOrigin, FieldShape, Guard, format_field_name};
+use vatline_bundle::{
+    Bound, Content, FieldCheck, FieldOrigin, FieldShape, Guard, RemovedProperties, format_field_name,
+};
 use vatline_model::{ErrorCode, Execution, Key, KeyRange, Row, Scan};
 
 use super::undeclared_values::UndeclaredValueFinder;
@@ -136,9 +138,8 @@ impl<'r, 'a> TypeChecker<'r, 'a> {
         options: CheckOptions,
     ) -> JsResult<()> {
         let runner = self.runner;
-        let no_names = BTreeSet::new();
         let removed_properties = &runner.get_class(self.instance).upgrades.name_history.removed_properties;
-        let removed_names = removed_properties.get(&field.name).unwrap_or(&no_names);
+        let removed_names = removed_properties.get(&field.name).unwrap_or(RemovedProperties::NONE);
         let mut first_mismatch = None;
         for content in field.list_contents().iter().filter(|content| matches_descriptor(content, collection.descriptor))
         {

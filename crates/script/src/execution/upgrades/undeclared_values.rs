@@ -138,8 +138,8 @@ impl<'r, 'a> UndeclaredValueFinder<'r, 'a> {
         let field = self.describe_field(&field.name);
         let message = format!(
             "the object has a stored value that the code does not describe ({problem}), and an earlier release recorded too \
-             little of {field} to show whether the deploy renames it; deploy the unchanged source first, or confirm with `{}` \
-             that no code needs that value under another name",
+             little of {field} to show whether the deploy renames it; delete it in the `migrate` of a higher version, or \
+             confirm with `{}` that no code needs that value under another name",
             format_acceptance(&field)
         );
         self.runner.fail(ErrorCode::InvalidValue, message)

@@ -142,3 +142,35 @@ fn an_initializer_cannot_keep_the_initial_value_of_a_new_field_that_the_migratio
     cluster.deploy_hotfix(&format_version(2, members, &format!("{step} this.free = 0; this.total = 5;")));
     cluster.expect_fields(item, r#"{"count": 5, "free": 0, "total": 5}"#);
 }
+
+#[test]
+fn the_body_of_a_method_counts_only_if_the_type_can_use_its_result() {
+    let declarations = "class Account extends Persistent { balance = 0; describe() { return { rate: 1.5 }; } }
+        class Other extends Persistent {} type Link<T> = T extends Persistent ? Ref<T> : T;
+        type Data<T> = { [K in keyof T as T[K] extends (...all: any[]) => any ? never : K]: T[K] };
+        type Result<T> = T extends () => infer R ? R : never; type Summary<T> = T extends { describe(): infer R } ? R : never;
+        class Report extends Persistent { get summary() { return this.describe(); } describe() { return { rate: 1.5 }; } }";
+    let edits = [("rate: 1.5", "percent: 150"), ("balance = 0;", "balance = 0; open(): void {}")];
+    for (field_type, expected_refusals) in [
+        ("Omit<Account, 'describe'>", [false, true]),
+        ("{ target: Ref<Account>; method: keyof Account }", [false, true]),
+        ("Data<Account>", [false, true]),
+        ("Link<Account>", [false, true]),
+        ("Parameters<Account['describe']>", [false, false]),
+        ("Ref<InstanceType<typeof Account>>", [false, false]),
+        ("Link<Ref<Account | Other>>", [false, false]),
+        ("Parameters<Ref<InstanceType<typeof Account>>['describe']>", [false, true]),
+        ("ReturnType<Account['describe']>", [true, false]),
+        ("ReturnType<Ref<InstanceType<typeof Account>>['describe']>", [true, true]),
+        ("Result<Account['describe']>", [true, false]),
+        ("Summary<Account>", [true, true]),
+        ("Report['summary']", [true, false]),
+        ("Omit<Report, 'describe'>", [true, false]),
+    ] {
+        let source = format!("{declarations} {}", format_item(&format!("a?: {field_type};")));
+        let mut cluster = Cluster::new(&source);
+        cluster.create_item();
+        let refusals = edits.map(|(old, new)| cluster.plan_deploy(&source.replace(old, new)).is_err());
+        assert_eq!(refusals, expected_refusals, "{field_type}");
+    }
+}

@@ -225,3 +225,71 @@ fn a_retyped_collection_reads_each_entry_that_it_has_stored() {
     cluster.deploy(&format_source("", ""));
     expect_json(cluster.harness.call_on(item, "count", &[]), "2");
 }
+
+#[test]
+fn a_removed_property_is_refused_only_in_the_object_types_that_lost_it() {
+    // `NAME` is renamed. The first value has it where it was declared, and the second elsewhere.
+    for (entry, stale_value, valid_value) in [
+        ("{ NAME?: string; author: { id: 1 } }", "{ name: '', author: { id: 1 } }", "{ author: { id: 1, name: '' } }"),
+        ("{ tags: { id: 1; NAME?: string }[] }", "{ tags: [{ id: 1, name: '' }] }", "{ tags: [{ id: 1 }], name: '' }"),
+        (
+            "Record<string, { id: 1; NAME?: string }> | { key: 1 }[]",
+            "{ a: { id: 1, name: '' } }",
+            "{ name: { id: 1 } }",
+        ),
+        ("{ kind: 'a'; NAME?: string } | { kind: 'b' }", "{ kind: 'a', name: '' }", "{ kind: 'b', name: '' }"),
+        ("{ id: 1; NAME?: string } | { id: 1 } | { key: 1 }[]", "{ id: 1, name: '' }", "{ id: 1, other: '' }"),
+        ("{ id: 1; NAME?: string } | { key: 1 }", "{ id: 1, name: '' }", "{ key: 1, id: 2, name: '' }"),
+        ("Tree", "{ next: { next: { name: '' } } }", "{ next: { owner: { id: 1, name: '' } } }"),
+    ] {
+        let format_source = |version, name, added| {
+            let members = format!(
+                "a = new PersistentList<{entry}>(); addStale() {{ this.a.append({stale_value}); }}
+                 addValid() {{ this.a.append({valid_value}); }}"
+            );
+            let tree = "interface Tree { NAME?: string; next?: Tree; owner?: { id: 1 } }";
+            let source = format!("{tree} {}", format_version(version, &members, ""));
+            source.replace("NAME", &format!("{added} {name}"))
+        };
+        let mut cluster = Cluster::new(&format_source(2, "name", ""));
+        let item = cluster.create_item();
+        for added in ["", "", "note?: string;"] {
+            cluster.deploy(&format_source(3, "title", added));
+            expect_failure(cluster.harness.call_on(item, "addStale", &[]), ErrorCode::InvalidValue, "is no entry of");
+            assert_eq!(cluster.harness.call_on(item, "addValid", &[]).err(), None, "{entry}");
+        }
+    }
+}
+
+#[test]
+fn combined_enum_flags_do_not_hide_an_undeclared_property() {
+    let format_source = |added| {
+        let members = format!(
+            "a: {{ flags: Flag; {added} }} | null = null; store() {{ this.a = {{ flags: Flag.Read | Flag.Write, quota: 'all' }}; }}"
+        );
+        format!("enum Flag {{ Read = 1, Write = 2 }} {}", format_item(&members))
+    };
+    let mut cluster = Cluster::new(&format_source(""));
+    let item = cluster.create_item();
+    cluster.harness.call_on(item, "store", &[]).unwrap();
+    cluster.check_deploy(&format_source("limit?: number")).unwrap();
+    expect_failed_check(&mut cluster, &format_source("quota?: number"), "Item.a gains a property");
+}
+
+#[test]
+fn a_new_optional_property_of_a_task_input_does_not_get_an_undeclared_value() {
+    let format_source = |added| {
+        let members = format!(
+            "async store() {{ await (await create(TaskQueue<{{ a: number; {added} }}, string>, [])).enqueueTask({{ a: 5, d: 'x' }}); }}"
+        );
+        format!("import {{ TaskQueue }} from 'vatline/tasks'; {}", format_item(&members))
+    };
+    let mut cluster = Cluster::new(&format_source(""));
+    let item = cluster.create_item();
+    cluster.harness.call_on(item, "store", &[]).unwrap();
+    cluster.check_deploy(&format_source("e?: number")).unwrap();
+    expect_failed_check(&mut cluster, &format_source("d?: number"), "`--accept-change TaskQueue.tasks`");
+    cluster.accepted_changes = vec!["TaskQueue.tasks".into()];
+    cluster.check_deploy(&format_source("d?: string")).unwrap();
+    expect_failed_check(&mut cluster, &format_source("d?: number"), "is no entry of");
+}

@@ -44,6 +44,17 @@ fn an_acceptance_that_confirms_nothing_is_refused() {
     assert_eq!(find_refusal(&active, &format_source("Sold, Open", 2), &["State"]), refusal("State"));
 }
 
+#[test]
+fn a_repeated_deploy_keeps_its_acceptance_with_another_load_time() {
+    let [active, candidate] = [1, 2].map(|seconds| {
+        let mut bundle = Deploy::new(&format_item("")).decode_bundle();
+        bundle.has_library_state = true;
+        load_application(vatline_script::add_load_time(&bundle, std::time::Duration::from_secs(seconds)).encode())
+    });
+    let create_plan = vatline_bundle::DeployPlan::new_with_required_acceptances;
+    assert_eq!(Deploy::from_application(active, 1).plan_request(&candidate, &["Item"], create_plan).err(), None);
+}
+
 fn format_shop(member_count: usize, first_parameter: &str) -> String {
     let members = Vec::from_iter((0..member_count).map(|index| format!("Country{index} = 'C{index}'"))).join(", ");
     let methods = String::from_iter(
