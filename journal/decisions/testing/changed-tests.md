@@ -457,3 +457,35 @@ A model that had written none of the changes read the changed tests up to d5af17
 | Eight deleted scripts of `reproductions/open` | Each expected a bug that is now fixed, and its record names a test | Those tests were not compared with the scripts |
 
 No inline test module and no test of `packages/vatline` lost a line.
+
+## From 945662b2 to 5059bacd
+
+A model that had written none of the changes read the changed tests, and ran none. All 30 mutations apply. No existing test has a higher limit or another seed.
+
+| Weaker test | What it no longer catches | Smallest change that is as strict |
+|---|---|---|
+| The simulator's fault `Drain` | The directory used to remove an empty node by itself. Now six requests within 8 s do, and only before the faults end, so a slow or late drain never removes its node | Repeat `DrainNode` every 250 ms until the node is removed, also after the faults |
+| The model of `deploy_histories.rs` | A needless refusal: it confirms every field, and the class after any refusal of a release without a step | Confirm only fields that an earlier release removed, and match the refusal's text |
+| A deploy of `model/mod.rs` | Any refusal that `--accept-change Peer` lifts | Confirm only if the refusal names `migrate` and the model's version is unchanged |
+| `a_confirmed_backfill_has_the_outcome_…` | A needless refusal of a recorded bundle: it confirms every class and field | Plan without names first, and require that a refusal is about a rollback or an initializer |
+| `start_and_accept_killed_nodes`, in two tests of fixtures | It passes `--accept-partial`, as killed nodes now require. So a search that skips timelines passes | Also require empty `unsearched_timelines` |
+| `deploy_whose_credential_is_retired_…` | Its mock always answers the new first request, `ConfirmMembers` | Refuse that too if `accepted_count` is 0 |
+| `a_bundle_grows_only_by_the_removed_names_…` | A bundle now grows by each removed name, which a fix needs. The size is still exact | None while that fix stays |
+| `replay_load.py` with a disk delay | It cannot start: `slow_reads.c` is deleted, and its path was already wrong | Restore the file beside the script, and correct the path |
+
+| Other tests | Verdict |
+|---|---|
+| `reread_record` | As strict as the original about an early end, for the vats of accounts, which are the sampled ones. The samples precede the read, so the assertion has no race. The follower's timeout still begins later |
+| `backups`, for later calls | Stricter: 1 s also near faults. `docs/backup.md` allows up to an `upload_interval` after a leader's failure, which is also 1 s, so a late upload can fail a correct run |
+| `replaced/job_skips_vat_when_spare_returns` | As strict: the same faults, waits and assertion, on a cluster that 0.4.0 has founded. It still does not assert that a spare was abandoned, and the original showed the bug in only 3 of 8 runs |
+| `answer_to_a_repeated_deploy_has_its_dry_run`, `refutation_of_one_shard_…`, the drain of `shards.rs`, idle objects, replication's random faults, both clients | Stricter. Idle objects no longer expect the deleted credits that 0.3.0 restored |
+| Drains of the directory, plans of fields, hotfixes and steps, `conversions.rs`, `upgrades.rs`, repeated JSON keys, the idle index, the simulator's `migrate` | As exact, for changed behavior. The new refusals have their own assertions |
+| Deleted scripts of `reproductions/open` | Each expected a bug, and the journal names each. Their replacements were not compared with them |
+
+Three new tests can pass without their subject:
+
+| Test | Gap | Remedy |
+|---|---|---|
+| `no_running_call_commits_with_a_replaced_token_…` | One sample of wall time sizes its calls. After a slow sample, all may end before the rotation | Repeat with more iterations until a call with the replaced token is refused |
+| `the_search_is_omitted_only_after_an_orderly_stop` | With `--accept-partial`, a failed search also gives `null` | Omit that option after the orderly stop |
+| `scans_before_a_large_row_…` | It computes the expected rows of the cached reader in three rounds, and compares them in the first | Compare in each round, or state why not |
