@@ -23,6 +23,10 @@ use crate::{
 /// Frames for a shard with this many unread bytes are dropped, like those for a peer that is too far behind.
 const MAX_QUEUED_FRAME_BYTES: usize = 32 << 20;
 const MAX_QUEUED_REQUEST_BYTES: usize = 32 << 20;
+/// The largest request of each size class but the last. Each class has a limit of its own, because one large request can
+/// exceed a limit, and must not cause the refusal of small ones.
+const SIZE_CLASS_BOUNDS: [usize; 2] = [16 << 10, 1 << 20];
+const SIZE_CLASS_COUNT: usize = SIZE_CLASS_BOUNDS.len() + 1;
 
 /// Frames in one buffer, each with its sender or its recipient.
 #[derive(Default)]
@@ -55,18 +59,28 @@ pub struct QueuedRequest {
     pub request: ClientRequest,
 }
 
+impl QueuedRequest {
+    pub fn new(arrived_at: Instant, request: ClientRequest) -> Self {
+        Self { arrived_at, byte_count: size_of::<Self>() + count_encoded_bytes(&request.request.body), request }
+    }
+
+    fn get_size_class(&self) -> usize {
+        SIZE_CLASS_BOUNDS.partition_point(|&bound| bound < self.byte_count)
+    }
+}
+
 #[derive(Default)]
 pub struct InputBatch {
     pub frames: FrameBatch,
     pub requests: Vec<QueuedRequest>,
-    request_bytes: usize,
+    /// By size class.
+    request_bytes: [usize; SIZE_CLASS_COUNT],
 }
 
 impl InputBatch {
-    pub fn push_request(&mut self, arrived_at: Instant, request: ClientRequest) {
-        let byte_count = size_of::<QueuedRequest>() + count_encoded_bytes(&request.request.body);
-        self.request_bytes += byte_count;
-        self.requests.push(QueuedRequest { arrived_at, byte_count, request });
+    pub fn push_request(&mut self, request: QueuedRequest) {
+        self.request_bytes[request.get_size_class()] += request.byte_count;
+        self.requests.push(request);
     }
 }
 
@@ -114,10 +128,11 @@ pub struct Mailbox {
     pub inbox: Inbox<Mail>,
     thread: Arc<OnceLock<Thread>>,
     frame_bytes: AtomicUsize,
-    request_bytes: AtomicUsize,
+    /// By size class.
+    request_bytes: [AtomicUsize; SIZE_CLASS_COUNT],
     /// Of the responses that the host has not taken yet.
     response_bytes: AtomicUsize,
-    /// Also the limit of `response_bytes`.
+    /// The limit of each size class, and of `response_bytes`.
     max_request_bytes: usize,
 }
 
@@ -129,7 +144,7 @@ impl Mailbox {
             inbox: Inbox::new(move || waiting_thread.wait().unpark()),
             thread,
             frame_bytes: AtomicUsize::new(0),
-            request_bytes: AtomicUsize::new(0),
+            request_bytes: Default::default(),
             response_bytes: AtomicUsize::new(0),
             max_request_bytes: MAX_QUEUED_REQUEST_BYTES.min(memory.get_shard_bytes() / 32),
         }
@@ -140,9 +155,10 @@ impl Mailbox {
         self.thread.get_or_init(thread::current);
     }
 
-    /// Returns true if another request may follow those of the unsent `batch`.
-    pub fn has_room_after(&self, batch: &InputBatch) -> bool {
-        self.request_bytes.load(Ordering::Relaxed) + batch.request_bytes < self.max_request_bytes
+    /// Returns true if `request` may follow those of the unsent `batch`.
+    pub fn has_room_after(&self, batch: &InputBatch, request: &QueuedRequest) -> bool {
+        let class = request.get_size_class();
+        self.request_bytes[class].load(Ordering::Relaxed) + batch.request_bytes[class] < self.max_request_bytes
     }
 
     /// Leaves `batch` empty.
@@ -152,7 +168,9 @@ impl Mailbox {
         }
         if !batch.frames.is_empty() || !batch.requests.is_empty() {
             self.frame_bytes.fetch_add(batch.frames.bytes.len(), Ordering::Relaxed);
-            self.request_bytes.fetch_add(batch.request_bytes, Ordering::Relaxed);
+            for (total_bytes, byte_count) in self.request_bytes.iter().zip(batch.request_bytes) {
+                total_bytes.fetch_add(byte_count, Ordering::Relaxed);
+            }
             self.inbox.send_input(Mail::Batch(mem::take(batch)));
         }
     }
@@ -175,7 +193,11 @@ impl Mailbox {
     }
 
     pub fn release_requests<'a>(&self, requests: impl Iterator<Item = &'a QueuedRequest>) {
-        self.request_bytes.fetch_sub(requests.map(|request| request.byte_count).sum(), Ordering::Relaxed);
+        let mut byte_counts = [0; SIZE_CLASS_COUNT];
+        requests.for_each(|request| byte_counts[request.get_size_class()] += request.byte_count);
+        for (total_bytes, byte_count) in self.request_bytes.iter().zip(byte_counts) {
+            total_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        }
     }
 }
 
@@ -186,28 +208,43 @@ mod tests {
     use super::*;
     use crate::shard::Route;
 
+    fn create_request(byte_count: usize) -> QueuedRequest {
+        let request = Request { request_id: 1, body: RequestBody::Admin(" ".repeat(byte_count)) };
+        let request = ClientRequest { connection: ConnectionId(1), operator: None, route: Route::Shard(0), request };
+        QueuedRequest::new(Instant::now(), request)
+    }
+
+    #[test]
+    fn unread_large_request_leaves_room_for_smaller_ones() {
+        let (mailbox, mut batch) = (Mailbox::new(&MemoryBudget::new(256 << 20, || 0)), InputBatch::default());
+        let requests = [100, 100 << 10, 10 << 20].map(create_request);
+        batch.push_request(create_request(10 << 20));
+        for _ in 0..2 {
+            assert_eq!(requests.each_ref().map(|request| mailbox.has_room_after(&batch, request)), [true, true, false]);
+            mailbox.send_batch(&mut batch);
+        }
+    }
+
     #[test]
     fn mailbox_of_a_stalled_shard_is_bounded_until_it_is_read() {
         let (mailbox, mut batch, mut mail) =
             (Mailbox::new(&MemoryBudget::default()), InputBatch::default(), Vec::new());
         let text = " ".repeat(1 << 20);
+        let request = create_request(text.len());
         for _ in 0..40 {
             batch.frames.push_frame(NodeId(2), text.as_bytes());
-            if mailbox.has_room_after(&batch) {
-                let request = Request { request_id: 1, body: RequestBody::Admin(text.clone()) };
-                let request =
-                    ClientRequest { connection: ConnectionId(1), operator: None, route: Route::Shard(0), request };
-                batch.push_request(Instant::now(), request);
+            if mailbox.has_room_after(&batch, &request) {
+                batch.push_request(create_request(text.len()));
             }
             mailbox.send_batch(&mut batch);
         }
         mailbox.inbox.take_inputs(&mut mail);
         assert_eq!(mail.len(), 32);
         let Mail::Batch(InputBatch { frames, requests, .. }) = mail.swap_remove(0) else { panic!("expected a batch") };
-        assert!(frames.iter().eq([(NodeId(2), text.as_bytes())]) && !mailbox.has_room_after(&batch));
+        assert!(frames.iter().eq([(NodeId(2), text.as_bytes())]) && !mailbox.has_room_after(&batch, &request));
         mailbox.release_frames(&frames);
         mailbox.release_requests(requests.iter());
-        assert!(mailbox.has_room_after(&batch));
+        assert!(mailbox.has_room_after(&batch, &request));
         mailbox.send_batch(&mut InputBatch { frames, ..batch });
         assert!(!mailbox.inbox.prepare_to_wait());
     }

@@ -28,7 +28,7 @@ use vatline_script::REQUIRED_THREAD_STACK_BYTES;
 
 pub use self::mail::Output;
 use self::{
-    mail::{InputBatch, Mail, Mailbox},
+    mail::{InputBatch, Mail, Mailbox, QueuedRequest},
     shard_loop::ShardLoop,
 };
 use crate::{
@@ -96,16 +96,19 @@ impl Shards for ShardThreads {
             Route::Shard(shard_index) => shard_index,
         });
         let (batch, mailbox) = (&mut self.batches[shard_index], &self.mailboxes[shard_index]);
+        let (connection, request_id) = (request.connection, request.request.request_id);
         let body = if matches!(request.request.body, RequestBody::Ping) {
             // A long step of one shard must not make clients avoid the others.
             ResponseBody::Done
-        } else if mailbox.has_room_after(batch) {
-            return batch.push_request(now, request);
+        } else if let request = QueuedRequest::new(now, request)
+            && mailbox.has_room_after(batch, &request)
+        {
+            return batch.push_request(request);
         } else {
             let message = format!("shard_index={shard_index} has a backlog of unread requests");
             ResponseBody::Refused(Failure::new(ErrorCode::Overloaded, message))
         };
-        self.responses.push((request.connection, Response { request_id: request.request.request_id, body }));
+        self.responses.push((connection, Response { request_id, body }));
     }
 
     fn send_notice(&mut self, shard_index: u8, notice: Notice) {

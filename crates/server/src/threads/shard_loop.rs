@@ -183,8 +183,8 @@ impl ShardLoop {
             && let Some(other) = shard.find_serving_shard(timeline)
             && let Some(batch) = self.batches.get_mut(usize::from(other.shard_index()))
         {
-            return batch
-                .push_request(arrived_at, ClientRequest { route: Route::Shard(other.shard_index()), ..request });
+            let request = ClientRequest { route: Route::Shard(other.shard_index()), ..request };
+            return batch.push_request(QueuedRequest::new(arrived_at, request));
         }
         if let RequestBody::TimedCall { timeout_ms, .. } = &mut request.request.body {
             let wait_ms = u32::try_from((now - arrived_at).as_millis()).unwrap_or(u32::MAX);
