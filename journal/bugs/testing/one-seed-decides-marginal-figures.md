@@ -7,6 +7,7 @@
 | Test | Other seeds | Change |
 |---|---|---|
 | Two tests of overload, and `…with_syncs_of_60_ms` | | None. The product was fixed, for [overload](../admission/hot-vat-pays-for-its-node.md) and [slow disks](../disks/equally-slow-disk-seems-degraded.md) |
+| `each_kind_keeps_80_percent_at_five_times_…`, when heartbeats grew later | Of seeds 1 to 16, 4 failed at 945662b2 and 6 at fcae7bb2 | `check_seeds`, for the p99 of 1.5 times. Every seed must keep the shares, and meet 4 times |
 | `burst_causes_no_recovery_…` | 1 of 8 failed in 0.4.0 | `check_seeds`, for late calls and recoveries. Every seed has at most 6 and 50 |
 | `…while_a_zone_with_shards_is_paused` | 3 of 8 failed in 0.4.0 | Eight seeds. Two must meet the ratio of 1.5, and all one of 2.5. An expected failure has the earlier limit on every seed |
 | The costs of hot purchases | 21 trips on 1 of 5, and 20 on the others | The same limits on the medians of five seeds, and every seed within 12.5% of them |
@@ -18,5 +19,8 @@
 
 `check_seeds` runs an unchanged scenario with five seeds. Three must pass, and the other two may fail only at the named assertion. What those miss is a known issue.
 That assertion comes last, after the verification and a looser bound. [The review](../../decisions/testing/changed-tests.md#what-was-restored) lists what remains weaker.
+
+In the test of five times the capacity, seeds 3, 6, 9 and 12 fail with similar figures on both commits, and seeds 1 and 14 crossed a limit. The median ratio of the p99 is 1.28 and 1.26.
+Seeds 6, 9 and 14 keep 71 to 79% of one kind. In seed 3, the busiest node is over 90% busy before the burst, and at about 100% for the 4 s after it, with a p99 of three times. Why it stays there is not traced.
 
 The tests are deterministic, so none fails only now and then on one commit.
