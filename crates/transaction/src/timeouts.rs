@@ -72,6 +72,8 @@ pub(crate) struct Timeouts {
     pub conflict_pause: Duration,
     /// For how long a new leader stays active, so that the call that has activated it can activate its other vats.
     pub activation: Duration,
+    /// For the replication of each MiB of a large vote.
+    pub fragment: Duration,
 }
 
 impl Timeouts {
@@ -112,6 +114,7 @@ impl Timeouts {
             mirror_lag: cover_syncs(probe_delay * 3, 6),
             conflict_pause: estimated_sync_time * 8,
             activation: estimated_sync_time * 24,
+            fragment: (estimated_sync_time * 2 + round_trip.min(MAX_ROUND_TRIP)) * 2,
         }
     }
 

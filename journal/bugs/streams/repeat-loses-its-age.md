@@ -25,6 +25,6 @@ After any delay of 2.4 s, each call that committed alone stopped the stream, so 
 So the refusals that outlasted an overload caused both the long purchases and the collapse, and the two additions had only compensated for them. The permit was dropped too, because repeats could overdraw its limit.
 With only the age, the simulator's test failed: a call whose timeout is 500 ms never collects enough refusals to commit alone.
 
-**Test.** `call_keeps_its_age_through_repeats_after_timeouts` (simulator): without the fix a call stayed unanswered for the whole 30 s. Only its script covers the collapse.
+**Test.** `call_keeps_its_age_through_repeats_after_timeouts` (simulator): without the fix a call stayed unanswered for the whole 30 s. The collapse [returned with short timeouts](repeat-loses-its-locks.md).
 
 **Cost.** A shard keeps up to 16,384 such records for 60 s. They are in memory, so a call loses its age when its root changes its leader.

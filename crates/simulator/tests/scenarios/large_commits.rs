@@ -12,7 +12,7 @@ use vatline_simulator::{
 use crate::support::*;
 
 /// Returns a timer of 200 KB in `timeline`.
-fn create_large_send(simulation: &mut Simulation, timeline: TimelineId) -> Step {
+pub fn create_large_send(simulation: &mut Simulation, timeline: TimelineId) -> Step {
     let handler = simulation.generator.create_program(vec![Step::Throw; 200_000]);
     simulation.generator.throwing_handlers.push(handler.id);
     Step::Send { sender: get_field(timeline, 0).object, destination: timeline, delay_ms: 3000, handler }
@@ -53,6 +53,27 @@ fn concurrent_uploads_above_the_bound_of_their_receiver_commit_in_turn() -> Test
         assert_eq!(count_attempts(&simulation) - initial_count > 2, is_retry_expected);
     }
     Ok(())
+}
+
+/// The budget has room for ten commits of 400 KB, and the call of 6 MB fits beside none.
+#[test]
+fn large_call_commits_while_smaller_ones_keep_overlapping() -> TestResult {
+    let mut simulation =
+        start_cluster_with(|settings| settings.transaction.memory = MemoryBudget::new(64 << 20, || 0))?;
+    for node in simulation.cluster.list_nodes() {
+        simulation.cluster.get_machine(node).sync_delay = Duration::from_millis(50);
+    }
+    let submit_call = |simulation: &mut Simulation, send_count| {
+        let steps = (0..send_count).map(|_| create_large_send(simulation, B)).collect();
+        simulation.submit_call(A, steps).1
+    };
+    let mut large_task = None;
+    for step in 0..30 {
+        submit_call(&mut simulation, 2);
+        simulation.run_for(Duration::from_millis(100))?;
+        large_task = large_task.or_else(|| (step == 2).then(|| submit_call(&mut simulation, 30)));
+    }
+    expect_commit_within(&mut simulation, large_task.unwrap(), Duration::from_millis(1))
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use vatline_model::TimelineId;
 use vatline_simulator::{Simulation, checker::Violation, cluster::Crash};
 
-use crate::{idle_vats::start_idle_cluster, support::*};
+use crate::{idle_vats::start_idle_cluster, large_commits::create_large_send, support::*};
 
 const SYNC_DELAYS_MS: [u64; 4] = [800, 1150, 1600, 4000];
 
@@ -81,5 +81,19 @@ fn election_of_an_idle_vat_only_delays_a_call() -> TestResult {
         let (_, task) = simulation.submit_call(A, vec![append(A, 0), append(B, 0), append(C, 0)]);
         expect_commit_within(&mut simulation, task, 30 * sync_delay)?;
     }
+    Ok(())
+}
+
+#[test]
+fn large_call_commits_in_its_first_attempt() -> TestResult {
+    let sync_delay = Duration::from_millis(500);
+    let mut simulation = start_slow_cluster(sync_delay)?;
+    let count_attempts = |simulation: &Simulation| sum_reports(simulation, None, |report| report.attempts_total);
+    let initial_count = count_attempts(&simulation);
+    let mut steps = Vec::from_iter((0..60).map(|_| create_large_send(&mut simulation, B)));
+    steps.push(append(A, 2));
+    let (_, task) = simulation.submit_call(A, steps);
+    expect_commit_within(&mut simulation, task, 150 * sync_delay)?;
+    assert_eq!(count_attempts(&simulation) - initial_count, 1);
     Ok(())
 }

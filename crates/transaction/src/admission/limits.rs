@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use vatline_model::TimelineId;
 
-use super::{AdmissionRule, FairQueue, FlowId, Load, Overload, WorkClass};
+use super::{AdmissionRule, FairQueue, FlowId, Load, Overload};
 use crate::wire::TaskId;
 
 /// The sum of the initial limits that all roots have for one leader.
@@ -31,11 +31,15 @@ const MAX_OVERDRAFT: f64 = 2.0;
 const MAX_NODE_SLOT_COUNT: usize = 24;
 /// The steps in which the execution, the replication and the answer of a turn within one vat cause load.
 const STEPS_PER_TURN: f64 = 3.0;
+/// The arrivals at a queue are counted over at most this many.
+const MAX_ARRIVAL_COUNT: usize = 1024;
+/// A flow is quiet if it has this many times fewer arrivals than the mean. All such flows together have at most that part.
+const QUIET_FLOW_DIVISOR: usize = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(20);
 /// A limit that has grown is kept for the next burst within this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The cost of each entry of a limit's queue, so that classes take turns.
-const ENTRY_COST: Duration = Duration::from_millis(1);
+/// The cost of each slot for which an entry of a limit's queue waits, so that flows take turns.
+const SLOT_COST: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Resource {
@@ -109,6 +113,12 @@ impl Permit {
     }
 }
 
+struct QueuedTask {
+    task: TaskId,
+    flow: FlowId,
+    slot_count: u32,
+}
+
 struct Limit {
     /// A transaction starts while fewer slots are in use.
     size: f64,
@@ -118,15 +128,52 @@ struct Limit {
     /// Set from a load above the target until the reports end. Only then does `queue` refuse anything.
     loaded_until: Option<Duration>,
     queued_at: Duration,
-    /// Each class is one flow.
-    queue: FairQueue<TaskId>,
+    /// Each class is one flow. For [`Resource::Node`], each vat has its own.
+    queue: FairQueue<QueuedTask>,
+    /// The recent arrivals of each vat's flows, including refused ones, and their sum. None is zero.
+    arrival_counts: FxHashMap<FlowId, usize>,
+    total_arrival_count: usize,
 }
 
 impl Limit {
     fn new(size: f64) -> Box<Self> {
         let (reported_at, queued_at, queue) =
             (Duration::ZERO, Duration::ZERO, FairQueue::new(AdmissionRule::admit_all()));
-        Box::new(Self { size, load: Load::default(), reported_at, loaded_until: None, queued_at, queue })
+        let (load, arrival_counts, total_arrival_count) = Default::default();
+        Box::new(Self {
+            size,
+            load,
+            reported_at,
+            loaded_until: None,
+            queued_at,
+            queue,
+            arrival_counts,
+            total_arrival_count,
+        })
+    }
+
+    fn record_arrival(&mut self, flow: FlowId) {
+        *self.arrival_counts.entry(flow).or_default() += 1;
+        self.total_arrival_count += 1;
+        if self.total_arrival_count >= MAX_ARRIVAL_COUNT {
+            self.arrival_counts.retain(|_, count| {
+                *count /= 2;
+                *count > 0
+            });
+            self.total_arrival_count = self.arrival_counts.values().sum();
+        }
+    }
+
+    /// Takes an entry that the rule has removed from `queue`, and returns its task unless it is queued again.
+    ///
+    /// A quiet flow is served first, so its delay is the time for which others keep their slots, and no reason to refuse it.
+    fn confirm_refusal(&mut self, entry: QueuedTask) -> Option<TaskId> {
+        let arrival_count = self.arrival_counts.get(&entry.flow).copied().unwrap_or(1);
+        if QUIET_FLOW_DIVISOR * arrival_count * self.arrival_counts.len() >= self.total_arrival_count {
+            return Some(entry.task);
+        }
+        self.queue.push_required(entry.flow, entry);
+        None
     }
 }
 
@@ -277,13 +324,14 @@ impl Limits {
         }
     }
 
-    /// Queues `task` for a result of [`Self::find_bottleneck`], unless it is refused.
+    /// Queues `task` for a result of [`Self::find_bottleneck`], unless it is refused. It needs `leader_count` leaders.
     pub fn queue_task(
         &mut self,
         now: Duration,
         resource: Resource,
-        class: WorkClass,
+        flow: FlowId,
         task: TaskId,
+        leader_count: usize,
     ) -> Result<(), Overload> {
         if !self.awaited.contains(&resource) {
             self.awaited.push(resource);
@@ -292,7 +340,16 @@ impl Limits {
         }
         let limit = self.get_limit(resource);
         limit.queued_at = now;
-        limit.queue.offer(FlowId { timeline: TimelineId::DIRECTORY, class }, task).map_err(|(_, overload)| overload)
+        let (flow, slot_count) = if resource == Resource::Node {
+            limit.record_arrival(flow);
+            (flow, leader_count.min(MAX_NODE_SLOT_COUNT) as u32)
+        } else {
+            (FlowId { timeline: TimelineId::DIRECTORY, ..flow }, 1)
+        };
+        match limit.queue.offer(flow, QueuedTask { task, flow, slot_count }) {
+            Ok(()) => Ok(()),
+            Err((entry, overload)) => limit.confirm_refusal(entry).map_or(Ok(()), |_| Err(overload)),
+        }
     }
 
     pub fn has_queued_task(&self) -> bool {
@@ -311,11 +368,11 @@ impl Limits {
 
     /// Takes a result of [`Self::find_ready_resource`]. The caller extends the permit of the task.
     pub fn pop_task(&mut self, resource: Resource) -> TaskId {
-        let queue = &mut self.get_limit(resource).queue;
-        queue.resume_flows(Duration::ZERO);
-        let (flow, task) = queue.pop(|_, _| true).expect("a ready resource has a task");
-        queue.record_service(flow, ENTRY_COST);
-        task
+        let limit = self.get_limit(resource);
+        limit.queue.resume_flows(Duration::ZERO);
+        let (flow, entry) = limit.queue.pop(|_, _| true).expect("a ready resource has a task");
+        limit.queue.record_service(flow, SLOT_COST * entry.slot_count);
+        entry.task
     }
 
     /// Returns the queued tasks that are refused.
@@ -324,8 +381,11 @@ impl Limits {
         let mut refused = Vec::new();
         for resource in mem::take(&mut self.awaited) {
             let is_full = self.is_full(resource);
-            let queue = &mut self.get_limit(resource).queue;
-            refused.extend(queue.begin_review(now).into_iter().map(|(task, overload)| (task, resource, overload)));
+            let limit = self.get_limit(resource);
+            for (entry, overload) in limit.queue.begin_review(now) {
+                refused.extend(limit.confirm_refusal(entry).map(|task| (task, resource, overload)));
+            }
+            let queue = &mut limit.queue;
             if is_full {
                 queue.pause_flows();
             }

@@ -10,6 +10,7 @@ use crate::wire::TaskId;
 const MAX_DELAY: Duration = Duration::from_millis(750);
 const SECOND: Duration = Duration::from_secs(1);
 const LEADER: Resource = Resource::Commits(TimelineId(1));
+const BUSY_FLOW: FlowId = FlowId { timeline: TimelineId(2), class: WorkClass::Call };
 
 /// A root of 45 nodes whose transactions all start and end together.
 #[derive(Default)]
@@ -37,7 +38,7 @@ impl Root {
         for task in (0..arrival_count).map(TaskId) {
             if self.limits.has_room(LEADER) {
                 self.start_transaction();
-            } else if self.limits.queue_task(self.now, LEADER, WorkClass::Call, task).is_err() {
+            } else if self.limits.queue_task(self.now, LEADER, BUSY_FLOW, task, 1).is_err() {
                 self.refused_count += 1;
             }
         }
@@ -73,6 +74,32 @@ fn limit_settles_near_the_target_load_and_ends_with_the_reports() {
     (0..30).for_each(|_| _ = root.run_round(0, |_| None));
     root.refused_count = 0;
     assert_eq!((root.run_round(1000, |_| None), root.refused_count), (10, 0));
+}
+
+#[test]
+fn limit_of_a_node_refuses_a_busy_vat_and_serves_a_quiet_one() {
+    let (mut limits, mut now) = (Limits::default(), SECOND);
+    let quiet_flow = FlowId { timeline: TimelineId(3), ..BUSY_FLOW };
+    let leaders = Vec::from_iter((10..50).map(|index| Resource::Commits(TimelineId(index))));
+    let mut permits: [Permit; 2] = Default::default();
+    permits.iter_mut().for_each(|permit| limits.extend_permit(now, permit, &leaders));
+    let rule = AdmissionRule::new(Duration::from_millis(60), 4);
+    limits.record_load(now, Resource::Node, Load::from_delay(10 * SECOND, SECOND), rule, 100 * SECOND);
+    // The quiet vat has the tasks below 100. A slot becomes free every 100 ms.
+    let (mut refused, mut started) = (Vec::new(), Vec::new());
+    for step in 0..400 {
+        let quiet_task = (step % 20 == 5).then_some((quiet_flow, step / 20, 2));
+        for (flow, task, leader_count) in (0..3).map(|index| (BUSY_FLOW, 100 + 3 * step + index, 40)).chain(quiet_task)
+        {
+            refused
+                .extend(limits.queue_task(now, Resource::Node, flow, TaskId(task), leader_count).err().map(|_| task));
+        }
+        now += Duration::from_millis(10);
+        refused.extend(limits.review_queues(now, 3).into_iter().map(|(task, ..)| task.0));
+        started.extend((step % 10 == 3).then(|| limits.pop_task(Resource::Node).0));
+    }
+    assert!(refused.len() > 1000 && refused.iter().all(|&task| task >= 100), "refused={refused:?}");
+    assert_eq!(started.iter().filter(|&&task| task < 100).count(), 20, "started={started:?}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::time::Duration;
 use vatline_model::Key;
 
 use super::{CellFootprint, Footprint, Footprints, RowFootprint, ScanRead, Sending, Write};
+use crate::timeouts::Timeouts;
 
 /// Bounds the time for which a commit holds its locks and delays its own vats.
 pub(super) const MAX_COMMIT_COST: usize = 500_000;
@@ -15,6 +16,8 @@ pub(crate) const SCAN_COST: usize = 32;
 /// A prepare, with its log entry and its vote.
 pub(crate) const PARTICIPANT_COST: usize = 64;
 const BYTES_PER_COST: usize = 256;
+/// A log replicates a large entry in rounds of 1 MiB.
+const FRAGMENT_COST: u32 = (1 << 20) / BYTES_PER_COST as u32;
 /// Leaves room for a busy node and a slow link.
 const TIMEOUT_PER_COST: Duration = Duration::from_micros(20);
 
@@ -68,8 +71,8 @@ impl StepCost for Footprints {
 }
 
 /// Returns the time that the timeouts of an attempt allow for its `cost`.
-pub(crate) fn compute_timeout_extension(cost: usize) -> Duration {
-    TIMEOUT_PER_COST * cost as u32
+pub(crate) fn compute_timeout_extension(timeouts: &Timeouts, cost: usize) -> Duration {
+    (TIMEOUT_PER_COST + timeouts.fragment / FRAGMENT_COST) * cost as u32
 }
 
 impl CellFootprint {

@@ -257,7 +257,7 @@ impl Executor {
         if transaction.as_call_mut().is_some_and(|call| std::mem::take(&mut call.is_confirming_limit)) {
             transaction.check_deadline(context.host)?;
         }
-        self.acquire_commit_bytes(&context.services.settings.memory, &mut transaction.admission, written_bytes)
+        self.acquire_commit_bytes(&context.services.settings.memory, transaction, written_bytes)
     }
 
     /// Commits the result of a complete execution.

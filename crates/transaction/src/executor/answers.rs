@@ -46,9 +46,9 @@ impl Executor {
         self.resume(context, transaction);
     }
 
-    /// Ends the transaction without an outcome, so that its id can be used again.
+    /// Ends the transaction without an outcome, so that its id can be used again. A handler and the next large commit sleep instead.
     pub(super) fn refuse(&mut self, context: &mut Context, mut transaction: Box<Transaction>, failure: Failure) {
-        if transaction.is_delivery() {
+        if transaction.is_delivery() || self.large_commits.is_waiting(transaction.id) {
             transaction.invalidate_reads();
             self.release_reservations(context, &mut transaction);
             return self.suspend(context, transaction, Phase::Sleeping);

@@ -129,8 +129,9 @@ impl Executor {
         if cost > context.services.settings.max_step_cost {
             // Large footprints share their leaders' steps, so each retry also gets the time that the earlier ones had.
             let age = attempt.started_at - transaction.started_at;
-            attempt.timeout_extension =
-                compute_timeout_extension(cost) + age.min(MAX_AGE_EXTENSION).min(4 * compute_timeout_extension(cost));
+            let extension = compute_timeout_extension(context.services.timeouts(), cost);
+            let min_extension = transaction.as_call().map_or(Duration::ZERO, |call| call.min_timeout_extension);
+            attempt.timeout_extension = min_extension.max(extension + age.min(MAX_AGE_EXTENSION).min(4 * extension));
         }
         context.services.counters.attempts_total += 1;
         let probe_delay = context.services.timeouts().probe_delay + attempt.timeout_extension / POLLS_PER_EXTENSION;
@@ -185,7 +186,8 @@ impl Executor {
 
     /// Removes the attempt, tells its participants, and continues its transaction.
     pub(crate) fn conclude_attempt(&mut self, context: &mut Context, id: AttemptId, conclusion: Conclusion) {
-        let Some(Attempt { descriptor, initiator, owner, refusals, .. }) = self.attempts.remove(&id) else { return };
+        let Some(attempt) = self.attempts.remove(&id) else { return };
+        let Attempt { descriptor, initiator, owner, refusals, started_at, timeout_extension, .. } = attempt;
         self.large_attempts.cancel_receipts(id);
         if let Conclusion::Committed(timestamp) = conclusion {
             context.services.clock.observe(context.host.now, timestamp);
@@ -194,7 +196,10 @@ impl Executor {
         for timeline in descriptor.iter().flat_map(|descriptor| descriptor.participants.to_vec()) {
             context.services.router.send_request(context.host, timeline, Request::Commit(announcement.clone()), false);
         }
-        let transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");
+        let mut transaction = self.waiting.remove(&owner).expect("the owner of an attempt waits for it");
+        if context.host.now.monotonic > started_at + timeout_extension {
+            transaction.expect_call().min_timeout_extension = timeout_extension * 2;
+        }
         self.conclude_transaction(context, transaction, conclusion, refusals);
     }
 }

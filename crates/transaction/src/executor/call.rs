@@ -1,11 +1,16 @@
 //! The state that only a transaction with a commit has.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use vatline_model::TransactionId;
 
 use crate::{
-    Requester, admission::ByteShare, cells::Footprints, claim::Claim, outcomes::Verdict, stream::Submission,
+    Requester,
+    admission::ByteShare,
+    cells::Footprints,
+    claim::Claim,
+    outcomes::Verdict,
+    stream::{BranchSnapshot, PreparedBranch, Submission},
     wire::TaskId,
 };
 
@@ -47,6 +52,8 @@ pub(super) struct Call {
     /// A complete execution that is submitted again once its channels are reserved.
     pub pending_commit: Option<Box<(Verdict, Footprints)>>,
     pub stream_history: StreamHistory,
+    /// The least extension of the timeouts of its next large attempt. It doubles with each that may have exceeded them.
+    pub min_timeout_extension: Duration,
     /// It has the age of an earlier request with its id. See [`super::undecided_calls`].
     pub is_continued: bool,
     /// Present if it is in [`super::Executor::originals`]: the later requests with the same id, each with its part of
@@ -64,6 +71,7 @@ impl Call {
             is_confirming_limit: false,
             pending_commit: None,
             stream_history: StreamHistory::default(),
+            min_timeout_extension: Duration::ZERO,
             is_continued: false,
             repeats: None,
         }
@@ -85,6 +93,35 @@ pub(super) struct StreamHistory {
     pub range_row_count: Option<u32>,
     /// Its latest attempt, if that was streamed and has ended.
     pub last_submission: Option<Arc<Submission>>,
+    /// What its next streamed attempt must lock in addition to its prediction.
+    pub kept_locks: Option<Arc<KeptLocks>>,
+}
+
+/// The locks of a streamed attempt, after a sequencer has found that one prediction of the call locks too little.
+///
+/// They outlast conflicts and repeats, because a call that started over with one prediction would be refused as often again.
+/// Any other end of an attempt drops them, since one may be in a lost timeline that the call does not need.
+#[derive(Debug)]
+pub(super) struct KeptLocks {
+    /// Without rows.
+    pub branches: Vec<PreparedBranch>,
+    pub range_row_count: Option<u32>,
+}
+
+impl KeptLocks {
+    pub fn new(submission: &Submission, range_row_count: Option<u32>) -> Self {
+        let copy_locks = |PreparedBranch { timeline, footprint, snapshot }: &PreparedBranch| PreparedBranch {
+            timeline: *timeline,
+            footprint: footprint.clone(),
+            snapshot: BranchSnapshot { ranges: snapshot.ranges.clone(), ..BranchSnapshot::default() },
+        };
+        Self { branches: submission.branches.iter().map(copy_locks).collect(), range_row_count }
+    }
+
+    pub fn estimate_heap_bytes(&self) -> usize {
+        let footprint_bytes = self.branches.iter().map(|branch| branch.footprint.estimate_heap_bytes());
+        size_of::<Self>() + size_of_val(&self.branches[..]) + footprint_bytes.sum::<usize>()
+    }
 }
 
 impl StreamHistory {

@@ -14,6 +14,7 @@ mod fetching;
 mod guesses;
 mod job_queue;
 mod large_attempts;
+mod large_commits;
 mod live_queries;
 mod loading;
 pub(crate) mod logged_ids;
@@ -102,8 +103,7 @@ pub(crate) struct Executor {
     pub hot_hints: HotHints,
     guesses: Guesses,
     limits: Limits,
-    /// The writes of the large transactions that may still be committing.
-    large_commit_bytes: ByteShare,
+    large_commits: large_commits::LargeCommits,
     /// For small turns while the log is backlogged, so that large writers do not starve quiet vats.
     log_reserve: ByteReserve,
     long_queries: long_queries::LongQueries,
@@ -133,7 +133,7 @@ impl Executor {
             hot_hints: HotHints::default(),
             guesses: Guesses::default(),
             limits: Limits::default(),
-            large_commit_bytes: ByteShare::default(),
+            large_commits: Default::default(),
             log_reserve: ByteReserve::new(
                 scheduling::LOG_RESERVE_BYTES.min(settings.memory.get_shard_bytes() / LOG_RESERVE_DIVISOR),
             ),

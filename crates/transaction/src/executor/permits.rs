@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use vatline_model::{Failure, Lane, MemoryBudget, MemoryPressure, TimelineId};
+use vatline_model::{Lane, TimelineId};
 
 use super::{Executor, Phase, Transaction, round::Round};
 use crate::{
@@ -26,9 +26,6 @@ const MIN_QUEUE_LENGTH: usize = 4;
 const LOCK_DELAY_DIVISOR: u32 = 6;
 /// Where a commit takes longer, `max_contention_delay` grows in proportion.
 const MAX_ORDINARY_COMMIT_TIME: Duration = Duration::from_millis(80);
-const MAX_SMALL_COMMIT_BYTES: usize = 256 << 10;
-/// A commit copies its writes to rows, to log entries and to the log's buffer, for the vote, the decision and the record.
-const COMMIT_COPY_COUNT: usize = 9;
 
 type Resources = SmallVec<[Resource; 8]>;
 
@@ -38,8 +35,8 @@ pub(super) struct Admission {
     permit: Permit,
     /// See [`crate::admission::Limits::find_bottleneck`].
     has_waited: bool,
-    /// Its part of [`Executor::large_commit_bytes`].
-    commit_bytes: Option<ByteShare>,
+    /// Its part of [`Executor::large_commits`].
+    pub commit_bytes: Option<ByteShare>,
     /// It has started on [`Executor::log_reserve`].
     pub is_on_log_reserve: bool,
     pub has_conflicted: bool,
@@ -166,7 +163,8 @@ impl Executor {
             self.limits.extend_permit(now, &mut transaction.admission.permit, &resources);
             return Some(transaction);
         };
-        if let Err(overload) = self.limits.queue_task(now, bottleneck, transaction.get_class(), transaction.id) {
+        let flow = transaction.get_flow();
+        if let Err(overload) = self.limits.queue_task(now, bottleneck, flow, transaction.id, resources.len()) {
             self.refuse_for_limit(context, transaction, bottleneck, overload);
             return None;
         }
@@ -265,27 +263,5 @@ impl Executor {
                 }
             }
         }
-    }
-
-    /// Fails unless `memory` has room for a commit of `written_bytes` beside the other large ones. One is always admitted.
-    ///
-    /// A call starts before its size is known, so many large ones can reach their commits together.
-    pub(super) fn acquire_commit_bytes(
-        &self,
-        memory: &MemoryBudget,
-        admission: &mut Admission,
-        written_bytes: usize,
-    ) -> Result<(), Failure> {
-        admission.commit_bytes = None;
-        if written_bytes <= MAX_SMALL_COMMIT_BYTES {
-            return Ok(());
-        }
-        let other_bytes = self.large_commit_bytes.get_total_bytes();
-        let pressure = memory.predict_pressure(COMMIT_COPY_COUNT * (other_bytes + written_bytes));
-        if other_bytes > 0 && pressure >= MemoryPressure::Exhausted {
-            return Err(memory.describe_shortage());
-        }
-        admission.commit_bytes = Some(self.large_commit_bytes.create_share(written_bytes));
-        Ok(())
     }
 }

@@ -9,7 +9,7 @@ use vatline_commit::{
 };
 use vatline_model::{Key, Lane, Row, RowAddress, TimelineId, admin::call_times::CallPhase};
 
-use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability};
+use super::{Call, Executor, Kind, Phase, Transaction, answers::Durability, call::KeptLocks};
 use crate::{
     Host,
     cells::{Footprint, Footprints, RowFootprint, Workspace},
@@ -38,6 +38,8 @@ pub(super) struct StreamedAttempt {
     /// The predicted footprint, also in the sequencer's timeline.
     footprints: Footprints,
     hot_rows: Vec<RowAddress>,
+    /// `footprints` include [`KeptLocks`].
+    has_kept_locks: bool,
     /// The route of each request that has been sent.
     routes: Vec<(TimelineId, Option<Route>)>,
     /// Set by a sequencer that is also the root.
@@ -146,6 +148,7 @@ impl Executor {
         self.hot_hints.record_method(context.host.now, &transaction.invocation.method);
         let timelines = footprints.keys().copied().chain([sequencer]);
         let Some(mut transaction) = self.acquire_leaders(context, transaction, timelines) else { return };
+        let has_kept_locks = transaction.expect_call().stream_history.kept_locks.is_some();
         self.widen_locks(context, &mut transaction, &mut footprints);
         inputs.sort_unstable_by(|(first, _), (second, _)| first.cmp(second));
         if inputs.is_empty() {
@@ -206,6 +209,7 @@ impl Executor {
             }),
             footprints,
             hot_rows,
+            has_kept_locks,
             routes,
             verdict: None,
             started_at: context.host.now.monotonic,
@@ -220,8 +224,8 @@ impl Executor {
         let Kind::Call(Call { stream_history: history, .. }) = &mut transaction.kind else { return };
         let (hints, method) = (&mut self.hot_hints, &transaction.invocation.method);
         let mut widening = hints.get_widening(context.host.now, method);
-        if let Some(last) = history.last_submission.as_ref().filter(|_| transaction.reads.is_uncovered) {
-            widening.merge_locks(footprints, &last.branches, history.range_row_count);
+        if let Some(kept) = history.kept_locks.take() {
+            widening.merge_locks(footprints, &kept.branches, kept.range_row_count);
             hints.set_widening(context.host.now, method, widening.clone());
         }
         if !widening.counter_columns.is_empty() || transaction.reservations.has_exact_rows() {
@@ -283,8 +287,12 @@ impl Executor {
         {
             let (mut transaction, streamed) = self.end_streamed_attempt(context, attempt, &Resolution::Discarded);
             tracing::debug!(?attempt, %timeline, ?refusal, "a streamed attempt was refused");
-            if matches!(refusal, Refusal::Conflict(_) | Refusal::Uncovered(_)) {
-                transaction.expect_call().stream_history.record_refusal();
+            let history = &mut transaction.expect_call().stream_history;
+            let is_conflict = matches!(refusal, Refusal::Conflict(_));
+            if is_conflict || matches!(refusal, Refusal::Uncovered(_)) {
+                history.record_refusal();
+                history.kept_locks = (!is_conflict || streamed.has_kept_locks)
+                    .then(|| Arc::new(KeptLocks::new(&streamed.submission, history.range_row_count)));
             }
             self.retry(context, transaction, &streamed.footprints, vec![(timeline, refusal)]);
         }

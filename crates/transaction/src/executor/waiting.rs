@@ -31,6 +31,9 @@ impl Executor {
         if !phase.uses_leaders(context) && transaction.reservations.is_empty() {
             self.release_permit(&mut transaction, false);
         }
+        if matches!(phase, Phase::Sleeping) {
+            transaction.admission.commit_bytes = None;
+        }
         if !matches!(phase, Phase::Fetching(_)) {
             self.abandon_job(context, &mut transaction);
         }
@@ -112,7 +115,9 @@ impl Executor {
             return self.refuse(context, transaction, failure);
         }
         match std::mem::replace(&mut transaction.phase, Phase::Ready) {
-            Phase::Sleeping => self.end_sleep(context, transaction),
+            Phase::Sleeping if self.poll_commit_bytes(context, &mut transaction) => {
+                self.end_sleep(context, transaction)
+            }
             Phase::AwaitingTimeline(timeline) if context.services.router.get_health(timeline) != Health::Suspected => {
                 self.resume(context, transaction)
             }

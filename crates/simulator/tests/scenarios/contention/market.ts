@@ -35,6 +35,15 @@ export class Buyer extends Persistent {
     await catalog.recordSale();
   }
 
+  recordCommission(): void {
+    this.purchaseCount++;
+  }
+
+  async buyThroughAgent([catalog, ...agents]: [Ref<Catalog>, ...Ref<Buyer>[]]): Promise<void> {
+    const serial = await catalog.recordSale();
+    await agents[serial % agents.length].recordCommission();
+  }
+
   async postponeClosings(catalogs: Ref<Catalog>[]): Promise<void> {
     this.purchaseCount++;
     for (const catalog of catalogs) await catalog.postponeClosing(3_600_000);

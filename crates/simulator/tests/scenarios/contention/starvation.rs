@@ -123,6 +123,37 @@ fn call_keeps_its_age_through_repeats_after_timeouts() -> TestResult {
     Ok(())
 }
 
+/// Returns the commits of 72 clients that call `buyThroughAgent` with the catalog and four agents, in 4 s after a first second.
+fn count_commits(timeout_ms: u32) -> Result<u64, Violation> {
+    let mut market = Market::start(1, 9)?;
+    let tokens = market.catalogs[..1].iter().chain(&market.buyers[..4]);
+    let objects = Value::Array(tokens.map(|&token| token.into()).collect());
+    market.buyers = market.buyers.repeat(8);
+    market.tasks.resize(market.buyers.len(), None);
+    market.set_sync_delay(Duration::from_millis(20));
+    market.timeout_ms = timeout_ms;
+    let mut counts = Vec::new();
+    for duration in [SECOND, 4 * SECOND] {
+        market.run_buyers(duration, "buyThroughAgent", |_| objects.clone())?;
+        counts.push(sum_reports(&market.simulation, None, |report| report.cross_timeline_commits_total));
+    }
+    Ok(counts[1] - counts[0])
+}
+
+/// The hot value selects an agent in another vat, so a call needs up to four attempts of about 90 ms.
+#[test]
+fn calls_that_are_repeated_after_short_timeouts_keep_their_commit_rate() -> TestResult {
+    let expected_count = count_commits(10_000)?;
+    for timeout_ms in [100, 150, 250] {
+        let commit_count = count_commits(timeout_ms)?;
+        assert!(
+            expected_count > 500 && commit_count * 10 > expected_count * 8,
+            "timeout_ms={timeout_ms} commit_count={commit_count} expected_count={expected_count}"
+        );
+    }
+    Ok(())
+}
+
 #[test]
 fn stream_keeps_its_mirror_on_slow_disks() -> TestResult {
     for sync_delay in [300, 900, 1600].map(Duration::from_millis) {

@@ -1,0 +1,35 @@
+# Calls that were repeated after short timeouts made a hot object commit one call at a time (partly open)
+
+An independent tester, a model, found it. Script: `open/recent/hot_object_stays_slow_with_short_timeouts`. It was a regression of [the repeat's age](repeat-loses-its-age.md).
+
+**Symptom.** A hot value selects one of four agents in other vats. With `timeout_ms` 250, the rate fell from about 1,000 to between 54 and 221 a second after a pause, for as long as the load lasted.
+
+**Cause.** Such a call adds the locks of each wrong prediction to its next attempt, so it needs at most four. A conflict or a timeout dropped those locks and kept the refusals.
+So the call started over until its score made it commit alone. That stopped the stream, which gave all others a conflict, and dropped their locks too.
+
+**Fix.** Whatever keeps a call's refusals keeps the locks that they have taught it (`KeptLocks`). They outlast conflicts and repeats, so such a call never reaches the score.
+Any other end of an attempt drops them, since one may be in a lost vat.
+
+Commits of 72 clients in 4 s in the simulator, with syncs of 20 ms, one seed.
+
+| Variant | Timeout of 100 ms | 150 ms | 250 ms |
+|---|---|---|---|
+| Before | Not run | 48 | 853 |
+| Only the bound | 47 | 141 | 853 |
+| No call is ever excluded | 309 | 520 | 853 |
+| The bound and kept locks | 833 | 817 | 842 |
+
+**Failed attempt: a bound on the time of calls that commit alone.** A root excluded one call of a stream at a time, the oldest, and then paused for two or four times that call's duration,
+and for up to the number of nodes times that while others stopped the stream. It was dropped for three reasons:
+
+- Alone it is too weak, since an exclusion costs the stream more than its own duration. Beside kept locks, the figures above are the same with and without any exclusion.
+- It raised the longest purchase of `open/streams/purchase_of_two_hot_objects_starves` from 5.3 s to 11.6 and 13.2 s, at the same commit rate.
+- Nodes spun in five scenarios and in the random seeds. By reading, the score also ends a loop of immediate refusals within one node.
+
+**Test.** `calls_that_are_repeated_after_short_timeouts_keep_their_commit_rate` (simulator). Without the fix, 61 calls commit instead of 876.
+
+**Cost.** A shard keeps up to 4 MiB of locks for repeats.
+
+**Still open.** The script fails on a debug build on four busy cores, where steps take 25 to 90 ms and the normal latency exceeds the timeout. With kept locks and the bound, the rate fell from
+between 358 and 729 to between 52 and 78 a second, in three runs. The nodes then made about 30 executions and 6 attempts for each commit, streams opened and closed, and a call waited 3 s for locks.
+That collapse needs a shortage of CPU time, which the simulator's test lacks. It is not traced further, and no optimized build was tried.
